@@ -1,0 +1,1 @@
+//! Compact encodings of the points that travel between regions.

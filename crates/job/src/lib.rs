@@ -1,0 +1,1 @@
+//! Scheduling a job's tasks, and running one.

@@ -1,0 +1,1 @@
+//! Pivots, cells, regions, their bounds, and the forecast.

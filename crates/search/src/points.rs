@@ -1,0 +1,58 @@
+//! Points, and the one definition of the distance between two of them.
+
+/// Finite float32 vectors with their ids. `coords` is row-major: `ids.len()` rows of `dim`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Points {
+    pub dim: usize,
+    pub ids: Vec<u64>,
+    pub coords: Vec<f32>,
+}
+
+impl Points {
+    pub fn with_capacity(dim: usize, rows: usize) -> Self {
+        Self { dim, ids: Vec::with_capacity(rows), coords: Vec::with_capacity(rows * dim) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+
+    #[inline]
+    pub fn vector(&self, row: usize) -> &[f32] {
+        &self.coords[row * self.dim..][..self.dim]
+    }
+
+    #[inline]
+    pub fn push(&mut self, id: u64, vector: &[f32]) {
+        debug_assert_eq!(vector.len(), self.dim);
+        self.ids.push(id);
+        self.coords.extend_from_slice(vector);
+    }
+
+    /// The given rows, in the given order.
+    pub fn select(&self, rows: &[u32]) -> Self {
+        let mut chosen = Self::with_capacity(self.dim, rows.len());
+        for &row in rows {
+            chosen.push(self.ids[row as usize], self.vector(row as usize));
+        }
+        chosen
+    }
+}
+
+/// The contract's squared distance: summed in index order, in f64, without fused multiply-add.
+///
+/// Faster arithmetic may discard a candidate, but only this value may rank one.
+#[inline]
+pub fn squared_distance(a: &[f32], b: &[f32]) -> f64 {
+    debug_assert_eq!(a.len(), b.len());
+    let mut total = 0.0;
+    for (&a, &b) in a.iter().zip(b) {
+        let difference = f64::from(a) - f64::from(b);
+        total += difference * difference;
+    }
+    total
+}

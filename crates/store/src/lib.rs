@@ -1,0 +1,1 @@
+//! Immutable checksummed files, on disk and over Arrow Flight.

@@ -1,0 +1,1 @@
+//! Parquet and .npy in, Parquet out.

@@ -1,0 +1,43 @@
+//! A task's only window on the world.
+
+use std::io::Write;
+
+use arrow_array::RecordBatch;
+use kestrel_search::Points;
+
+use crate::{Kind, Result};
+
+/// Tasks cut what they write into batches no larger than this, so that a store can bound its buffers.
+pub const BATCH_BYTES_MAX: usize = 16 << 20;
+
+/// One record batch of an input file.
+#[derive(Clone, Debug)]
+pub struct Section {
+    /// The index of the task that wrote it.
+    pub from: u32,
+    pub batch: RecordBatch,
+}
+
+/// The inputs and outputs of one attempt at one task. The executor counts every byte that passes.
+pub trait Files: Sync {
+    /// The validated points of this task's shard, always in the same order.
+    fn shard(&self) -> Result<Points>;
+
+    /// Every batch filed under `key` in this task's inputs of `kind`, ordered by writer and then as written.
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>>;
+
+    /// False for an output that an earlier attempt stored safely. The task may then skip the work
+    /// behind it; if it writes it anyway, the executor discards it.
+    fn wants(&self, kind: Kind) -> bool;
+
+    /// Writes a whole Arrow file: batches of one schema, each under a key, keys ascending.
+    /// With no batches, there is no file.
+    fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()>;
+
+    /// Opens a [`crate::Class::Result`] file, which the task fills with Parquet. It counts as written
+    /// once the task has dropped the writer and returned success.
+    fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>>;
+
+    /// Long loops poll this, and return [`crate::TaskError::Cancelled`].
+    fn cancelled(&self) -> bool;
+}

@@ -1,0 +1,195 @@
+//! The stages of a job and the files between them, as data. Schedulers know nothing else of the method.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A set of like tasks. Stages are declared in an order in which they can run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Stage {
+    /// Draws a shard's share of the sample.
+    Sample,
+    /// Chooses pivots and regions, and forecasts.
+    Plan,
+    /// Sends each point of a shard to its region, and each id to its bucket.
+    Route,
+    /// Fails the job if an id appears twice.
+    CheckIds,
+    /// Searches a region, stores the lists that no other region can change, and sketches the rest.
+    Home,
+    /// Answers the surplus copies of a repeated vector where they lie.
+    Repeats,
+    /// Sends back the points that other regions' sketches may need, and refuses crowded sketches.
+    Support,
+    /// Merges the support, and asks again, in full, where a sketch was refused.
+    Absorb,
+    /// Sends back the nearest points to each full query.
+    Reach,
+    /// Merges those, and stores the last lists.
+    Finish,
+}
+
+/// What a file holds. Exactly one stage writes each kind, one file at most for each task.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Kind {
+    /// A piece of the job's input. No task writes it.
+    Shard,
+    Sample,
+    Plan,
+    Points,
+    Ids,
+    Surplus,
+    Index,
+    Settled,
+    Piles,
+    HomeRows,
+    HomeOpen,
+    Sketches,
+    RepeatRows,
+    Support,
+    AbsorbRows,
+    AbsorbOpen,
+    Queries,
+    Answers,
+    FinishRows,
+}
+
+/// How a file's bytes are counted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Class {
+    Input,
+    /// Samples, pivots and the like.
+    Control,
+    /// About points, for other tasks: replication, counted as written or as read, whichever is more.
+    Exchange,
+    /// What a region or shard keeps for its own next task. Replication whenever another node reads it.
+    State,
+    /// Parquet rows of the answer.
+    Result,
+}
+
+/// How many tasks a stage has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Width {
+    Fixed(u32),
+    Shards,
+    IdBuckets,
+    /// Known once the plan is.
+    Regions,
+}
+
+/// Which files of a kind a task reads. A producer that wrote no such file contributes nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Input {
+    /// The file with this task's own index. The task runs best where that file is.
+    Own(Kind),
+    /// Every file of the kind, once its whole stage has run.
+    Every(Kind),
+    /// Those that hold this task's index as a key, once their whole stage has run.
+    Mail(Kind),
+    /// What an earlier attempt at this very task wrote, if it still exists. Never waited for.
+    Earlier(Kind),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StageSpec {
+    pub round: u8,
+    pub width: Width,
+    pub inputs: &'static [Input],
+    pub outputs: &'static [Kind],
+    /// A task that has no input file of this kind has nothing to do, and is not run.
+    pub idle_without: Option<Kind>,
+}
+
+impl Stage {
+    pub const ALL: &[Stage] = &[
+        Stage::Sample,
+        Stage::Plan,
+        Stage::Route,
+        Stage::CheckIds,
+        Stage::Home,
+        Stage::Repeats,
+        Stage::Support,
+        Stage::Absorb,
+        Stage::Reach,
+        Stage::Finish,
+    ];
+
+    #[rustfmt::skip]
+    pub const fn spec(self) -> StageSpec {
+        use Input::{Earlier, Every, Mail, Own};
+        use Kind as K;
+        use Width::{Fixed, IdBuckets, Regions, Shards};
+        let (round, width, inputs, outputs, idle_without): (_, _, &[Input], &[Kind], _) = match self {
+            Stage::Sample   => (0, Shards,    &[Own(K::Shard)],                       &[K::Sample],     None),
+            Stage::Plan     => (0, Fixed(1),  &[Every(K::Sample)],                    &[K::Plan],       None),
+            Stage::Route    => (1, Shards,    &[Own(K::Shard), Every(K::Plan)],       &[K::Points, K::Ids, K::Surplus], None),
+            Stage::CheckIds => (1, IdBuckets, &[Every(K::Ids)],                       &[],              None),
+            Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
+                                &[K::HomeRows, K::Settled, K::Index, K::HomeOpen, K::Sketches, K::Piles], None),
+            Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows], Some(K::Surplus)),
+            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches)],    &[K::Support],    Some(K::Sketches)),
+            Stage::Absorb   => (3, Regions,   &[Own(K::HomeOpen), Mail(K::Support)],
+                                &[K::AbsorbRows, K::AbsorbOpen, K::Queries],                            Some(K::HomeOpen)),
+            Stage::Reach    => (3, Regions,   &[Own(K::Index), Mail(K::Queries)],     &[K::Answers],    Some(K::Queries)),
+            Stage::Finish   => (4, Regions,   &[Own(K::AbsorbOpen), Mail(K::Answers)], &[K::FinishRows], Some(K::AbsorbOpen)),
+        };
+        StageSpec { round, width, inputs, outputs, idle_without }
+    }
+}
+
+impl Kind {
+    pub const fn class(self) -> Class {
+        use Kind as K;
+        match self {
+            K::Shard => Class::Input,
+            K::Sample | K::Plan | K::Settled => Class::Control,
+            K::Points | K::Ids | K::Piles | K::Sketches | K::Support | K::Queries | K::Answers => {
+                Class::Exchange
+            }
+            K::Surplus | K::Index | K::HomeOpen | K::AbsorbOpen => Class::State,
+            K::HomeRows | K::RepeatRows | K::AbsorbRows | K::FinishRows => Class::Result,
+        }
+    }
+
+    /// Whether a cluster fsyncs it on two hosts. All else has one copy, and is rebuilt if lost.
+    pub const fn is_durable(self) -> bool {
+        matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
+    }
+
+    /// `None` for the job's input.
+    pub fn producer(self) -> Option<Stage> {
+        Stage::ALL.iter().copied().find(|stage| stage.spec().outputs.contains(&self))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TaskId {
+    pub stage: Stage,
+    pub index: u32,
+}
+
+/// The file of `kind` that task `index` of its producing stage wrote. Displays as its file name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    pub kind: Kind,
+    pub index: u32,
+}
+
+impl fmt::Display for TaskId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.stage.serialize(&mut *out)?;
+        write!(out, "-{:05}", self.index)
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.kind.serialize(&mut *out)?;
+        let is_parquet = matches!(self.kind.class(), Class::Input | Class::Result);
+        write!(out, "-{:05}.{}", self.index, if is_parquet { "parquet" } else { "arrow" })
+    }
+}

@@ -1,0 +1,15 @@
+//! The graph of a job's tasks, and what a task may see of the world.
+//!
+//! This crate is the whole agreement between the geometry (`plan`, `rounds`) and the machinery
+//! (`store`, `job`). A task is a pure function from the files that its [`Stage`] lists to more files:
+//! run twice, or on another processor, it writes the same bytes.
+
+mod error;
+mod files;
+mod graph;
+mod spec;
+
+pub use error::{Result, TaskError};
+pub use files::{BATCH_BYTES_MAX, Files, Section};
+pub use graph::{Class, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
+pub use spec::{Facts, Forecast, JobSpec, PlanSummary};

@@ -1,0 +1,80 @@
+//! What every task is told about its job, and the little that it tells the coordinator.
+
+use serde::{Deserialize, Serialize};
+
+/// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    pub k: usize,
+    pub dim: usize,
+    pub points: u64,
+    /// The input is cut into this many shards, each small enough for one task.
+    pub shards: u32,
+    /// Fixes the number of regions, and overrides the limit on replication.
+    pub regions: Option<u32>,
+    /// `None` is no limit.
+    pub max_replication: Option<f64>,
+    pub deadline_seconds: Option<f64>,
+    /// A cluster's nodes, or 1 in one process.
+    pub workers: u32,
+    /// A worker's tasks share its threads, and one task can use them all.
+    pub worker_threads: u32,
+    /// Shared by the tasks that a worker runs at once.
+    pub worker_memory_bytes: u64,
+    pub worker_disk_bytes: Option<u64>,
+}
+
+impl JobSpec {
+    /// The length of every neighbour list.
+    pub fn list_length(&self) -> usize {
+        self.k.min(usize::try_from(self.points.saturating_sub(1)).unwrap_or(usize::MAX))
+    }
+
+    /// The denominator of replication.
+    pub fn input_bytes(&self) -> u64 {
+        self.points * (8 + 4 * self.dim as u64)
+    }
+
+    /// Ids are checked for repeats in buckets of about two million.
+    pub fn id_buckets(&self) -> u32 {
+        self.points.div_ceil(2 << 20).max(1) as u32
+    }
+}
+
+/// What a task reports beside its files.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Facts {
+    /// Result rows written. They add up to the job's points. Zero if the result file was not wanted.
+    pub rows: u64,
+    /// The wrapping sum, lane by lane, of those rows' hashes.
+    pub digest: [u64; 2],
+    /// Vectors and sketches sent to other tasks.
+    pub copies: u64,
+    /// From the task that fixes the plan.
+    pub plan: Option<PlanSummary>,
+}
+
+/// The plan without its geometry: enough to schedule the job and to explain it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlanSummary {
+    pub chosen: Forecast,
+    /// Every region count that was considered, ascending, the chosen one included.
+    pub alternatives: Vec<Forecast>,
+    /// Forecast CPU seconds of each region, so that the longest can start first.
+    pub region_seconds: Vec<f32>,
+    pub intrinsic_dimension: f64,
+    pub repeat_share: f64,
+    /// To be shown before any data moves.
+    pub warning: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forecast {
+    pub regions: u32,
+    pub replication: f64,
+    pub seconds: f64,
+    /// The peak of the largest task.
+    pub task_memory_bytes: u64,
+    /// The peak over all workers together.
+    pub disk_bytes: u64,
+}

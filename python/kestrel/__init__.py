@@ -1,0 +1,1 @@
+"""The exact k nearest neighbours of every point."""
