@@ -1,1 +1,4 @@
 //! Scheduling a job's tasks, and running one.
+
+pub mod protocol;
+pub mod tally;

@@ -1,0 +1,96 @@
+//! What a coordinator tells a worker, and what it hears back. Both travel as JSON.
+
+use std::collections::BTreeMap;
+
+use kestrel_task::{Facts, FileId, JobSpec, Kind, TaskError, TaskId};
+use serde::{Deserialize, Serialize};
+
+/// A node's number within one job. The one-process executor is node 0.
+pub type NodeId = u32;
+
+/// Unique within a job, across all its coordinators.
+pub type AttemptId = u64;
+
+/// All that a worker needs for one attempt at one task.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The folder of this job's files, the same in every store. See [`path`].
+    pub folder: String,
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    pub spec: JobSpec,
+    /// The node that is to run it, and to keep its outputs.
+    pub node: NodeId,
+    /// The store address of every node named here.
+    pub addresses: BTreeMap<NodeId, String>,
+    /// Set if the stage reads [`Kind::Shard`].
+    pub shard: Option<Shard>,
+    /// Every other kind that the stage reads, each with its files in ascending order.
+    pub inputs: BTreeMap<Kind, Vec<Source>>,
+    /// The outputs to store. The others are safe already, and are discarded.
+    pub wanted: Vec<Kind>,
+    /// Nodes on other hosts for the second copy of durable outputs, best first. If none takes it the
+    /// task still succeeds, and the coordinator has the file copied later.
+    pub mirrors: Vec<NodeId>,
+}
+
+/// One stored file of a dataset.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shard {
+    pub path: String,
+    pub rows: u64,
+    /// Best first.
+    pub holders: Vec<NodeId>,
+}
+
+/// An input file: the index of the task that wrote it, and the nodes that hold it, best first.
+/// A tuple, because an assignment may list thousands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source(pub u32, pub Vec<NodeId>);
+
+/// Where `file` lies in a store. Every attempt writes the same bytes, so all use the same name.
+pub fn path(folder: &str, file: FileId) -> String {
+    format!("{folder}/{file}")
+}
+
+/// What became of an attempt. One that failed or was cancelled still reports what it moved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub outcome: Result<Facts, TaskError>,
+    pub written: Vec<Written>,
+    pub read: Vec<Read>,
+    /// Nodes that did not answer this worker, whether or not it managed without them.
+    pub unreachable: Vec<NodeId>,
+    pub seconds: f64,
+    /// This task's alone, though others shared the process.
+    pub cpu_seconds: f64,
+}
+
+/// A file that an attempt stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Written {
+    pub kind: Kind,
+    /// The size of one copy.
+    pub bytes: u64,
+    /// The store's checksum of the whole file.
+    pub checksum: u64,
+    /// The distinct keys of its sections, ascending. Only for kinds that some stage reads as mail.
+    pub keys: Vec<u32>,
+    /// The node that took the second copy.
+    pub mirror: Option<NodeId>,
+}
+
+/// What an attempt read of one kind.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    pub kind: Kind,
+    pub bytes: u64,
+    /// The part of `bytes` that came from other nodes.
+    pub remote_bytes: u64,
+}
+
+/// Whether [`Written::keys`] must be filled for `kind`.
+pub fn is_mail(kind: Kind) -> bool {
+    let mail = kestrel_task::Input::Mail(kind);
+    kestrel_task::Stage::ALL.iter().any(|stage| stage.spec().inputs.contains(&mail))
+}

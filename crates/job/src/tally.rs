@@ -1,0 +1,296 @@
+//! Adds up a job's receipts into its `_report.json`.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use kestrel_task::{Class, Facts, JobSpec, Kind, PlanSummary, TaskId};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{NodeId, Read, Receipt};
+
+/// How an attempt ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Ending {
+    Done,
+    Failed,
+    /// Its node was never heard from again.
+    Lost,
+}
+
+/// One attempt on the timeline. Times are seconds since the job was submitted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub task: TaskId,
+    pub node: NodeId,
+    pub start: f64,
+    pub end: f64,
+    pub cpu_seconds: f64,
+    pub ending: Ending,
+}
+
+/// Something that went wrong, for the timeline.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    pub time: f64,
+    pub node: Option<NodeId>,
+    pub what: String,
+}
+
+/// The bytes of one kind of file, over all attempts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+    /// Read from other nodes, or sent to them as second copies.
+    pub network_bytes: u64,
+    /// What counts as replication: see [`Class`].
+    pub replicated_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    pub round: u8,
+    pub start: f64,
+    /// From the start of its first task to the end of its last. Rounds overlap.
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    pub tasks_run: u64,
+    /// The share of the job's replication that is in files written in this round.
+    pub replication: f64,
+}
+
+/// The contents of `_report.json`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub points: u64,
+    pub dim: usize,
+    pub k: usize,
+    pub regions: u32,
+    pub replication: f64,
+    pub forecast_replication: f64,
+    pub max_replication: Option<f64>,
+    pub copies: f64,
+    pub input_bytes: u64,
+    pub control_bytes: u64,
+    /// Kept by a region or shard for its own next task. Replication only when another node reads it.
+    pub state_bytes: u64,
+    /// Every copy.
+    pub result_bytes: u64,
+    pub network_bytes: u64,
+    pub seconds: f64,
+    pub cpu_seconds: f64,
+    /// Spent on attempts other than each task's first success.
+    pub cpu_seconds_redone: f64,
+    pub straggler_ratio: f64,
+    pub tasks_run: u64,
+    pub tasks_redone: u64,
+    pub digest: String,
+    pub rounds: Vec<Round>,
+    pub kinds: BTreeMap<Kind, Traffic>,
+    pub plan: Option<PlanSummary>,
+    /// Names, indexed by the node numbers in `timeline` and `faults`.
+    pub nodes: Vec<String>,
+    pub timeline: Vec<Span>,
+    pub faults: Vec<Fault>,
+}
+
+/// What one successful attempt moved, kept to price the attempts that never reported.
+struct Cost {
+    written: Vec<(Kind, u64)>,
+    read: Vec<Read>,
+    copies: u64,
+    cpu_seconds: f64,
+}
+
+/// The running account of one job.
+pub struct Tally {
+    spec: JobSpec,
+    plan: Option<PlanSummary>,
+    kinds: BTreeMap<Kind, Traffic>,
+    copies: u64,
+    first_successes: HashMap<TaskId, Cost>,
+    /// Tasks whose rows are in `rows` and `digest`.
+    counted: HashSet<TaskId>,
+    rows: u64,
+    digest: [u64; 2],
+    result_bytes: u64,
+    timeline: Vec<Span>,
+    faults: Vec<Fault>,
+}
+
+impl Tally {
+    pub fn new(spec: JobSpec) -> Tally {
+        Tally {
+            spec,
+            plan: None,
+            kinds: BTreeMap::new(),
+            copies: 0,
+            first_successes: HashMap::new(),
+            counted: HashSet::new(),
+            rows: 0,
+            digest: [0; 2],
+            result_bytes: 0,
+            timeline: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// Counts an attempt whose receipt arrived `end` seconds into the job.
+    pub fn add(&mut self, task: TaskId, node: NodeId, end: f64, receipt: &Receipt) {
+        let written: Vec<_> = receipt.written.iter().map(|file| (file.kind, file.bytes)).collect();
+        add_traffic(&mut self.kinds, &written, &receipt.read);
+        for file in receipt.written.iter().filter(|file| file.mirror.is_some()) {
+            self.add_copy(file.kind, file.bytes);
+        }
+        let cpu_seconds = receipt.cpu_seconds;
+        let ending = if receipt.outcome.is_ok() { Ending::Done } else { Ending::Failed };
+        self.timeline.push(Span { task, node, start: end - receipt.seconds, end, cpu_seconds, ending });
+        if let Ok(facts) = &receipt.outcome {
+            self.add_facts(task, facts, &written);
+            let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
+            self.first_successes.entry(task).or_insert_with(cost);
+        }
+    }
+
+    fn add_facts(&mut self, task: TaskId, facts: &Facts, written: &[(Kind, u64)]) {
+        self.copies += facts.copies;
+        if self.plan.is_none() {
+            self.plan.clone_from(&facts.plan);
+        }
+        let results = written.iter().filter(|(kind, _)| kind.class() == Class::Result);
+        if facts.rows > 0 && self.counted.insert(task) {
+            self.rows += facts.rows;
+            self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(facts.digest[lane]));
+            self.result_bytes += results.map(|(_, bytes)| bytes).sum::<u64>();
+        }
+    }
+
+    /// Counts an attempt that will never report. It is charged as if it had run to its end.
+    pub fn add_lost(&mut self, task: TaskId, node: NodeId, start: f64, end: f64) {
+        self.timeline.push(Span { task, node, start, end, cpu_seconds: 0.0, ending: Ending::Lost });
+    }
+
+    /// Counts a second copy of a durable file.
+    pub fn add_copy(&mut self, kind: Kind, bytes: u64) {
+        self.kinds.entry(kind).or_default().network_bytes += bytes;
+    }
+
+    pub fn add_fault(&mut self, fault: Fault) {
+        self.faults.push(fault);
+    }
+
+    /// Result rows so far, each counted once. A finished job has as many as points.
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    pub fn plan(&self) -> Option<&PlanSummary> {
+        self.plan.as_ref()
+    }
+
+    /// Replication so far.
+    pub fn replication(&self) -> f64 {
+        self.share_of_input(self.traffic().0.values())
+    }
+
+    fn share_of_input<'a>(&self, kinds: impl Iterator<Item = &'a Traffic>) -> f64 {
+        kinds.map(|kind| kind.replicated_bytes).sum::<u64>() as f64 / self.spec.input_bytes().max(1) as f64
+    }
+
+    /// Bytes by kind, and copies, with each lost attempt priced as its task's first success.
+    fn traffic(&self) -> (BTreeMap<Kind, Traffic>, u64) {
+        let (mut kinds, mut copies) = (self.kinds.clone(), self.copies);
+        let lost = self.timeline.iter().filter(|span| span.ending == Ending::Lost);
+        for cost in lost.filter_map(|span| self.first_successes.get(&span.task)) {
+            add_traffic(&mut kinds, &cost.written, &cost.read);
+            copies += cost.copies;
+        }
+        for (kind, traffic) in &mut kinds {
+            traffic.replicated_bytes = match kind.class() {
+                Class::Exchange => traffic.written_bytes.max(traffic.read_bytes),
+                Class::State => traffic.network_bytes,
+                Class::Input | Class::Control | Class::Result => 0,
+            };
+        }
+        (kinds, copies)
+    }
+
+    /// `nodes` names the workers by number, and `result_copies` is how often each result is stored.
+    pub fn report(&self, seconds: f64, nodes: Vec<String>, result_copies: u64) -> Report {
+        let (kinds, copies) = self.traffic();
+        let of_class = |class| kinds.iter().filter(move |(kind, _)| kind.class() == class).map(|(_, t)| t);
+        let cpu_seconds: f64 = self.timeline.iter().map(|span| span.cpu_seconds).sum();
+        let cpu_seconds_needed: f64 = self.first_successes.values().map(|cost| cost.cpu_seconds).sum();
+        let forecast = self.plan.as_ref().map(|plan| &plan.chosen);
+        Report {
+            points: self.spec.points,
+            dim: self.spec.dim,
+            k: self.spec.k,
+            regions: forecast.map_or(0, |forecast| forecast.regions),
+            replication: self.share_of_input(kinds.values()),
+            forecast_replication: forecast.map_or(0.0, |forecast| forecast.replication),
+            max_replication: self.spec.max_replication,
+            copies: copies as f64 / self.spec.points.max(1) as f64,
+            input_bytes: self.spec.input_bytes(),
+            control_bytes: of_class(Class::Control).map(|t| t.written_bytes.max(t.read_bytes)).sum(),
+            state_bytes: of_class(Class::State).map(|traffic| traffic.written_bytes).sum(),
+            result_bytes: self.result_bytes * result_copies,
+            network_bytes: kinds.values().map(|traffic| traffic.network_bytes).sum(),
+            seconds,
+            cpu_seconds,
+            cpu_seconds_redone: (cpu_seconds - cpu_seconds_needed).max(0.0),
+            straggler_ratio: straggler_ratio(&self.timeline, self.spec.workers),
+            tasks_run: self.timeline.len() as u64,
+            tasks_redone: (self.timeline.len() - self.first_successes.len()) as u64,
+            digest: format!("{:016x}{:016x}", self.digest[0], self.digest[1]),
+            rounds: (0..=4).map(|round| self.round(round, &kinds)).collect(),
+            kinds,
+            plan: self.plan.clone(),
+            nodes,
+            timeline: self.timeline.clone(),
+            faults: self.faults.clone(),
+        }
+    }
+
+    fn round(&self, round: u8, kinds: &BTreeMap<Kind, Traffic>) -> Round {
+        let spans = || self.timeline.iter().filter(|span| span.task.stage.spec().round == round);
+        let start = spans().map(|span| span.start).reduce(f64::min).unwrap_or(0.0);
+        let is_written_here = |kind: &Kind| kind.producer().is_some_and(|stage| stage.spec().round == round);
+        let written_here = kinds.iter().filter(|(kind, _)| is_written_here(kind));
+        Round {
+            round,
+            start,
+            seconds: spans().map(|span| span.end - start).fold(0.0, f64::max),
+            cpu_seconds: spans().fold(0.0, |sum, span| sum + span.cpu_seconds),
+            tasks_run: spans().count() as u64,
+            replication: self.share_of_input(written_here.map(|(_, traffic)| traffic)),
+        }
+    }
+}
+
+fn add_traffic(kinds: &mut BTreeMap<Kind, Traffic>, written: &[(Kind, u64)], read: &[Read]) {
+    for &(kind, bytes) in written {
+        kinds.entry(kind).or_default().written_bytes += bytes;
+    }
+    for read in read {
+        let traffic = kinds.entry(read.kind).or_default();
+        traffic.read_bytes += read.bytes;
+        traffic.network_bytes += read.remote_bytes;
+    }
+}
+
+/// The busiest worker's time over the mean. A worker is busy while it runs at least one task, and
+/// one that ran nothing counts towards the mean.
+fn straggler_ratio(timeline: &[Span], workers: u32) -> f64 {
+    let mut spans: Vec<_> = timeline.iter().filter(|span| span.ending != Ending::Lost).collect();
+    spans.sort_by(|a, b| a.start.total_cmp(&b.start));
+    let mut busy_and_end: BTreeMap<NodeId, (f64, f64)> = BTreeMap::new();
+    for span in spans {
+        let (busy, end) = busy_and_end.entry(span.node).or_insert((0.0, f64::NEG_INFINITY));
+        *busy += (span.end - span.start.max(*end)).max(0.0);
+        *end = end.max(span.end);
+    }
+    let busy = || busy_and_end.values().map(|(busy, _)| *busy);
+    let mean = busy().sum::<f64>() / busy_and_end.len().max(workers as usize).max(1) as f64;
+    if mean > 0.0 { busy().fold(0.0, f64::max) / mean } else { 1.0 }
+}
