@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_task::{Facts, FileId, JobSpec, Kind, TaskError, TaskId};
 use serde::{Deserialize, Serialize};
 
-/// A node's number within one job. The one-process executor is node 0.
+/// A node's number, as one coordinator counts them.
 pub type NodeId = u32;
 
 /// Unique within a job, across all its coordinators.
@@ -21,8 +21,10 @@ pub struct Assignment {
     pub spec: JobSpec,
     /// The node that is to run it, and to keep its outputs.
     pub node: NodeId,
-    /// The store address of every node named here.
-    pub addresses: BTreeMap<NodeId, String>,
+    /// Seconds into the job, by the coordinator's clock.
+    pub start: f64,
+    /// The name and store address of every node numbered here.
+    pub peers: BTreeMap<NodeId, (String, String)>,
     /// Set if the stage reads [`Kind::Shard`].
     pub shard: Option<Shard>,
     /// Every other kind that the stage reads, each with its files in ascending order.
@@ -38,6 +40,7 @@ pub struct Assignment {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
     pub path: String,
+    pub checksum: String,
     pub rows: u64,
     /// Best first.
     pub holders: Vec<NodeId>,
@@ -53,14 +56,27 @@ pub fn path(folder: &str, file: FileId) -> String {
     format!("{folder}/{file}")
 }
 
+/// Where a worker leaves a receipt, on its own node and its first mirror, for a later coordinator.
+pub fn receipt_path(folder: &str, attempt: AttemptId) -> String {
+    format!("{folder}/receipt-{attempt}.json")
+}
+
 /// What became of an attempt. One that failed or was cancelled still reports what it moved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
+    pub task: TaskId,
+    pub attempt: AttemptId,
+    /// The assignment's.
+    pub start: f64,
+    /// The name of the node that ran it. Numbers mean nothing to the next coordinator.
+    pub node: String,
     pub outcome: Result<Facts, TaskError>,
     pub written: Vec<Written>,
     pub read: Vec<Read>,
     /// Nodes that did not answer this worker, whether or not it managed without them.
-    pub unreachable: Vec<NodeId>,
+    pub unreachable: Vec<String>,
+    /// Inputs that a node did not have, or had corrupt. A shard is listed as its task's index.
+    pub missing: Vec<(FileId, String)>,
     pub seconds: f64,
     /// This task's alone, though others shared the process.
     pub cpu_seconds: f64,
@@ -73,11 +89,11 @@ pub struct Written {
     /// The size of one copy.
     pub bytes: u64,
     /// The store's checksum of the whole file.
-    pub checksum: u64,
+    pub checksum: String,
     /// The distinct keys of its sections, ascending. Only for kinds that some stage reads as mail.
     pub keys: Vec<u32>,
     /// The node that took the second copy.
-    pub mirror: Option<NodeId>,
+    pub mirror: Option<String>,
 }
 
 /// What an attempt read of one kind.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use kestrel_task::{Class, Facts, JobSpec, Kind, PlanSummary, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{NodeId, Read, Receipt};
+use crate::protocol::{Read, Receipt};
 
 /// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum Ending {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
     pub task: TaskId,
-    pub node: NodeId,
+    pub node: String,
     pub start: f64,
     pub end: f64,
     pub cpu_seconds: f64,
@@ -32,7 +32,7 @@ pub struct Span {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
     pub time: f64,
-    pub node: Option<NodeId>,
+    pub node: Option<String>,
     pub what: String,
 }
 
@@ -88,8 +88,6 @@ pub struct Report {
     pub rounds: Vec<Round>,
     pub kinds: BTreeMap<Kind, Traffic>,
     pub plan: Option<PlanSummary>,
-    /// Names, indexed by the node numbers in `timeline` and `faults`.
-    pub nodes: Vec<String>,
     pub timeline: Vec<Span>,
     pub faults: Vec<Fault>,
 }
@@ -135,8 +133,8 @@ impl Tally {
         }
     }
 
-    /// Counts an attempt whose receipt arrived `end` seconds into the job.
-    pub fn add(&mut self, task: TaskId, node: NodeId, end: f64, receipt: &Receipt) {
+    pub fn add(&mut self, receipt: &Receipt) {
+        let (task, node, start) = (receipt.task, receipt.node.clone(), receipt.start);
         let written: Vec<_> = receipt.written.iter().map(|file| (file.kind, file.bytes)).collect();
         add_traffic(&mut self.kinds, &written, &receipt.read);
         for file in receipt.written.iter().filter(|file| file.mirror.is_some()) {
@@ -144,7 +142,7 @@ impl Tally {
         }
         let cpu_seconds = receipt.cpu_seconds;
         let ending = if receipt.outcome.is_ok() { Ending::Done } else { Ending::Failed };
-        self.timeline.push(Span { task, node, start: end - receipt.seconds, end, cpu_seconds, ending });
+        self.timeline.push(Span { task, node, start, end: start + receipt.seconds, cpu_seconds, ending });
         if let Ok(facts) = &receipt.outcome {
             self.add_facts(task, facts, &written);
             let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
@@ -166,7 +164,7 @@ impl Tally {
     }
 
     /// Counts an attempt that will never report. It is charged as if it had run to its end.
-    pub fn add_lost(&mut self, task: TaskId, node: NodeId, start: f64, end: f64) {
+    pub fn add_lost(&mut self, task: TaskId, node: String, start: f64, end: f64) {
         self.timeline.push(Span { task, node, start, end, cpu_seconds: 0.0, ending: Ending::Lost });
     }
 
@@ -215,8 +213,8 @@ impl Tally {
         (kinds, copies)
     }
 
-    /// `nodes` names the workers by number, and `result_copies` is how often each result is stored.
-    pub fn report(&self, seconds: f64, nodes: Vec<String>, result_copies: u64) -> Report {
+    /// `result_copies` is how often each result is stored.
+    pub fn report(&self, seconds: f64, result_copies: u64) -> Report {
         let (kinds, copies) = self.traffic();
         let of_class = |class| kinds.iter().filter(move |(kind, _)| kind.class() == class).map(|(_, t)| t);
         let cpu_seconds: f64 = self.timeline.iter().map(|span| span.cpu_seconds).sum();
@@ -246,7 +244,6 @@ impl Tally {
             rounds: (0..=4).map(|round| self.round(round, &kinds)).collect(),
             kinds,
             plan: self.plan.clone(),
-            nodes,
             timeline: self.timeline.clone(),
             faults: self.faults.clone(),
         }
@@ -284,9 +281,9 @@ fn add_traffic(kinds: &mut BTreeMap<Kind, Traffic>, written: &[(Kind, u64)], rea
 fn straggler_ratio(timeline: &[Span], workers: u32) -> f64 {
     let mut spans: Vec<_> = timeline.iter().filter(|span| span.ending != Ending::Lost).collect();
     spans.sort_by(|a, b| a.start.total_cmp(&b.start));
-    let mut busy_and_end: BTreeMap<NodeId, (f64, f64)> = BTreeMap::new();
+    let mut busy_and_end: BTreeMap<&str, (f64, f64)> = BTreeMap::new();
     for span in spans {
-        let (busy, end) = busy_and_end.entry(span.node).or_insert((0.0, f64::NEG_INFINITY));
+        let (busy, end) = busy_and_end.entry(&span.node).or_insert((0.0, f64::NEG_INFINITY));
         *busy += (span.end - span.start.max(*end)).max(0.0);
         *end = end.max(span.end);
     }
