@@ -1,6 +1,12 @@
-//! Python bindings: the module `kestrel._native`.
+//! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
+
+pub mod call;
 
 use pyo3::prelude::*;
+
+/// Keeps freed memory for the next task, where the system's allocator would fault it in again.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {

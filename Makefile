@@ -1,0 +1,54 @@
+# Every target installs what it needs. On a fresh Debian machine, start with `make demo`.
+
+PYTHON ?= python3
+BIN := .venv/bin
+export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
+
+# Tests of real clusters use several cores each.
+TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+
+.PHONY: build demo test lint format wheel lock build-tools cluster-tools test-tools
+
+build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
+	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
+
+demo: build  ## Make card-like data, run a job in one process, check it against brute force
+	python -m kestrel.demo
+
+test: build test-tools  ## Every test, Rust and Python
+	cargo test --release --locked --workspace --exclude kestrel-python
+	pytest --numprocesses $(TEST_WORKERS)
+
+lint: build-tools .venv/installed  ## Formatting and lints, without changing anything
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	ruff format --check
+	ruff check
+
+format: build-tools .venv/installed
+	cargo fmt --all
+	ruff format
+	ruff check --fix
+
+wheel: build-tools .venv/installed  ## A wheel in dist/ that installs without Rust
+	maturin build --release --locked --strip --out dist
+
+lock: .venv/installed  ## Pin the Python dependencies again, after a change to pyproject.toml
+	uv pip compile --quiet --system-certs --universal --no-header --python-version 3.11 \
+		--all-extras pyproject.toml --output-file requirements.lock
+
+.venv/installed: requirements.lock | build-tools
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --no-compile --requirement requirements.lock
+	touch $@
+
+build-tools:
+	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3
+	@$(PYTHON) -c 'import ensurepip' 2>/dev/null || scripts/require :python3-venv
+	@scripts/require-rust
+
+cluster-tools:
+	@scripts/require etcd:etcd-server
+
+test-tools:
+	@scripts/require ip:iproute2 nft:nftables

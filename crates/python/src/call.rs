@@ -1,0 +1,80 @@
+//! The one way from Python into long-running Rust: without the GIL, honouring Ctrl-C, raising
+//! the exceptions of `kestrel.errors`.
+
+use std::any::Any;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{RecvTimeoutError, sync_channel};
+use std::thread;
+use std::time::Duration;
+
+use kestrel_task::TaskError;
+use pyo3::prelude::*;
+use pyo3::types::PyType;
+
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// An exception of `kestrel.errors` that can be made without the GIL.
+/// Each area of the bindings converts its own errors, with `From`.
+#[derive(Debug)]
+pub struct Failure {
+    class: &'static str,
+    message: String,
+}
+
+impl Failure {
+    pub fn new(class: &'static str, message: impl ToString) -> Self {
+        Self { class, message: message.to_string() }
+    }
+
+    fn from_panic(panic: &(dyn Any + Send)) -> Self {
+        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Self::new("KestrelError", format!("a bug in Kestrel: {}", text.unwrap_or("panic")))
+    }
+}
+
+impl From<Failure> for PyErr {
+    fn from(Failure { class, message }: Failure) -> Self {
+        Python::attach(|py| -> PyResult<PyErr> {
+            let class = py.import("kestrel.errors")?.getattr(class)?.cast_into::<PyType>()?;
+            Ok(PyErr::from_type(class, message))
+        })
+        .unwrap_or_else(|error| error)
+    }
+}
+
+impl From<TaskError> for Failure {
+    fn from(error: TaskError) -> Self {
+        let class = match error {
+            TaskError::BadInput(_) | TaskError::RepeatedId { .. } => "InputError",
+            TaskError::Storage(_) | TaskError::Unreadable { .. } => "StorageError",
+            TaskError::Malformed(_) | TaskError::Cancelled => "JobFailedError",
+        };
+        Self::new(class, error)
+    }
+}
+
+/// Runs `work` on a thread of its own. On Ctrl-C its flag is raised, and once it has returned,
+/// having cleaned up after itself, so is `KeyboardInterrupt`.
+pub fn interruptible<T: Send>(
+    py: Python<'_>,
+    work: impl FnOnce(&AtomicBool) -> Result<T, Failure> + Send,
+) -> PyResult<T> {
+    let cancelled = &AtomicBool::new(false);
+    py.detach(|| {
+        thread::scope(|scope| {
+            let (running, watcher) = sync_channel::<()>(0);
+            let worker = scope.spawn(move || {
+                let _running = running;
+                work(cancelled)
+            });
+            let mut signals = Ok(());
+            while signals.is_ok() && watcher.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                signals = Python::attach(|py| py.check_signals());
+            }
+            cancelled.store(signals.is_err(), Ordering::Relaxed);
+            let outcome = worker.join().unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)));
+            signals?;
+            Ok(outcome?)
+        })
+    })
+}

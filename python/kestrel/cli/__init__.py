@@ -1,0 +1,85 @@
+"""The `kestrel` command.
+
+Each module named in `COMMANDS` has `register(commands)`, which adds its subparsers and gives each a
+`run` default: a function from the parsed arguments to an exit code, or to None for success.
+Every module is imported at each start, so they import anything heavy inside `run`.
+"""
+
+import argparse
+import errno
+import importlib
+import os
+import signal
+import sys
+
+from kestrel import errors
+
+COMMANDS = [
+    # One module of this package on each line, in the order of the help text.
+]
+
+EXIT_USAGE = 2
+EXIT_INTERRUPTED = 128 + signal.SIGINT
+EXIT_BROKEN_PIPE = 128 + signal.SIGPIPE
+
+
+class _Parser(argparse.ArgumentParser):
+    def error(self, message):
+        self.exit(EXIT_USAGE, f"{self.prog}: error: {message} (see `{self.prog} --help`)\n")
+
+
+class _Version(argparse.Action):
+    def __call__(self, parser, *_):
+        from kestrel import _native
+
+        print(f"kestrel {_native.__version__}")
+        parser.exit()
+
+
+def _exit_codes() -> str:
+    meanings = {0: "Success.", EXIT_USAGE: "Bad usage.", EXIT_INTERRUPTED: "Interrupted."}
+    for error in [errors.KestrelError, *errors.KestrelError.__subclasses__()]:
+        meanings.setdefault(error.exit_code, error.__doc__)
+    return "exit codes:\n" + "\n".join(f"  {code:>3}  {meanings[code]}" for code in sorted(meanings))
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = _Parser(
+        prog="kestrel",
+        description="The exact k nearest neighbours of every point, on one machine or a thousand.",
+        epilog=_exit_codes(),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("--version", action=_Version, nargs=0, help="show the version and exit")
+    commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
+    for name in COMMANDS:
+        importlib.import_module(f"{__name__}.{name}").register(commands)
+    return parser
+
+
+def _fail(message: object, exit_code: int) -> int:
+    print("kestrel: error:", *str(message).splitlines(), file=sys.stderr)
+    return exit_code
+
+
+def main(argv: list[str] | None = None) -> int:
+    """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
+    arguments = _parser().parse_args(argv)
+    if os.environ.get("KESTREL_TRACEBACK"):
+        return arguments.run(arguments) or 0
+    try:
+        return arguments.run(arguments) or 0
+    except errors.KestrelError as error:
+        return _fail(error, error.exit_code)
+    except KeyboardInterrupt:
+        print("kestrel: interrupted", file=sys.stderr)
+        return EXIT_INTERRUPTED
+    except BrokenPipeError:
+        # The reader left, as `head` does. Keep the interpreter's last flush from complaining too.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return EXIT_BROKEN_PIPE
+    except OSError as error:
+        is_storage = error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EIO)
+        return _fail(error, (errors.StorageError if is_storage else errors.KestrelError).exit_code)
+    except Exception as error:  # noqa: BLE001
+        return _fail(f"{error!r} (a bug: KESTREL_TRACEBACK=1 shows where)", errors.KestrelError.exit_code)

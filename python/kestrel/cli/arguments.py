@@ -1,0 +1,49 @@
+"""Arguments that several commands share."""
+
+import argparse
+
+from kestrel import units
+from kestrel.errors import InputError
+from kestrel.options import JobOptions
+
+
+def _argument_type(parse):
+    """Lets argparse show the parser's own message."""
+
+    def convert(text):
+        try:
+            return parse(text)
+        except InputError as error:
+            raise argparse.ArgumentTypeError(str(error)) from None
+
+    return convert
+
+
+size = _argument_type(units.parse_bytes)
+duration = _argument_type(units.parse_seconds)
+
+
+def add_job_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("job options").add_argument
+    add("--k", type=int, default=JobOptions.k, help="neighbours for each point (default: %(default)s)")
+    add("--regions", type=int, metavar="R", help="fix the number of regions; overrides --max-replication")
+    add(
+        "--max-replication",
+        type=float,
+        default=JobOptions.max_replication,
+        metavar="X",
+        help="limit on bytes exchanged over input bytes, or inf (default: %(default)s)",
+    )
+    add("--deadline", type=duration, metavar="TIME", help="plan to finish within this, such as 1h")
+
+
+def job_options(arguments: argparse.Namespace) -> JobOptions:
+    return JobOptions(arguments.k, arguments.regions, arguments.max_replication, arguments.deadline)
+
+
+def add_input_options(parser: argparse.ArgumentParser) -> None:
+    """Leaves `id_column`, `vector_column` and `round_float64` in the arguments."""
+    add = parser.add_argument_group("input options").add_argument
+    add("--id-column", default="id", metavar="NAME", help="Parquet column of ids (default: %(default)s)")
+    add("--vector-column", default="vector", metavar="NAME", help="and of vectors (default: %(default)s)")
+    add("--round-float64", action="store_true", help="round float64 input to float32 even if it loses bits")

@@ -1,0 +1,32 @@
+"""What the user may choose about a job, in one process or on a cluster."""
+
+import math
+from dataclasses import dataclass
+
+from kestrel.errors import InputError
+
+K_MAX = 1000
+REGIONS_MAX = 100_000
+
+
+@dataclass(frozen=True)
+class JobOptions:
+    """The fields are named as in the engine's job specification.
+
+    `regions` overrides `max_replication`, for which None and infinity both mean no limit.
+    """
+
+    k: int = 20
+    regions: int | None = None
+    max_replication: float | None = 2.0
+    deadline_seconds: float | None = None
+
+    def __post_init__(self):
+        if not 1 <= self.k <= K_MAX:
+            raise InputError(f"k is {self.k}: choose a k from 1 to {K_MAX}")
+        if self.regions is not None and not 1 <= self.regions <= REGIONS_MAX:
+            raise InputError(f"regions is {self.regions}: choose from 1 to {REGIONS_MAX}, or leave it out")
+        if self.max_replication == math.inf:
+            object.__setattr__(self, "max_replication", None)
+        if self.max_replication is not None and not self.max_replication >= 1:
+            raise InputError(f"max replication is {self.max_replication}: choose 1 or more, or inf")
