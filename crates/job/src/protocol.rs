@@ -66,6 +66,8 @@ pub fn receipt_path(folder: &str, attempt: AttemptId) -> String {
 pub struct Receipt {
     pub task: TaskId,
     pub attempt: AttemptId,
+    /// The assignment's. An output that was wanted and is not in `written` does not exist.
+    pub wanted: Vec<Kind>,
     /// The assignment's.
     pub start: f64,
     /// The name of the node that ran it. Numbers mean nothing to the next coordinator.
