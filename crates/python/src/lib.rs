@@ -1,6 +1,8 @@
 //! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
 
 pub mod call;
+mod certificates;
+mod etcd;
 
 use pyo3::prelude::*;
 
@@ -11,5 +13,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    certificates::register(module)?;
+    etcd::register(module)?;
     Ok(())
 }

@@ -1,0 +1,47 @@
+//! The cluster's own certificate authority.
+//!
+//! Certificates are valid from 1975 to 4096, so that no jump of a clock can stop a job. They are
+//! withdrawn by replacing the authority.
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, Error, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+};
+
+fn authority() -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, "Kestrel cluster authority");
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+fn invalid(error: Error) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
+
+/// A certificate and its key, in PEM.
+#[pyfunction]
+fn new_authority() -> PyResult<(String, String)> {
+    let key = KeyPair::generate().map_err(invalid)?;
+    Ok((authority().self_signed(&key).map_err(invalid)?.pem(), key.serialize_pem()))
+}
+
+/// A certificate for `names` (or addresses), good for clients and servers, and its key, in PEM.
+#[pyfunction]
+fn new_identity(authority_key: &str, names: Vec<String>) -> PyResult<(String, String)> {
+    let issuer = Issuer::new(authority(), KeyPair::from_pem(authority_key).map_err(invalid)?);
+    let mut params = CertificateParams::new(names).map_err(invalid)?;
+    params.distinguished_name.push(DnType::CommonName, "kestrel");
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate().map_err(invalid)?;
+    Ok((params.signed_by(&key, &issuer).map_err(invalid)?.pem(), key.serialize_pem()))
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(new_authority, module)?)?;
+    module.add_function(wrap_pyfunction!(new_identity, module)?)
+}

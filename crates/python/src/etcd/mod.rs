@@ -1,0 +1,267 @@
+//! etcd's client, for `kestrel.cluster.etcd`, which adds retries and gives the tuples names.
+
+mod failover;
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use etcd_client::{
+    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, Error, EventType, GetOptions,
+    Identity, KeyValue, MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
+    WatchStream,
+};
+use failover::{Fault, Members, Route};
+use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::prelude::*;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+/// One thread, which neither the GIL nor a busy store can keep from renewing a lease.
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
+});
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REPLY_BYTES_MAX: usize = 256 << 20;
+
+pyo3::create_exception!(
+    _native,
+    EtcdError,
+    PyException,
+    "Its arguments are the kind of fault and the reason."
+);
+
+impl From<Fault> for PyErr {
+    fn from(fault: Fault) -> Self {
+        EtcdError::new_err(match fault {
+            Fault::Unavailable(reason) => ("unavailable", reason),
+            Fault::Unknown(reason) => ("unknown", reason),
+            Fault::Denied(reason) => ("denied", reason),
+            Fault::Rejected(reason) => ("rejected", reason),
+        })
+    }
+}
+
+/// Key, value, the revisions that created and last changed it, and its lease.
+type Entry = (String, String, i64, i64, i64);
+/// Verb, key, whether the key is a prefix, text and number: a comparison or an operation.
+type Clause = (String, String, bool, String, i64);
+
+fn entry(pair: &KeyValue) -> Entry {
+    let text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    (text(pair.key()), text(pair.value()), pair.create_revision(), pair.mod_revision(), pair.lease())
+}
+
+fn comparison((verb, key, prefix, text, number): Clause) -> PyResult<Compare> {
+    let compare = match verb.as_str() {
+        "created" => Compare::create_revision(key, CompareOp::Equal, number),
+        "exists" => Compare::create_revision(key, CompareOp::Greater, 0),
+        "modified" => Compare::mod_revision(key, CompareOp::Equal, number),
+        "unchanged" => Compare::mod_revision(key, CompareOp::Less, number + 1),
+        "equals" => Compare::value(key, CompareOp::Equal, text),
+        _ => return Err(PyValueError::new_err(format!("{verb} is not a comparison"))),
+    };
+    Ok(if prefix { compare.with_prefix() } else { compare })
+}
+
+fn operation((verb, key, prefix, text, number): Clause) -> PyResult<TxnOp> {
+    let get = if prefix { GetOptions::new().with_prefix() } else { GetOptions::new() };
+    Ok(match verb.as_str() {
+        "put" => TxnOp::put(key, text, Some(PutOptions::new().with_lease(number))),
+        "delete" => TxnOp::delete(key, prefix.then(|| DeleteOptions::new().with_prefix())),
+        "get" => TxnOp::get(key, Some(get.with_min_mod_revision(number))),
+        "keys" => TxnOp::get(key, Some(get.with_min_mod_revision(number).with_keys_only())),
+        _ => return Err(PyValueError::new_err(format!("{verb} is not an operation"))),
+    })
+}
+
+fn all<T>(clauses: Vec<Clause>, convert: fn(Clause) -> PyResult<T>) -> PyResult<Vec<T>> {
+    clauses.into_iter().map(convert).collect()
+}
+
+#[pyclass(frozen)]
+struct EtcdClient(Arc<Members>);
+
+impl EtcdClient {
+    fn send<T: Send, F>(&self, py: Python<'_>, request: impl FnOnce(Client) -> F + Send) -> PyResult<T>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        Ok(py.detach(|| RUNTIME.block_on(self.0.send(REQUEST_TIMEOUT, request)))?.0)
+    }
+}
+
+#[pymethods]
+impl EtcdClient {
+    /// `tls` is the authority, a certificate and its key, in PEM.
+    #[new]
+    fn new(urls: Vec<String>, tls: Option<(String, String, String)>) -> Self {
+        let mut options = ConnectOptions::new().with_require_leader(true);
+        if let Some((authority, certificate, key)) = tls {
+            let trust = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
+            options = options.with_tls(trust.identity(Identity::from_pem(certificate, key)));
+        }
+        Self(Arc::new(Members::new(urls, options)))
+    }
+
+    /// Whether the comparisons held, the revision, and what each read found.
+    fn txn(
+        &self,
+        py: Python<'_>,
+        when: Vec<Clause>,
+        then: Vec<Clause>,
+        otherwise: Vec<Clause>,
+    ) -> PyResult<(bool, i64, Vec<Vec<Entry>>)> {
+        let txn = Txn::new().when(all(when, comparison)?);
+        let txn = txn.and_then(all(then, operation)?).or_else(all(otherwise, operation)?);
+        let reply = self.send(py, |client| async move {
+            client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX).txn(txn).await
+        })?;
+        let reads = reply.op_responses().into_iter().filter_map(|response| match response {
+            TxnOpResponse::Get(found) => Some(found.kvs().iter().map(entry).collect()),
+            _ => None,
+        });
+        Ok((reply.succeeded(), reply.header().map_or(0, |header| header.revision()), reads.collect()))
+    }
+
+    /// Grants a lease, and renews it every `period` seconds until it is lost or dropped.
+    fn lease(&self, py: Python<'_>, seconds: i64, period: f64) -> PyResult<Lease> {
+        let id = self.send(py, |mut client| async move { client.lease_grant(seconds, None).await })?.id();
+        let lost = watch::Sender::new(false);
+        RUNTIME.spawn(renew(self.0.clone(), id, Duration::from_secs_f64(period), lost.clone()));
+        Ok(Lease { id, lost })
+    }
+
+    fn revoke(&self, py: Python<'_>, lease: i64) -> PyResult<()> {
+        self.send(py, |mut client| async move { client.lease_revoke(lease).await.map(drop) })
+    }
+
+    fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
+        let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
+        let open = self.0.send(REQUEST_TIMEOUT, |client| async move {
+            client
+                .watch_client()
+                .max_decoding_message_size(REPLY_BYTES_MAX)
+                .watch(prefix, Some(options))
+                .await
+        });
+        let (stream, route) = py.detach(|| RUNTIME.block_on(open))?;
+        Ok(Watch { members: self.0.clone(), route, stream: Mutex::new(stream) })
+    }
+
+    /// Id, peer address, whether it has ever started, and whether it is a learner, for each member.
+    fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool, bool)>> {
+        let list = self.send(py, |mut client| async move { client.member_list().await })?;
+        let members = list.members().iter();
+        Ok(members
+            .map(|m| (m.id(), m.peer_urls().concat(), !m.client_urls().is_empty(), m.is_learner()))
+            .collect())
+    }
+
+    fn add_learner(&self, py: Python<'_>, peer_url: String) -> PyResult<()> {
+        let options = Some(MemberAddOptions::new().with_is_learner());
+        self.send(py, |mut client| async move { client.member_add([peer_url], options).await.map(drop) })
+    }
+
+    fn promote(&self, py: Python<'_>, id: u64) -> PyResult<()> {
+        self.send(py, |mut client| async move { client.member_promote(id).await.map(drop) })
+    }
+
+    fn remove(&self, py: Python<'_>, id: u64) -> PyResult<()> {
+        self.send(py, |mut client| async move { client.member_remove(id).await.map(drop) })
+    }
+
+    /// The first member's own id, its leader's (0 for none), and its revision. Needs no quorum.
+    fn status(&self, py: Python<'_>, seconds: f64) -> Option<(u64, u64, i64)> {
+        let ask = async { self.0.client(0).await?.status().await };
+        let limited = async { timeout(Duration::from_secs_f64(seconds), ask).await };
+        let status = py.detach(|| RUNTIME.block_on(limited)).ok()?.ok()?;
+        status.header().map(|header| (header.member_id(), status.leader(), header.revision()))
+    }
+}
+
+async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Sender<bool>) {
+    let mut pause = period;
+    while !*lost.borrow() {
+        sleep(pause).await;
+        let renewal = members.send(REQUEST_TIMEOUT, |mut client| async move {
+            match client.lease_keep_alive(id).await {
+                Err(Error::LeaseKeepAliveError(reason)) if reason.contains("not found") => Ok(false),
+                other => other.map(|_| true),
+            }
+        });
+        match renewal.await {
+            Ok((true, _)) => pause = period,
+            Ok((false, _)) => drop(lost.send_replace(true)),
+            // Only etcd may say that a lease is over: without a quorum it expires nothing.
+            Err(_) => pause = period / 8,
+        }
+    }
+}
+
+#[pyclass(frozen)]
+struct Lease {
+    #[pyo3(get)]
+    id: i64,
+    lost: watch::Sender<bool>,
+}
+
+#[pymethods]
+impl Lease {
+    #[getter]
+    fn lost(&self) -> bool {
+        *self.lost.borrow()
+    }
+
+    fn abandon(&self) {
+        self.lost.send_replace(true);
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.abandon();
+    }
+}
+
+#[pyclass(frozen)]
+struct Watch {
+    members: Arc<Members>,
+    route: Route,
+    stream: Mutex<WatchStream>,
+}
+
+#[pymethods]
+impl Watch {
+    /// The next changes, each with whether it is a deletion; none if `seconds` pass first.
+    /// After an error the watch has a gap, and is of no more use.
+    fn next(&self, py: Python<'_>, seconds: f64) -> PyResult<Vec<(bool, Entry)>> {
+        let receive = async {
+            let mut stream = self.stream.lock().await;
+            loop {
+                let reply = stream.message().await?.filter(|reply| !reply.canceled());
+                let reply = reply.ok_or(Fault::Unknown("the watch ended".into()))?;
+                let changes = reply.events().iter();
+                let changes =
+                    changes.filter_map(|e| Some((e.event_type() == EventType::Delete, entry(e.kv()?))));
+                if !reply.events().is_empty() {
+                    return Ok(changes.collect());
+                }
+            }
+        };
+        let wait = async {
+            tokio::select! {
+                changes = receive => changes,
+                () = self.members.deaf(self.route) => Err(Fault::Unknown("its member or leader changed".into())),
+                () = sleep(Duration::from_secs_f64(seconds)) => Ok(Vec::new()),
+            }
+        };
+        Ok(py.detach(|| RUNTIME.block_on(wait))?)
+    }
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("EtcdError", module.py().get_type::<EtcdError>())?;
+    module.add_class::<EtcdClient>()
+}

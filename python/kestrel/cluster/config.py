@@ -1,0 +1,199 @@
+"""`cluster.toml`: the one file that every machine and client of a cluster shares."""
+
+from __future__ import annotations
+
+import json
+import os
+import socket
+import tomllib
+from dataclasses import dataclass, field, fields
+from functools import cached_property
+from pathlib import Path
+
+from kestrel import _native
+from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.secrets import Secrets
+
+FORMAT = 1
+#: A host listens on this many ports, from `Host.port` up; a node on `NODE_PORTS`, from `Node.port`.
+HOST_PORTS = 6
+NODE_PORTS = 2
+#: The first hosts of the file may hold an etcd member or the Ray head. Three do, and the rest stand by.
+CONTROL_HOSTS = 5
+
+
+@dataclass(frozen=True)
+class Host:
+    """A machine: the unit that fails. Two copies of a file never share one."""
+
+    name: str
+    address: str
+    port: int
+    dir: Path
+    #: The lowest and highest port of its Ray workers. (0, 0) lets the system choose.
+    worker_ports: tuple[int, int] = (0, 0)
+
+    etcd_port = property(lambda self: self.port + 1)
+    etcd_peer_port = property(lambda self: self.port + 2)
+    head_port = property(lambda self: self.port + 3)
+    raylet_port = property(lambda self: self.port + 4)
+    object_port = property(lambda self: self.port + 5)
+
+    @cached_property
+    def ip(self) -> str:
+        """etcd and Ray listen on numbers, not on names."""
+        try:
+            return socket.gethostbyname(self.address)
+        except OSError as error:
+            raise ConfigError(f"cannot resolve {self.address}, the address of {self.name}: {error}") from None
+
+
+@dataclass(frozen=True)
+class Node:
+    """A store and a worker, with a folder of their own."""
+
+    name: str
+    host: str
+    address: str
+    port: int
+    dir: Path
+    cores: int
+    memory: int
+
+    metrics_port = property(lambda self: self.port + 1)
+
+    @property
+    def endpoint(self) -> str:
+        """Where its Flight service listens."""
+        return f"{self.address}:{self.port}"
+
+
+@dataclass(frozen=True)
+class Settings:
+    """The top of the file."""
+
+    id: str
+    #: The folder of credentials. Like every path, it may be relative to the file.
+    secrets: str = "secrets"
+    #: Encrypts Ray, which only a cluster on loopback should go without. Flight and etcd always do.
+    ray_tls: bool = True
+    #: Pins each node to its cores, and kills a worker that outgrows its node's memory.
+    confine: bool = False
+    #: Whether a host starts a node again when it dies.
+    restart_nodes: bool = True
+    #: A node that is silent for this long counts as dead.
+    lease_seconds: int = 3
+    #: An etcd member that is silent for this long is replaced on another host.
+    etcd_replace_seconds: int = 60
+    #: A job in which nothing can run for this long fails.
+    stall_seconds: float = 60
+    #: The files of a node that has been away for this long are copied again.
+    repair_after_seconds: float = 10
+    #: How often files are repaired and collected, and how fast each node rereads its disk.
+    upkeep_seconds: float = 2
+    scrub_mib_per_second: float = 8
+    etcd_binary: str = "etcd"
+    #: The user's own etcd. Its credentials are etcd-ca.pem, etcd-cert.pem and etcd-key.pem among the secrets.
+    etcd_endpoints: list[str] = field(default_factory=list)
+    #: The user's own Ray. Its token is ray-token among the secrets.
+    ray_address: str = ""
+
+
+@dataclass(frozen=True)
+class Config:
+    path: Path
+    settings: Settings
+    hosts: dict[str, Host]
+    nodes: dict[str, Node]
+
+    @staticmethod
+    def load(path: str | os.PathLike[str] | None = None) -> Config:
+        """Reads `path` (the file or its folder), or else the file that KESTREL_CLUSTER names."""
+        path = path or os.environ.get("KESTREL_CLUSTER")
+        if not path:
+            raise ConfigError("no cluster is named: pass --cluster FILE, or set KESTREL_CLUSTER=FILE")
+        path = Path(path).absolute()
+        if path.is_dir():
+            path /= "cluster.toml"
+        try:
+            return _parse(path, tomllib.loads(path.read_text()))
+        except OSError as error:
+            remedy = "`kestrel up` or `kestrel init` writes one"
+            raise ConfigError(f"cannot read {path}: {error.strerror}; {remedy}") from None
+        except KeyError as error:
+            raise ConfigError(f"{path} is not a cluster file: {error} is missing") from None
+        except (TypeError, ValueError) as error:
+            raise ConfigError(f"{path} is not a cluster file: {error}") from None
+
+    def save(self) -> None:
+        lines = [f"format = {FORMAT}", *self._lines(self.settings)]
+        for table, records in (("hosts", self.hosts), ("nodes", self.nodes)):
+            for record in records.values():
+                lines += ["", f"[[{table}]]", *self._lines(record)]
+        write_durably(self.path, "\n".join(lines) + "\n")
+
+    def _lines(self, record: Settings | Host | Node) -> list[str]:
+        def plain(value: object) -> object:
+            if not isinstance(value, Path):
+                return value
+            inside = value.is_relative_to(self.path.parent)
+            return str(value.relative_to(self.path.parent) if inside else value)
+
+        values = {each.name: plain(getattr(record, each.name)) for each in fields(record)}
+        return [f"{name} = {json.dumps(value, ensure_ascii=False)}" for name, value in values.items()]
+
+    @cached_property
+    def secrets(self) -> Secrets:
+        return Secrets(self.path.parent / self.settings.secrets)
+
+    def store_client(self) -> _native.StoreClient:
+        secrets = self.secrets
+        return _native.StoreClient(cluster=self.settings.id, token=secrets.token, ca_pem=secrets.authority)
+
+    @property
+    def control_hosts(self) -> list[Host]:
+        return list(self.hosts.values())[:CONTROL_HOSTS]
+
+    def nodes_on(self, host: str) -> list[Node]:
+        return [node for node in self.nodes.values() if node.host == host]
+
+    def host(self, name: str) -> Host:
+        if name not in self.hosts:
+            raise ConfigError(f"{self.path} has no host {name!r}; its first is {next(iter(self.hosts))!r}")
+        return self.hosts[name]
+
+    def node(self, name: str) -> Node:
+        if name not in self.nodes:
+            raise ConfigError(f"{self.path} has no node {name!r}; its first is {next(iter(self.nodes))!r}")
+        return self.nodes[name]
+
+
+def _parse(path: Path, top: dict) -> Config:
+    if (found := top.pop("format")) != FORMAT:
+        raise ConfigError(
+            f"{path} has format {found}, and this Kestrel reads {FORMAT}: install one that matches"
+        )
+    hosts, nodes = {}, {}
+    for kind, records, rows in ((Host, hosts, top.pop("hosts")), (Node, nodes, top.pop("nodes"))):
+        for row in rows:
+            if kind is Node:
+                row.setdefault("address", hosts[row["host"]].address)
+            if row["name"] in records:
+                raise ValueError(f"the name {row['name']!r} is used twice")
+            records[row["name"]] = kind(**{**row, "dir": path.parent / row["dir"]})
+    return Config(path, Settings(**top), hosts, nodes)
+
+
+def write_durably(path: Path, text: str) -> None:
+    """After a power cut, `path` holds all of the old text or all of the new."""
+    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    with open(draft, "w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    draft.replace(path)
+    folder = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(folder)
+    finally:
+        os.close(folder)

@@ -1,0 +1,18 @@
+"""What can go wrong between a process and its cluster."""
+
+from kestrel.errors import AccessDeniedError, InputError, KestrelError, UnavailableError
+
+Unavailable = UnavailableError
+Denied = AccessDeniedError
+
+
+class ConfigError(InputError):
+    """The cluster file or the secrets are missing or wrong."""
+
+
+class Unknown(UnavailableError):
+    """A write went unanswered. It may have taken effect, or may yet: read to find out."""
+
+
+class Rejected(KestrelError):
+    """etcd refused a request for good, as it does one that names an expired lease."""

@@ -1,0 +1,76 @@
+"""Who is alive. A node and its worker each hold one key, under a lease."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from kestrel.cluster.etcd import Entry, Etcd, Mirror
+
+PREFIX = "members/"
+NODES = PREFIX + "nodes/"
+WORKERS = PREFIX + "workers/"
+
+
+class Member(NamedTuple):
+    name: str
+    host: str
+    #: Its Flight service, as address:port.
+    endpoint: str
+    pid: int
+    dir: str
+    cores: int
+    memory: int
+    #: The revision at which it joined, which changes each time that it comes back.
+    incarnation: int
+    #: The name of its warm actor in Ray, never used twice. Empty while it has none.
+    worker: str
+    worker_pid: int
+
+    @property
+    def peer(self) -> tuple[str, str]:
+        """As the store's client names it."""
+        return self.name, self.endpoint
+
+
+def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
+    """The members, from the keys under `PREFIX`."""
+    by_key = {entry.key: entry for entry in entries}
+    found = {}
+    for key, entry in by_key.items():
+        if key.startswith(NODES):
+            name = key.removeprefix(NODES)
+            worker = by_key.get(WORKERS + name)
+            # A worker that outlives its node for a moment is no use to the node's successor.
+            ours = worker and worker.value["incarnation"] == entry.created
+            actor = (worker.value["actor"], worker.value["pid"]) if ours else ("", 0)
+            found[name] = Member(
+                name, **entry.value, incarnation=entry.created, worker=actor[0], worker_pid=actor[1]
+            )
+    return found
+
+
+def members(etcd: Etcd) -> dict[str, Member]:
+    """The nodes that are serving now. One that is still reconciling its disk is not among them."""
+    return assemble(etcd.list(PREFIX, fast=True))
+
+
+class Membership:
+    """The same, kept up to date by a watch. `on_change` is called from another thread."""
+
+    def __init__(self, etcd: Etcd, on_change: Callable[[], None] | None = None) -> None:
+        self._assembled: tuple[object, dict[str, Member]] = (None, {})
+        self._mirror = Mirror(etcd, PREFIX, on_change)
+        self._mirror.wait(timeout=etcd.patience)
+
+    def members(self) -> dict[str, Member]:
+        entries, assembled = self._mirror.entries(), self._assembled
+        if assembled[0] is not entries:
+            assembled = self._assembled = entries, assemble(entries.values())
+        return assembled[1]
+
+    def wait(self, ready: Callable[[dict[str, Member]], object], timeout: float | None = None):
+        return self._mirror.wait(lambda _: ready(self.members()), timeout)
+
+    def close(self) -> None:
+        self._mirror.close()

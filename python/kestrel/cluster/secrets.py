@@ -1,0 +1,76 @@
+"""The cluster's credentials: files in one folder, so that none appears in a log or an argument.
+
+The full credential is `token` (Flight, Ray, HTTP) and `ca-key.pem`, from which each process signs its own
+certificate (etcd, TLS). The read-only credential is a folder with `read-token` and `ca.pem` alone.
+"""
+
+from __future__ import annotations
+
+import os
+from functools import cached_property
+from pathlib import Path
+
+from kestrel import _native
+from kestrel.cluster.errors import ConfigError
+
+#: Every certificate carries this name beside its addresses, so a client may always ask for it.
+SERVER_NAME = "kestrel"
+READ_ONLY_FILES = ("read-token", "ca.pem")
+
+
+class Secrets:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+
+    def generate(self) -> None:
+        certificate, key = _native.new_authority()
+        tokens = {name: os.urandom(32).hex() for name in ("token", "read-token")}
+        for name, text in {**tokens, "ca.pem": certificate, "ca-key.pem": key}.items():
+            write_private(self.folder / name, text, durable=True)
+
+    def read(self, name: str) -> str:
+        try:
+            return (self.folder / name).read_text().strip()
+        except OSError as error:
+            remedy = "copy the cluster's secrets there"
+            raise ConfigError(f"cannot read {self.folder / name}: {error.strerror}; {remedy}") from None
+
+    def has(self, name: str) -> bool:
+        return (self.folder / name).exists()
+
+    @cached_property
+    def read_only(self) -> bool:
+        return not self.has("token") and self.has("read-token")
+
+    @cached_property
+    def token(self) -> str:
+        """The strongest token that this folder holds."""
+        return self.read_token if self.read_only else self.read("token")
+
+    @cached_property
+    def read_token(self) -> str:
+        return self.read("read-token")
+
+    @cached_property
+    def authority(self) -> str:
+        """The certificate, in PEM, that signs all the others."""
+        return self.read("ca.pem")
+
+    def identity(self, *addresses: str) -> tuple[str, str]:
+        """A new certificate and its key, in PEM, for a client or for a server at `addresses`."""
+        names = list(dict.fromkeys([SERVER_NAME, "localhost", "127.0.0.1", *addresses]))
+        try:
+            return _native.new_identity(self.read("ca-key.pem"), names)
+        except ValueError as error:
+            raise ConfigError(f"{self.folder / 'ca-key.pem'} is not the cluster's key: {error}") from None
+
+
+def write_private(path: Path, text: str, *, durable: bool = False) -> None:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+        file.write(text)
+        if durable:
+            file.flush()
+            os.fsync(file.fileno())
+    draft.replace(path)
