@@ -1,0 +1,90 @@
+//! Weighted pivots, which cut space into convex parts: a power diagram.
+
+use std::sync::OnceLock;
+
+use kestrel_search::{Points, squared_distance};
+
+use crate::frame::Frame;
+use crate::lanes::{Columns, Lanes, dot, padded};
+
+/// A point belongs to the pivot with the highest *computed* score, `pivot · local + bias`.
+/// With `bias = −|pivot|² / 2` that is its nearest pivot, rounding apart.
+#[derive(Clone, Debug)]
+pub struct Diagram {
+    pub frame: Frame,
+    /// In local coordinates, row by row.
+    pub pivots: Vec<f32>,
+    pub columns: Columns,
+    /// Minus infinity in the spare lanes.
+    pub biases: Vec<Lanes>,
+    /// Each pivot's length, or a little more.
+    pub lengths: Vec<Lanes>,
+    /// A task needs few rows of this table, so each is made when first asked for.
+    spans: Vec<OnceLock<Vec<Lanes>>>,
+}
+
+/// Added to lengths and errors, to cover all underflow. Its square is still a normal float32.
+pub const TINY: f32 = 1.0 / (1u64 << 60) as f32;
+
+impl Diagram {
+    pub fn new(frame: Frame, pivots: Vec<f32>, biases: &[f32]) -> Self {
+        let dim = frame.centre.len();
+        assert_eq!(pivots.len(), biases.len() * dim);
+        Self {
+            columns: Columns::from_rows(dim, &pivots),
+            biases: padded(biases.iter().copied(), f32::NEG_INFINITY),
+            lengths: padded(pivots.chunks_exact(dim).map(length_above), 0.0),
+            spans: vec![OnceLock::new(); biases.len()],
+            frame,
+            pivots,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.spans.len()
+    }
+
+    #[inline(always)]
+    pub fn pivot(&self, index: usize) -> &[f32] {
+        let dim = self.frame.centre.len();
+        &self.pivots[index * dim..][..dim]
+    }
+
+    /// The pivot of each of these rows.
+    pub fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
+        let mut chosen = Vec::with_capacity(rows.len());
+        for rows in rows.chunks(128) {
+            let local = Columns::from_rows(points.dim, &self.frame.place_rows(points, rows));
+            chosen.extend(local.podiums(&self.columns, &self.biases).iter().map(|podium| podium.first));
+        }
+        chosen
+    }
+
+    /// The distance from pivot `from` to every pivot, or a little more. Never zero.
+    #[inline(always)]
+    pub fn spans(&self, from: usize) -> &[Lanes] {
+        self.spans[from].get_or_init(|| {
+            let span = |to| squared_distance(self.pivot(from), self.pivot(to)).sqrt() as f32;
+            padded((0..self.len()).map(|to| span(to).next_up() + TINY), 1.0)
+        })
+    }
+}
+
+/// The relative error of any float32 dot product of this length, of inputs that were themselves
+/// rounded, is below `(dim + 4) × 2⁻²⁴`. This is over twice that, and the excess covers the few
+/// roundings in each formula that uses it.
+#[inline(always)]
+pub fn slack(dim: usize) -> f32 {
+    (dim + 16) as f32 * f32::EPSILON
+}
+
+/// At least the length of `vector`. Squares lost to underflow total under 2⁻¹³⁹, which `TINY` covers.
+#[inline(always)]
+pub fn length_above(vector: &[f32]) -> f32 {
+    dot(vector, vector).sqrt() * (1.0 + slack(vector.len())) + TINY
+}
+
+/// The biases that make a plain Voronoi diagram.
+pub fn voronoi_biases(dim: usize, pivots: &[f32]) -> Vec<f32> {
+    pivots.chunks_exact(dim).map(|pivot| -0.5 * dot(pivot, pivot)).collect()
+}

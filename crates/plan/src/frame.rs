@@ -1,0 +1,53 @@
+//! Local coordinates, in which float32 suffices whatever the offset and scale of the data.
+
+use kestrel_search::{Points, squared_distance};
+
+use crate::lanes::vectorized;
+use crate::stats::median;
+
+/// Local coordinates are clamped here, so that no sum of 1,024 products of two can overflow.
+pub const COORDINATE_MAX: f64 = (1u64 << 40) as f64;
+
+/// The map `x ↦ (x − centre) × scale`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Frame {
+    pub centre: Vec<f32>,
+    pub scale: f64,
+}
+
+impl Frame {
+    /// Puts the bulk of these rows about 1 from the origin. A minority of far rows has no say.
+    pub fn around(points: &Points, rows: &[u32]) -> Self {
+        let few: Vec<&[f32]> =
+            rows.iter().step_by(rows.len() / 128 + 1).map(|&row| points.vector(row as usize)).collect();
+        let centre: Vec<f32> = (0..points.dim)
+            .map(|axis| median(few.iter().map(|vector| f64::from(vector[axis]))).unwrap_or(0.0) as f32)
+            .collect();
+        let squares = few.iter().map(|vector| squared_distance(vector, &centre));
+        let scale = median(squares.filter(|&square| square > 0.0)).map_or(1.0, |square| 1.0 / square.sqrt());
+        Self { centre, scale }
+    }
+
+    /// Unless clamped, each coordinate is within 2⁻²³ of its exact value relatively, or 2⁻¹⁴⁹ absolutely.
+    #[inline(always)]
+    pub fn place(&self, vector: &[f32], local: &mut [f32]) {
+        for ((local, &value), &centre) in local.iter_mut().zip(vector).zip(&self.centre) {
+            let exact = (f64::from(value) - f64::from(centre)) * self.scale;
+            *local = exact.clamp(-COORDINATE_MAX, COORDINATE_MAX) as f32;
+        }
+    }
+
+    /// The local coordinates of these rows, row by row.
+    pub fn place_rows(&self, points: &Points, rows: &[u32]) -> Vec<f32> {
+        let mut local = vec![0.0; rows.len() * points.dim];
+        vectorized(
+            #[inline(always)]
+            || {
+                for (local, &row) in local.chunks_exact_mut(points.dim).zip(rows) {
+                    self.place(points.vector(row as usize), local);
+                }
+            },
+        );
+        local
+    }
+}
