@@ -1,0 +1,75 @@
+"""Where the catalog lives in etcd.
+
+Files belong to *folders*. A folder's name is used once, by one upload or one attempt at a job, and
+it only ever moves forward:
+
+    open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (neither exists)
+
+    writing/FOLDER              who may still add files; put before the first byte is stored
+    manifests/FOLDER            the durable files and where they were first put; never changes
+    copies/FOLDER/FILE          where one file is now, if repair has moved it
+    datasets/DATASET            its dimension, and the ring slots that dropped batches had
+    batches/DATASET/BATCH       an acknowledged batch
+    contents/DATASET/DIGEST     the name of the batch that holds these very points
+    dropped/DATASET/FOLDER      a dropped batch, for as long as an older pin needs it
+    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created
+    results/JOB                 a committed job; readers look at nothing else of it
+    reports/JOB                 its _report.json
+    draining/NODE               the node is to hand over its files
+"""
+
+WRITING = "writing/"
+MANIFESTS = "manifests/"
+COPIES = "copies/"
+DATASETS = "datasets/"
+BATCHES = "batches/"
+CONTENTS = "contents/"
+DROPPED = "dropped/"
+PINS = "pins/"
+RESULTS = "results/"
+REPORTS = "reports/"
+DRAINING = "draining/"
+
+
+def writing(folder: str) -> str:
+    return WRITING + folder
+
+
+def manifest(folder: str) -> str:
+    return MANIFESTS + folder
+
+
+def copies(folder: str, file: str = "") -> str:
+    return f"{COPIES}{folder}/{file}"
+
+
+def dataset(name: str) -> str:
+    return DATASETS + name
+
+
+def batch(dataset: str, name: str = "") -> str:
+    return f"{BATCHES}{dataset}/{name}"
+
+
+def content(dataset: str, digest: str = "") -> str:
+    return f"{CONTENTS}{dataset}/{digest}"
+
+
+def dropped(dataset: str, folder: str = "") -> str:
+    return f"{DROPPED}{dataset}/{folder}"
+
+
+def pin(dataset: str, job: str = "") -> str:
+    return f"{PINS}{dataset}/{job}"
+
+
+def result(job: str) -> str:
+    return RESULTS + job
+
+
+def report(job: str) -> str:
+    return REPORTS + job
+
+
+def draining(node: str) -> str:
+    return DRAINING + node

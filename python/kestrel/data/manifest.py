@@ -1,0 +1,135 @@
+"""The records that the catalog keeps in etcd, and their encodings."""
+
+import base64
+import json
+import zlib
+from collections.abc import Iterable
+from dataclasses import asdict, dataclass
+from typing import NamedTuple, Self
+
+from kestrel.errors import KestrelError
+
+#: Copies of every durable file, each on a host of its own.
+COPY_COUNT = 2
+
+FORMAT_VERSION = 1
+
+
+class DurableFile(NamedTuple):
+    """A file that cannot be recomputed, and the nodes that hold it."""
+
+    name: str
+    size: int
+    checksum: str
+    rows: int
+    nodes: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """The durable files of a sealed folder."""
+
+    #: What the folder is to a user, such as "batch monday of dataset cards".
+    owner: str
+    files: list[DurableFile]
+
+    def encode(self) -> dict:
+        # Column by column, the names and nodes compress to little beside the checksums.
+        columns = json.dumps(list(zip(*self.files, strict=True)), separators=(",", ":"))
+        packed = base64.b64encode(zlib.compress(columns.encode(), 3)).decode()
+        return {"version": FORMAT_VERSION, "owner": self.owner, "files": packed}
+
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        body = _checked(value)
+        columns = json.loads(zlib.decompress(base64.b64decode(body["files"])))
+        files = [DurableFile(*head, tuple(nodes)) for *head, nodes in zip(*columns, strict=True)]
+        return cls(body["owner"], files)
+
+
+class _Record:
+    def encode(self) -> dict:
+        return {"version": FORMAT_VERSION, **asdict(self)}
+
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        fields = _checked(value)
+        return cls(**{name: tuple(v) if isinstance(v, list) else v for name, v in fields.items()})
+
+
+@dataclass(frozen=True)
+class Batch(_Record):
+    """The points of one acknowledged `ingest`."""
+
+    name: str
+    folder: str
+    points: int
+    dim: int
+    shards: int
+    size: int
+    #: Of all rows, whatever their order or files.
+    digest: str
+    #: The client's clock, for people to read. Nothing is decided by it.
+    ingested_at: str
+    #: The revision at which it was acknowledged. Stored only once it is dropped.
+    added: int = 0
+
+
+@dataclass(frozen=True)
+class Result(_Record):
+    """A committed job, as readers see it."""
+
+    job: str
+    dataset: str
+    folder: str
+    points: int
+    k: int
+    snapshot_revision: int
+
+
+@dataclass(frozen=True)
+class Copies(_Record):
+    """Where a file is, once that differs from its manifest."""
+
+    nodes: tuple[str, ...]
+    #: Nodes that may be unlinking their copy right now. None may be given a new one.
+    leaving: tuple[str, ...] = ()
+
+
+class Shard(NamedTuple):
+    batch: str
+    folder: str
+    file: DurableFile
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """A dataset at one revision. A shard's index in a job is its position in `shards`."""
+
+    dataset: str
+    revision: int
+    batches: list[Batch]
+    shards: list[Shard]
+
+    @property
+    def dim(self) -> int:
+        return self.batches[0].dim
+
+    @property
+    def points(self) -> int:
+        return sum(batch.points for batch in self.batches)
+
+
+def with_current_copies(files: Iterable[DurableFile], moved: dict[str, Copies]) -> list[DurableFile]:
+    return [file._replace(nodes=moved[file.name].nodes) if file.name in moved else file for file in files]
+
+
+def _checked(value: dict) -> dict:
+    fields = dict(value)
+    version = fields.pop("version")
+    if version != FORMAT_VERSION:
+        raise KestrelError(
+            f"the catalog holds a record of format {version}, and this Kestrel reads format "
+            f"{FORMAT_VERSION}; install the version that the cluster runs"
+        )
+    return fields
