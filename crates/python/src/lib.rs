@@ -1,8 +1,9 @@
 //! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
 
-pub mod call;
+mod call;
 mod certificates;
 mod etcd;
+mod input;
 
 use pyo3::prelude::*;
 
@@ -15,5 +16,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     certificates::register(module)?;
     etcd::register(module)?;
+    input::register(module)?;
     Ok(())
 }

@@ -1,1 +1,13 @@
 //! Parquet and .npy in, Parquet out.
+//!
+//! The `parquet` crate handles footers, page headers, codecs and uncommon encodings. The levels of
+//! list columns are checked and written here instead, a run at a time: every list has the same
+//! length, and going value by value would cost as much as a tenth of a whole job.
+
+mod error;
+mod read;
+mod write;
+
+pub use error::{Problem, TableError};
+pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard};
+pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard};

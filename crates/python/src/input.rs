@@ -1,0 +1,100 @@
+//! Input files and arrays: opened, validated, and cut into shards.
+
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+
+use kestrel_tables::{Float, InputOptions, Problem, TableError};
+use kestrel_task::TaskError;
+use pyo3::buffer::PyBuffer;
+use pyo3::exceptions::PyIndexError;
+use pyo3::prelude::*;
+use pyo3::types::PyBytes;
+
+use crate::call::{Failure, interruptible};
+
+impl From<TableError> for Failure {
+    fn from(error: TableError) -> Self {
+        Self::new(
+            if matches!(error.problem, Problem::Missing) { "NotFoundError" } else { "InputError" },
+            error,
+        )
+    }
+}
+
+/// The rows of some Parquet or .npy files, or of an array. See `kestrel.inputs`.
+#[pyclass(frozen, module = "kestrel._native")]
+pub struct Input(pub kestrel_tables::Input);
+
+#[pymethods]
+impl Input {
+    #[staticmethod]
+    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0))]
+    fn open(
+        py: Python<'_>,
+        paths: Vec<PathBuf>,
+        id_column: String,
+        vector_column: String,
+        round_float64: bool,
+        first_id: u64,
+    ) -> PyResult<Self> {
+        let options = InputOptions { id_column, vector_column, round_float64, first_id };
+        interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
+    }
+
+    /// Copies `values`, the bytes of a row-major matrix, and `ids`.
+    #[staticmethod]
+    fn from_memory(
+        py: Python<'_>,
+        values: PyBuffer<u8>,
+        dim: usize,
+        is_float64: bool,
+        ids: Option<PyBuffer<u64>>,
+        round_float64: bool,
+    ) -> PyResult<Self> {
+        let (values, ids) = (values.to_vec(py)?, ids.map(|ids| ids.to_vec(py)).transpose()?);
+        let float = if is_float64 { Float::F64 } else { Float::F32 };
+        let options = InputOptions { round_float64, ..InputOptions::default() };
+        Ok(Self(
+            kestrel_tables::Input::from_memory(dim, float, values, ids, &options).map_err(Failure::from)?,
+        ))
+    }
+
+    #[getter]
+    fn rows(&self) -> u64 {
+        self.0.rows()
+    }
+
+    #[getter]
+    fn dim(&self) -> usize {
+        self.0.dim()
+    }
+
+    /// The most rows that a shard should have.
+    #[getter]
+    fn shard_rows(&self) -> u64 {
+        self.0.shard_rows_max()
+    }
+
+    /// Checks every row, and that no id repeats. Returns a digest of the rows that ignores their order.
+    fn validate(&self, py: Python<'_>) -> PyResult<String> {
+        interruptible(py, |cancelled| {
+            let digest =
+                self.0.validate(&|| cancelled.load(Ordering::Relaxed))?.ok_or(TaskError::Cancelled)?;
+            Ok(format!("{digest:032x}"))
+        })
+    }
+
+    /// The rows from `start` up to `stop`, in the form in which a cluster stores them.
+    fn shard<'py>(&self, py: Python<'py>, start: u64, stop: u64) -> PyResult<Bound<'py, PyBytes>> {
+        if start >= stop || stop > self.0.rows() {
+            return Err(PyIndexError::new_err(format!("rows {start} to {stop} of {}", self.0.rows())));
+        }
+        let shard =
+            py.detach(|| self.0.read(start..stop).map(|points| kestrel_tables::encode_shard(&points)));
+        Ok(PyBytes::new(py, &shard.map_err(Failure::from)?))
+    }
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<Input>()
+}

@@ -1,0 +1,112 @@
+//! What can be wrong with input, each worded as one line with its remedy.
+
+use std::cell::Cell;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::Once;
+
+use kestrel_task::TaskError;
+use parquet::errors::ParquetError;
+
+use crate::DIM_MAX;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{file}: {problem}")]
+pub struct TableError {
+    pub file: String,
+    pub problem: Problem,
+}
+
+/// Rows count from 0 within their file.
+#[derive(Debug, thiserror::Error)]
+pub enum Problem {
+    #[error("no such file or folder; check the path")]
+    Missing,
+    #[error("cannot be read ({0}); check the path and its permissions")]
+    Unreadable(std::io::Error),
+    #[error("holds no .parquet or .npy files; name the files themselves, or another folder")]
+    NoFiles,
+    #[error("has no rows; give at least one point")]
+    NoRows,
+    #[error("is truncated, damaged, or neither Parquet nor .npy ({0}); write or copy it again")]
+    Damaged(String),
+    #[error("has no column \"{name}\", only {found}; name the right one with --{role}-column")]
+    NoColumn { role: &'static str, name: String, found: String },
+    #[error("column \"{0}\" does not hold integers; ids must be uint64, or int64 and not negative")]
+    IdType(String),
+    #[error("column \"{0}\" is not a list of float32 or float64; cast it to list<float32>")]
+    VectorType(String),
+    #[error("holds {0}; save a two-dimensional array of float32, one row for each point")]
+    ArrayType(String),
+    #[error("has vectors of {0} dimensions; from 1 to {DIM_MAX} are supported")]
+    Dimension(u64),
+    #[error("row {row} has {found} values, but the first vector has {dim}; give all the same dimension")]
+    Ragged { row: u64, found: String, dim: usize },
+    #[error("row {0} has a null id; drop the row or give it an id")]
+    NullId(u64),
+    #[error("row {0} has a vector that is null, is empty or holds a null; drop the row or fill it in")]
+    NullVector(u64),
+    #[error("row {row} has the negative id {id}; ids must be from 0 to 2^64 - 1")]
+    NegativeId { row: u64, id: i64 },
+    #[error("row {row} (id {id}) holds {value}; drop the row or replace the value with a finite one")]
+    NotFinite { row: u64, id: u64, value: f64 },
+    #[error("row {row} (id {id}) holds {value:e}, too large for float32; scale the vectors down")]
+    TooLarge { row: u64, id: u64, value: f64 },
+    #[error(
+        "row {row} (id {id}) holds the float64 {value:?}, which float32 cannot hold exactly; \
+         cast to float32, or allow rounding with --round-float64 (in Python, round_float64=True)"
+    )]
+    Inexact { row: u64, id: u64, value: f64 },
+    #[error("row {row} repeats id {id}, from row {first_row} of {first_file}; give each point its own id")]
+    RepeatedId { row: u64, id: u64, first_row: u64, first_file: String },
+}
+
+impl Problem {
+    pub(crate) fn damaged(reason: impl ToString) -> Self {
+        Self::Damaged(reason.to_string())
+    }
+
+    pub(crate) fn in_file(self, file: impl ToString) -> TableError {
+        TableError { file: file.to_string(), problem: self }
+    }
+}
+
+impl From<std::io::Error> for Problem {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::NotFound => Self::Missing,
+            _ if error.raw_os_error().is_some() => Self::Unreadable(error),
+            _ => Self::damaged(error),
+        }
+    }
+}
+
+impl From<ParquetError> for Problem {
+    fn from(error: ParquetError) -> Self {
+        Self::damaged(error)
+    }
+}
+
+impl From<TableError> for TaskError {
+    fn from(error: TableError) -> Self {
+        TaskError::BadInput(error.to_string())
+    }
+}
+
+/// Runs a parser over outside bytes. Some decoders of the `parquet` crate panic on a damaged page;
+/// that is a fault of the file, so it is reported as one and nothing is printed.
+pub(crate) fn distrusting<T>(parse: impl FnOnce() -> Result<T, Problem>) -> Result<T, Problem> {
+    thread_local!(static IS_PARSING: Cell<bool> = const { Cell::new(false) });
+    static QUIET_HOOK: Once = Once::new();
+    QUIET_HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !IS_PARSING.get() {
+                report(panic);
+            }
+        }));
+    });
+    let was_parsing = IS_PARSING.replace(true);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(parse));
+    IS_PARSING.set(was_parsing);
+    outcome.unwrap_or_else(|_| Err(Problem::damaged("it cannot be decoded")))
+}

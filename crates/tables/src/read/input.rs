@@ -1,0 +1,235 @@
+//! All the files of an input, as one sequence of rows.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use kestrel_search::Points;
+use rayon::prelude::*;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::array::Array;
+use super::table::{Origin, Table};
+use super::{Float, InputOptions, overlap};
+use crate::error::distrusting;
+use crate::{Problem, TableError};
+
+/// 512k rows of 24 dimensions.
+const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
+
+/// Opening checks what headers and footers can show. Each read checks the rows that it returns.
+pub struct Input {
+    /// Those that have rows.
+    parts: Vec<Part>,
+    dim: usize,
+    options: InputOptions,
+}
+
+struct Part {
+    name: String,
+    /// Numbered across the whole input.
+    rows: Range<u64>,
+    source: Source,
+}
+
+enum Source {
+    Table(Table),
+    Array(Array),
+}
+
+impl Source {
+    fn open(path: &Path, options: &InputOptions) -> Result<Self, Problem> {
+        let mut magic = Vec::new();
+        File::open(path)?.take(6).read_to_end(&mut magic)?;
+        Ok(match &magic[..] {
+            b"\x93NUMPY" => Self::Array(Array::open_npy(path)?),
+            _ => Self::Table(Table::open(Origin::File(path.into()), options)?),
+        })
+    }
+
+    fn rows(&self) -> u64 {
+        match self {
+            Self::Table(table) => table.rows(),
+            Self::Array(array) => array.rows,
+        }
+    }
+
+    fn first_dim(&self) -> Result<usize, Problem> {
+        match self {
+            Self::Table(table) => table.first_dim(),
+            Self::Array(array) => Ok(array.dim),
+        }
+    }
+
+    fn check_dim(&self, dim: usize) -> Result<(), Problem> {
+        match self {
+            Self::Table(table) => table.check_dim(dim),
+            Self::Array(array) if array.dim == dim => Ok(()),
+            Self::Array(array) => Err(Problem::Ragged { row: 0, found: array.dim.to_string(), dim }),
+        }
+    }
+}
+
+impl Input {
+    /// A folder stands for the .parquet and .npy files under it, in the order of their paths.
+    /// Names in it that start with `_` or `.` are skipped, as Arrow and Spark do.
+    pub fn open(paths: &[PathBuf], options: &InputOptions) -> Result<Self, TableError> {
+        let mut files = Vec::new();
+        for path in paths {
+            let before = files.len();
+            list_files(path, &mut files)?;
+            if files.len() == before {
+                return Err(Problem::NoFiles.in_file(path.display()));
+            }
+        }
+        let open = |path: &PathBuf| match distrusting(|| Source::open(path, options)) {
+            Ok(source) => Ok((path.display().to_string(), source)),
+            Err(problem) => Err(problem.in_file(path.display())),
+        };
+        let sources = files.iter().map(open).collect::<Result<_, _>>()?;
+        let names: Vec<_> = paths.iter().map(|path| path.display().to_string()).collect();
+        Self::new(&names.join(", "), sources, options)
+    }
+
+    /// `values` is a row-major matrix of little-endian floats. Without `ids`, its rows are numbered.
+    pub fn from_memory(
+        dim: usize,
+        float: Float,
+        values: Vec<u8>,
+        ids: Option<Vec<u64>>,
+        options: &InputOptions,
+    ) -> Result<Self, TableError> {
+        let name = "the input";
+        let array = Array::in_memory(dim, float, values, ids).map_err(|problem| problem.in_file(name))?;
+        Self::new(name, vec![(name.into(), Source::Array(array))], options)
+    }
+
+    fn new(name: &str, sources: Vec<(String, Source)>, options: &InputOptions) -> Result<Self, TableError> {
+        let mut parts: Vec<Part> = Vec::new();
+        for (name, source) in sources.into_iter().filter(|(_, source)| source.rows() > 0) {
+            let start = parts.last().map_or(0, |part| part.rows.end);
+            parts.push(Part { name, rows: start..start + source.rows(), source });
+        }
+        let dim = parts.first().ok_or_else(|| Problem::NoRows.in_file(name))?.parse(Source::first_dim)?;
+        parts.iter().try_for_each(|part| part.parse(|source| source.check_dim(dim)))?;
+        Ok(Self { parts, dim, options: options.clone() })
+    }
+
+    pub fn dim(&self) -> usize {
+        self.dim
+    }
+
+    /// At least one.
+    pub fn rows(&self) -> u64 {
+        self.parts.last().map_or(0, |part| part.rows.end)
+    }
+
+    /// The most rows that a shard should have. Below 24 dimensions, what a task keeps for each row
+    /// outweighs the row itself.
+    pub fn shard_rows_max(&self) -> u64 {
+        (SHARD_BYTES_MAX / (8 + 4 * self.dim.max(24))) as u64
+    }
+
+    /// Cuts the rows into `count` ranges of nearly one size.
+    pub fn cut(&self, count: u64) -> Vec<Range<u64>> {
+        let edge = |index| (u128::from(self.rows()) * u128::from(index) / u128::from(count)) as u64;
+        (0..count).map(|index| edge(index)..edge(index + 1)).collect()
+    }
+
+    pub fn read(&self, rows: Range<u64>) -> Result<Points, TableError> {
+        assert!(rows.start <= rows.end && rows.end <= self.rows(), "rows {rows:?} of {}", self.rows());
+        let mut points = Points::with_capacity(self.dim, (rows.end - rows.start) as usize);
+        let InputOptions { round_float64, first_id, .. } = self.options;
+        for part in
+            self.parts[self.part_of(rows.start)..].iter().take_while(|part| part.rows.start < rows.end)
+        {
+            let wanted = overlap(&rows, part.rows.start, part.source.rows());
+            part.parse(|source| match source {
+                Source::Table(table) => table.read(wanted, round_float64, &mut points),
+                Source::Array(array) => {
+                    array.read(wanted, first_id.wrapping_add(part.rows.start), round_float64, &mut points)
+                }
+            })?;
+        }
+        Ok(points)
+    }
+
+    fn part_of(&self, row: u64) -> usize {
+        self.parts.partition_point(|part| part.rows.end <= row)
+    }
+
+    /// Reads every row and looks for a repeated id, which takes 8 bytes of memory for each.
+    /// Returns a digest of the rows that ignores their order, or `None` if `cancelled` came true.
+    pub fn validate(&self, cancelled: &(dyn Fn() -> bool + Sync)) -> Result<Option<u128>, TableError> {
+        let pieces = self.cut(self.rows().div_ceil(self.shard_rows_max() / 8));
+        let (digest, ids) = (Mutex::new(0u128), Mutex::new(Vec::new()));
+        let failure = pieces.par_iter().filter(|_| !cancelled()).find_map_first(|rows| {
+            let points = match self.read(rows.clone()) {
+                Ok(points) => points,
+                Err(error) => return Some(error),
+            };
+            let hash = |row| xxh3_128_with_seed(bytemuck::cast_slice(points.vector(row)), points.ids[row]);
+            let sum = (0..points.len()).map(hash).fold(0, u128::wrapping_add);
+            let mut digest = digest.lock().unwrap();
+            *digest = digest.wrapping_add(sum);
+            ids.lock().unwrap().extend(points.ids);
+            None
+        });
+        failure.map_or(Ok(()), Err)?;
+        if cancelled() {
+            return Ok(None);
+        }
+        let mut ids: Vec<u64> = ids.into_inner().unwrap();
+        ids.par_sort_unstable();
+        match ids.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => Err(self.repeated_id(pair[0], &pieces)),
+            None => Ok(Some(digest.into_inner().unwrap())),
+        }
+    }
+
+    /// Words the error for an id that appears twice within `ranges`, which ascend and do not overlap.
+    pub fn repeated_id(&self, id: u64, ranges: &[Range<u64>]) -> TableError {
+        let mut places = Vec::new();
+        for rows in ranges {
+            let ids = match self.read(rows.clone()) {
+                Ok(points) => points.ids,
+                Err(error) => return error,
+            };
+            for (row, _) in rows.clone().zip(ids).filter(|&(_, other)| other == id).take(2) {
+                let part = &self.parts[self.part_of(row)];
+                places.push((&part.name, row - part.rows.start));
+            }
+            if let [(first_file, first_row), (file, row), ..] = places[..] {
+                return Problem::RepeatedId { row, id, first_row, first_file: first_file.clone() }
+                    .in_file(file);
+            }
+        }
+        Problem::damaged("it changed while it was read").in_file("the input")
+    }
+}
+
+impl Part {
+    fn parse<T>(&self, parse: impl FnOnce(&Source) -> Result<T, Problem>) -> Result<T, TableError> {
+        distrusting(|| parse(&self.source)).map_err(|problem| problem.in_file(&self.name))
+    }
+}
+
+fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<(), TableError> {
+    if !path.is_dir() {
+        files.push(path.into());
+        return Ok(());
+    }
+    let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let mut entries = entries.map_err(|error| Problem::from(error).in_file(path.display()))?;
+    entries.retain(|entry| !matches!(entry.file_name().as_encoded_bytes(), [b'_' | b'.', ..]));
+    entries.sort_by_key(fs::DirEntry::file_name);
+    for path in entries.iter().map(fs::DirEntry::path) {
+        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
+        if path.is_dir() || ["parquet", "parq", "pq", "npy"].iter().any(|known| extension == *known) {
+            list_files(&path, files)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Validated points, from any range of rows of any number of files.
+
+mod array;
+mod column;
+mod input;
+mod levels;
+mod table;
+mod values;
+
+use bytes::Bytes;
+use kestrel_search::Points;
+
+pub use input::Input;
+pub use values::Float;
+
+use crate::TableError;
+use crate::error::distrusting;
+use table::{Origin, Table};
+
+pub const DIM_MAX: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct InputOptions {
+    pub id_column: String,
+    pub vector_column: String,
+    /// Whether float64 may be rounded where that changes it.
+    pub round_float64: bool,
+    /// Arrays have no ids, so their rows are numbered, across all files, starting here.
+    pub first_id: u64,
+}
+
+impl Default for InputOptions {
+    fn default() -> Self {
+        Self { id_column: "id".into(), vector_column: "vector".into(), round_float64: false, first_id: 0 }
+    }
+}
+
+/// The inverse of [`crate::encode_shard`].
+pub fn decode_shard(bytes: Bytes) -> Result<Points, TableError> {
+    distrusting(|| {
+        // A shard is not compressed, so its size bounds what a damaged footer can make us allocate.
+        let values_max = bytes.len() as u64 / 4;
+        let table = Table::open(Origin::Memory(bytes), &InputOptions::default())?;
+        let dim = table.first_dim()?;
+        table.check_dim(dim)?;
+        if table.rows() * dim as u64 > values_max {
+            return Err(crate::Problem::damaged("it claims more rows than it has room for"));
+        }
+        let mut points = Points::with_capacity(dim, table.rows() as usize);
+        table.read(0..table.rows(), false, &mut points)?;
+        Ok(points)
+    })
+    .map_err(|problem| problem.in_file("a shard"))
+}
+
+/// The part of `wanted` that falls among `count` rows starting at `first`, counted from `first`.
+fn overlap(wanted: &std::ops::Range<u64>, first: u64, count: u64) -> std::ops::Range<u64> {
+    let within = |row: u64| row.saturating_sub(first).min(count);
+    within(wanted.start)..within(wanted.end)
+}

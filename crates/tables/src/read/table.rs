@@ -1,0 +1,191 @@
+//! A Parquet file with a column of ids and a column of vectors.
+
+use std::fs::File;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_search::Points;
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
+use parquet::column::page::PageReader;
+use parquet::column::reader::{ColumnReader, ColumnReaderImpl, get_column_reader};
+use parquet::data_type::DataType;
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
+use parquet::file::serialized_reader::SerializedPageReader;
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+
+use super::column::Column;
+use super::values::{Coordinates, Float};
+use super::{DIM_MAX, InputOptions, overlap};
+use crate::Problem;
+
+/// A file is opened anew for each read, since an input may have more files than a process may hold.
+pub(super) enum Origin {
+    File(PathBuf),
+    Memory(Bytes),
+}
+
+impl Origin {
+    pub fn pages(&self, chunk: &ColumnChunkMetaData) -> Result<Box<dyn PageReader>, Problem> {
+        Ok(match self {
+            Self::File(path) => {
+                Box::new(SerializedPageReader::new(Arc::new(File::open(path)?), chunk, 0, None)?)
+            }
+            Self::Memory(bytes) => {
+                Box::new(SerializedPageReader::new(Arc::new(bytes.clone()), chunk, 0, None)?)
+            }
+        })
+    }
+}
+
+pub(super) struct Table {
+    origin: Origin,
+    /// Those that have rows.
+    groups: Vec<Group>,
+    are_ids_signed: bool,
+    float: Float,
+}
+
+struct Group {
+    rows: Range<u64>,
+    ids: ColumnChunkMetaData,
+    vectors: ColumnChunkMetaData,
+}
+
+impl Table {
+    pub fn open(origin: Origin, options: &InputOptions) -> Result<Self, Problem> {
+        let metadata = match &origin {
+            Origin::File(path) => ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?)?,
+            Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
+        };
+        let schema = metadata.file_metadata().schema_descr();
+        let (ids, are_ids_signed) = only_leaf(schema, "id", &options.id_column)?
+            .and_then(|leaf| Some((leaf, is_signed_integer(&schema.column(leaf))?)))
+            .ok_or_else(|| Problem::IdType(options.id_column.clone()))?;
+        let (vectors, float) = only_leaf(schema, "vector", &options.vector_column)?
+            .and_then(|leaf| Some((leaf, float_of_list(&schema.column(leaf))?)))
+            .ok_or_else(|| Problem::VectorType(options.vector_column.clone()))?;
+
+        let (mut groups, mut rows) = (Vec::new(), 0);
+        for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
+            let count =
+                u32::try_from(group.num_rows()).map_err(|_| Problem::damaged("a bad count of rows"))?;
+            let (ids, vectors) = (group.column(ids).clone(), group.column(vectors).clone());
+            groups.push(Group { rows: rows..rows + u64::from(count), ids, vectors });
+            rows += u64::from(count);
+        }
+        if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
+            return Err(Problem::damaged("its row groups do not add up"));
+        }
+        Ok(Self { origin, groups, are_ids_signed, float })
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.groups.last().map_or(0, |group| group.rows.end)
+    }
+
+    /// The length of the first vector.
+    pub fn first_dim(&self) -> Result<usize, Problem> {
+        fn first_length<T: DataType>(mut reader: ColumnReaderImpl<T>) -> Result<usize, Problem> {
+            let (mut definitions, mut repetitions) = (Vec::new(), Vec::new());
+            match reader.read_records(1, Some(&mut definitions), Some(&mut repetitions), &mut Vec::new())? {
+                (_, values, entries) if values < entries => Err(Problem::NullVector(0)),
+                (_, values @ 1..=DIM_MAX, _) => Ok(values),
+                (_, values, _) => Err(Problem::Dimension(values as u64)),
+            }
+        }
+        let chunk = &self.groups.first().ok_or(Problem::NoRows)?.vectors;
+        match get_column_reader(chunk.column_descr_ptr(), self.origin.pages(chunk)?) {
+            ColumnReader::FloatColumnReader(reader) => first_length(reader),
+            ColumnReader::DoubleColumnReader(reader) => first_length(reader),
+            _ => unreachable!("the column's type was checked"),
+        }
+    }
+
+    /// Must pass before [`Self::read`]. It catches nearly every ragged file from the footer alone.
+    pub fn check_dim(&self, dim: usize) -> Result<(), Problem> {
+        self.groups
+            .iter()
+            .flat_map(|group| self.columns(group, dim))
+            .try_for_each(|column| column.check_size())
+    }
+
+    fn columns<'a>(&'a self, group: &'a Group, dim: usize) -> [Column<'a>; 2] {
+        [(&group.ids, 1), (&group.vectors, dim)].map(|(chunk, length)| Column {
+            origin: &self.origin,
+            chunk,
+            rows: group.rows.clone(),
+            length,
+        })
+    }
+
+    /// Appends `rows` to `points`.
+    pub fn read(&self, rows: Range<u64>, may_round: bool, points: &mut Points) -> Result<(), Problem> {
+        let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
+        for group in self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end) {
+            let wanted = overlap(&rows, group.rows.start, group.rows.end - group.rows.start);
+            let first_row = group.rows.start + wanted.start;
+            let [ids, vectors] = self.columns(group, points.dim);
+            self.read_ids(&ids, wanted.clone(), &mut points.ids)?;
+            let mut coordinates = Coordinates::new(points, self.float, may_round, first_row);
+            vectors.read(wanted, &mut |bytes| coordinates.append(bytes))?;
+        }
+        Ok(())
+    }
+
+    fn read_ids(&self, column: &Column, wanted: Range<u64>, ids: &mut Vec<u64>) -> Result<(), Problem> {
+        let (start, first_row) = (ids.len(), column.rows.start + wanted.start);
+        let widen = |&bytes: &[u8; 4]| match self.are_ids_signed {
+            true => i64::from(i32::from_le_bytes(bytes)) as u64,
+            false => u64::from(u32::from_le_bytes(bytes)),
+        };
+        column.read(wanted, &mut |bytes| {
+            match column.chunk.column_type() {
+                Physical::INT32 => ids.extend(bytes.as_chunks().0.iter().map(widen)),
+                _ => ids.extend(bytes.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes))),
+            }
+            Ok(())
+        })?;
+        let mut signed = ids[start..].iter().map(|&id| id as i64).zip(first_row..);
+        match self.are_ids_signed.then(|| signed.find(|&(id, _)| id < 0)).flatten() {
+            Some((id, row)) => Err(Problem::NegativeId { row, id }),
+            None => Ok(()),
+        }
+    }
+}
+
+/// The leaf under the top-level column `name`, or `None` if there are several.
+fn only_leaf(schema: &SchemaDescriptor, role: &'static str, name: &str) -> Result<Option<usize>, Problem> {
+    let mut leaves = (0..schema.num_columns()).filter(|&leaf| schema.get_column_root(leaf).name() == name);
+    let Some(leaf) = leaves.next() else {
+        let found: Vec<_> =
+            schema.root_schema().get_fields().iter().map(|f| format!("{:?}", f.name())).collect();
+        return Err(Problem::NoColumn { role, name: name.into(), found: found.join(", ") });
+    };
+    Ok(leaves.next().is_none().then_some(leaf))
+}
+
+/// `None` for anything but a flat column of plain integers: decimals and times are stored as integers too.
+fn is_signed_integer(column: &ColumnDescriptor) -> Option<bool> {
+    use ConvertedType::{INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64};
+    let is_flat = column.path().parts().len() == 1 && column.max_rep_level() == 0;
+    if !is_flat || !matches!(column.physical_type(), Physical::INT32 | Physical::INT64) {
+        return None;
+    }
+    match (column.logical_type_ref(), column.converted_type()) {
+        (Some(LogicalType::Integer(integer)), _) => Some(integer.is_signed),
+        (None, NONE | INT_8 | INT_16 | INT_32 | INT_64) => Some(true),
+        (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Some(false),
+        _ => None,
+    }
+}
+
+fn float_of_list(column: &ColumnDescriptor) -> Option<Float> {
+    let is_list = column.max_rep_level() == 1 && column.path().parts().len() <= 3;
+    match column.physical_type() {
+        Physical::FLOAT if is_list => Some(Float::F32),
+        Physical::DOUBLE if is_list => Some(Float::F64),
+        _ => None,
+    }
+}

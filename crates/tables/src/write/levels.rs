@@ -1,0 +1,66 @@
+//! Parquet's runs of small integers: the levels of list columns, and dictionary indices.
+
+fn push_varint(out: &mut Vec<u8>, mut value: usize) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
+}
+
+fn push_packed_header(out: &mut Vec<u8>, entries: usize) {
+    push_varint(out, entries.div_ceil(8) << 1 | 1);
+}
+
+fn push_repeated(out: &mut Vec<u8>, level: u8, entries: usize) {
+    push_varint(out, entries << 1);
+    out.push(level);
+}
+
+fn push_with_length(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend([0; 4]);
+    fill(out);
+    let length = (out.len() - start - 4) as u32;
+    out[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+/// The entries that `rows` lists of `length` take. An empty list takes one.
+pub(super) fn entries(rows: usize, length: usize) -> usize {
+    rows * length.max(1)
+}
+
+/// The levels that open a page of `rows` lists of `length`, in a required list of optional elements.
+pub(super) fn list_levels(rows: usize, length: usize) -> Vec<u8> {
+    let (mut out, entries) = (Vec::new(), entries(rows, length));
+    push_with_length(&mut out, |out| {
+        // A 0 bit starts each row, so the bytes repeat every eight rows.
+        let mut eight_rows = vec![0xff_u8; length.max(1)];
+        for start in (0..8).map(|row| row * length.max(1)) {
+            eight_rows[start / 8] &= !(1 << (start % 8));
+        }
+        push_packed_header(out, entries);
+        out.extend(eight_rows.iter().cycle().take(entries.div_ceil(8)));
+    });
+    push_with_length(&mut out, |out| push_repeated(out, if length == 0 { 0 } else { 2 }, entries));
+    out
+}
+
+/// The values of a dictionary-encoded page: a width, and one bit-packed run.
+pub(super) fn pack_indices(indices: &[u32], bit_width: u32, out: &mut Vec<u8>) {
+    out.push(bit_width as u8);
+    push_packed_header(out, indices.len());
+    let (start, size) = (out.len(), indices.len().div_ceil(8) * bit_width as usize);
+    out.resize(start + size + 8, 0);
+    let (mut at, mut pending, mut pending_bits) = (start, 0u64, 0);
+    for &index in indices {
+        pending |= u64::from(index) << pending_bits;
+        pending_bits += bit_width;
+        // Always store a whole word, and step over only the bytes that are complete: no branch.
+        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
+        at += (pending_bits / 8) as usize;
+        pending >>= pending_bits & !7;
+        pending_bits &= 7;
+    }
+    out.truncate(start + size);
+}

@@ -1,0 +1,166 @@
+//! Neighbour lists as Parquet. They are the largest thing that a job writes, and are stored twice.
+//!
+//! Adjacent rows share most of their neighbours, so those are dictionary-encoded. Distances are split
+//! into byte planes, of which the top two compress. See `journal/result-encoding.md`.
+
+use std::io::{self, Write};
+use std::sync::LazyLock;
+
+use bytemuck::cast_slice;
+use parquet::basic::Encoding;
+use parquet::schema::types::SchemaDescriptor;
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, schema};
+use super::dictionary::Dictionary;
+use super::levels::{entries, list_levels, pack_indices};
+
+/// A page and its compressed form stay in the second cache.
+const PAGE_ENTRIES: usize = 32 << 10;
+
+static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
+    schema(&[("neighbors", "int64 element (INTEGER(64,false))"), ("distances", "float element")])
+});
+
+/// The lists of some points, which should lie near each other.
+#[derive(Clone, Copy, Debug)]
+pub struct Rows<'a> {
+    /// May be 0.
+    pub k: usize,
+    pub ids: &'a [u64],
+    /// `k` for each id. A neighbour's id is `dictionary[slot]`.
+    pub slots: &'a [u32],
+    /// May be far longer than these rows need.
+    pub dictionary: &'a [u64],
+    /// `k` for each id.
+    pub distances: &'a [f32],
+}
+
+impl Rows<'_> {
+    fn pages(&self) -> impl Iterator<Item = Self> {
+        let page_rows = (PAGE_ENTRIES / self.k.max(1)).max(1);
+        self.ids.chunks(page_rows).enumerate().map(move |(page, ids)| {
+            let values = page * page_rows * self.k..(page * page_rows + ids.len()) * self.k;
+            Rows { ids, slots: &self.slots[values.clone()], distances: &self.distances[values], ..*self }
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Written {
+    pub rows: u64,
+    /// The wrapping sum, lane by lane, of each row's hash: the 128-bit XXH3, seeded with the id, of
+    /// the neighbours and then the distances, little-endian. The high half comes first.
+    pub digest: [u64; 2],
+}
+
+impl Written {
+    fn add(&mut self, rows: u64, digest: [u64; 2]) {
+        self.rows += rows;
+        self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(digest[lane]));
+    }
+}
+
+/// One row group, ready to be appended to a file.
+pub struct EncodedGroup {
+    chunks: [Chunk; 3],
+    written: Written,
+}
+
+impl EncodedGroup {
+    pub fn bytes(&self) -> usize {
+        self.chunks.iter().map(|chunk| chunk.bytes.len()).sum()
+    }
+}
+
+/// The same rows always give the same bytes.
+pub fn encode_group(rows: Rows) -> EncodedGroup {
+    assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
+    let compressor = &mut Compressor::new();
+    let chunks = [ids(rows, compressor), neighbours(rows, compressor), distances(rows, compressor)];
+    EncodedGroup { chunks, written: digest(rows) }
+}
+
+fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
+    let mut chunk = ChunkBuilder::new(SCHEMA.column(0), Some(compressor));
+    chunk.push_page(rows.ids.len(), Encoding::PLAIN, &[cast_slice(rows.ids)]);
+    chunk.finish(rows.ids.len())
+}
+
+fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
+    let mut chunk = ChunkBuilder::new(SCHEMA.column(1), Some(compressor));
+    let mut dictionary = Dictionary::new(rows.dictionary);
+    let (mut indices, mut packed) = (Vec::new(), Vec::new());
+    for page in rows.pages() {
+        let (levels, entries) = (list_levels(page.ids.len(), rows.k), entries(page.ids.len(), rows.k));
+        if rows.k == 0 {
+            chunk.push_page(entries, Encoding::PLAIN, &[&levels]);
+            continue;
+        }
+        indices.clear();
+        indices.extend(page.slots.iter().map(|&slot| dictionary.index(slot)));
+        packed.clear();
+        pack_indices(&indices, dictionary.bit_width(), &mut packed);
+        chunk.push_page(entries, Encoding::RLE_DICTIONARY, &[&levels, &packed]);
+    }
+    if !dictionary.ids.is_empty() {
+        chunk.set_dictionary(&dictionary.ids);
+    }
+    chunk.finish(rows.ids.len())
+}
+
+fn distances(rows: Rows, compressor: &mut Compressor) -> Chunk {
+    let mut chunk = ChunkBuilder::new(SCHEMA.column(2), Some(compressor));
+    let encoding = if rows.k == 0 { Encoding::PLAIN } else { Encoding::BYTE_STREAM_SPLIT };
+    let mut planes: [Vec<u8>; 4] = Default::default();
+    for page in rows.pages() {
+        for (plane, shift) in planes.iter_mut().zip([0, 8, 16, 24]) {
+            plane.clear();
+            plane.extend(page.distances.iter().map(|distance| (distance.to_bits() >> shift) as u8));
+        }
+        let (levels, [a, b, c, d]) = (list_levels(page.ids.len(), rows.k), &planes);
+        chunk.push_page(entries(page.ids.len(), rows.k), encoding, &[&levels, a, b, c, d]);
+    }
+    chunk.finish(rows.ids.len())
+}
+
+fn digest(rows: Rows) -> Written {
+    let (mut written, k) = (Written::default(), rows.k);
+    let mut bytes = vec![0; 12 * k];
+    for (row, &id) in rows.ids.iter().enumerate() {
+        let (neighbours, distances) = bytes.split_at_mut(8 * k);
+        for (neighbour, &slot) in neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[row * k..][..k]) {
+            *neighbour = rows.dictionary[slot as usize].to_le_bytes();
+        }
+        distances.copy_from_slice(cast_slice(&rows.distances[row * k..][..k]));
+        let hash = xxh3_128_with_seed(&bytes, id);
+        written.add(1, [(hash >> 64) as u64, hash as u64]);
+    }
+    written
+}
+
+/// One file of a result, with the columns `id`, `neighbors` and `distances`.
+pub struct ResultWriter<W: Write + Send> {
+    file: FileWriter<W>,
+    written: Written,
+}
+
+impl<W: Write + Send> ResultWriter<W> {
+    pub fn new(sink: W) -> io::Result<Self> {
+        Ok(Self { file: FileWriter::new(sink, &SCHEMA)?, written: Written::default() })
+    }
+
+    pub fn append(&mut self, group: EncodedGroup) -> io::Result<()> {
+        if group.written.rows == 0 {
+            return Ok(());
+        }
+        self.written.add(group.written.rows, group.written.digest);
+        self.file.append_group(group.chunks)
+    }
+
+    /// Writes the footer, and flushes and drops the sink.
+    pub fn finish(self) -> io::Result<Written> {
+        self.file.finish()?;
+        Ok(self.written)
+    }
+}

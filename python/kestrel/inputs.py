@@ -1,0 +1,108 @@
+"""Points from files, NumPy arrays or Arrow tables, as the engine's `Input`."""
+
+import os
+
+import numpy as np
+
+from kestrel._native import Input
+from kestrel.errors import InputError
+
+
+def as_input(points, ids=None, *, id_column="id", vector_column="vector", round_float64=False) -> Input:
+    """`points` is a path, a list of paths, a matrix, or a table that speaks Arrow."""
+    paths = [points] if isinstance(points, str | os.PathLike) else points
+    if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
+        if ids is not None:
+            raise InputError("files carry their own ids; leave `ids` out")
+        return Input.open(list(paths), id_column, vector_column, round_float64)
+    return from_memory(
+        points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
+    )
+
+
+def from_memory(points, ids=None, *, id_column="id", vector_column="vector", round_float64=False) -> Input:
+    """Copies a matrix or a table. Without `ids`, a matrix's rows are numbered from 0."""
+    if hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__"):
+        points, ids = _from_arrow(points, ids, id_column, vector_column)
+    matrix = _float_matrix(points)
+    if ids is not None:
+        ids = _unsigned_ids(ids, len(matrix))
+    values = matrix.reshape(-1).view(np.uint8)
+    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64)
+
+
+def _float_matrix(points) -> np.ndarray:
+    try:
+        matrix = np.asarray(points)
+    except ValueError:
+        raise InputError("the input has rows of different lengths; give all the same dimension") from None
+    if matrix.ndim != 2:
+        raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
+    if not len(matrix):
+        raise InputError("the input has no rows; give at least one point")
+    is_exact = matrix.dtype.kind in "bf" or (
+        matrix.dtype.kind in "iu" and matrix.min(initial=0) >= -(2**53) and matrix.max(initial=0) <= 2**53
+    )
+    if not is_exact or matrix.dtype.itemsize > 8:
+        raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
+    return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
+
+
+def _unsigned_ids(ids, rows: int) -> np.ndarray:
+    ids = np.asarray(ids)
+    if ids.dtype.kind not in "iu" or ids.shape != (rows,):
+        raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
+    if ids.min() < 0:
+        row = int(np.argmax(ids < 0))
+        raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
+    return np.ascontiguousarray(ids, np.uint64)
+
+
+def _from_arrow(source, ids, id_column: str, vector_column: str):
+    import pyarrow as pa
+
+    table = pa.table(source)
+
+    def column(name: str, role: str):
+        if name not in table.column_names:
+            raise InputError(
+                f"the input has no column {name!r}, only {table.column_names}; set {role}_column"
+            )
+        return table[name]
+
+    vectors = column(vector_column, "vector")
+    if ids is None:
+        ids = column(id_column, "id")
+        if ids.null_count:
+            raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
+    return _matrix_of_lists(vectors, vector_column), ids
+
+
+def _matrix_of_lists(vectors, name: str) -> np.ndarray:
+    import pyarrow.compute as pc
+
+    if not hasattr(vectors.type, "value_type") or vectors.type.num_fields != 1:
+        raise InputError(f"column {name!r} is {vectors.type}; cast it to list<float32>")
+    if not len(vectors):
+        return np.empty((0, 0))
+    values, null_row = pc.list_flatten(vectors), None
+    if vectors.null_count:
+        null_row = _first(vectors.is_null())
+    elif values.null_count:
+        null_row = pc.list_parent_indices(vectors)[_first(values.is_null())]
+    if null_row is not None:
+        raise InputError(
+            f"row {null_row} has a vector that is null or holds a null; drop the row or fill it in"
+        )
+    lengths = pc.list_value_length(vectors).to_numpy()
+    if (lengths != lengths[0]).any():
+        row = _first(lengths != lengths[0])
+        raise InputError(
+            f"row {row} has {lengths[row]} values, but the first vector has {lengths[0]}; "
+            "give all the same dimension"
+        )
+    return values.to_numpy().reshape(len(vectors), lengths[0])
+
+
+def _first(flags) -> int:
+    return int(np.argmax(np.asarray(flags)))

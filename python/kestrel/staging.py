@@ -1,0 +1,58 @@
+"""A folder of results appears whole or not at all."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from kestrel.errors import ConflictError, StorageError
+
+
+@contextlib.contextmanager
+def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
+    """Yields a hidden folder beside `out`, which becomes `out` if the block succeeds and is removed if not.
+
+    It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
+    """
+    out = Path(out)
+    _refuse_existing(out)
+    stage = out.with_name(f".{out.name}.partial")
+    try:
+        stage.mkdir(parents=True, exist_ok=True)
+        with _locked(stage, out):
+            try:
+                for leftover in stage.iterdir():
+                    (shutil.rmtree if leftover.is_dir() else os.remove)(leftover)
+                yield stage
+                _refuse_existing(out)
+                stage.rename(out)
+            except BaseException:
+                shutil.rmtree(stage, ignore_errors=True)
+                raise
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
+
+
+def _refuse_existing(out: Path) -> None:
+    if os.path.lexists(out):
+        raise ConflictError(f"{out} already exists; remove it, or choose another name")
+
+
+@contextlib.contextmanager
+def _locked(stage: Path, out: Path) -> Iterator[None]:
+    descriptor = os.open(stage, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ConflictError(f"another process is writing {out}; wait, or choose another name") from None
+        # Its last holder may have renamed the folder between our opening and locking it.
+        _refuse_existing(out)
+        yield
+    finally:
+        os.close(descriptor)
