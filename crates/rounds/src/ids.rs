@@ -1,0 +1,36 @@
+//! The check that no id appears twice. Ids meet by hash, because equal ids need not have close vectors.
+
+use kestrel_task::{Facts, Kind, Result, TaskError};
+use rayon::prelude::*;
+
+use crate::Context;
+use crate::columns::{U64, column, list, spread};
+
+pub fn send(context: Context, ids: &[u64]) -> Result<()> {
+    let count = context.spec.id_buckets() as usize;
+    let mut buckets = vec![Vec::new(); count];
+    for &id in ids {
+        buckets[((u128::from(scatter(id)) * count as u128) >> 64) as usize].push(id);
+    }
+    let sections = (0..).zip(buckets).flat_map(|(bucket, ids)| spread(bucket, [("ids", list::<U64>(ids))]));
+    context.files.write(Kind::Ids, sections.collect())
+}
+
+pub fn check(context: Context) -> Result<Facts> {
+    let sections = context.files.read(Kind::Ids, context.index)?;
+    let columns = sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
+    let mut ids = columns.concat();
+    ids.par_sort_unstable();
+    let Some(id) = ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]) else {
+        return Ok(Facts::default());
+    };
+    let holders = sections.iter().zip(columns).flat_map(|(section, ids)| {
+        ids.iter().filter(move |&&other| other == id).map(|_| section.from)
+    });
+    let holders: Vec<u32> = holders.take(2).collect();
+    Err(TaskError::RepeatedId { id, shards: [holders[0], holders[1]] })
+}
+
+fn scatter(id: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&id.to_le_bytes())
+}

@@ -1,0 +1,114 @@
+//! Exact repeats, which no pivot can split.
+//!
+//! Ties go to the lower id, so only the k + 1 lowest ids of a vector can be anyone's neighbours. A shard
+//! therefore sends at most that many of a *pile*, and keeps the *surplus*. The pile's region replies with
+//! the k lowest ids that it got from all shards, which is every surplus point's list, at distance zero.
+
+use std::collections::HashMap;
+
+use kestrel_search::Points;
+use kestrel_task::{Facts, Kind, Result};
+
+use crate::columns::{U64, batch, batch_items, column, list, malformed, spread};
+use crate::rows::{Group, group_rows, write_groups};
+use crate::Context;
+
+pub struct Pile {
+    /// The row with the lowest id. That id names the pile in messages.
+    pub leader: u32,
+    pub surplus: Vec<u32>,
+}
+
+/// The vectors that appear more than `k + 1` times.
+pub fn find_piles(points: &Points, k: usize) -> Vec<Pile> {
+    // Counting fingerprints in a small table clears nearly every point without comparing vectors.
+    let mask = (points.len() / 2).next_power_of_two() - 1;
+    let prints: Vec<u64> = points.coords.chunks_exact(points.dim).map(fingerprint).collect();
+    let mut counts = vec![0u16; mask + 1];
+    for &print in &prints {
+        counts[print as usize & mask] = counts[print as usize & mask].saturating_add(1);
+    }
+    let mut suspects: Vec<(u64, u64, u32)> = (0..points.len())
+        .filter(|&row| usize::from(counts[prints[row] as usize & mask]) > k + 1)
+        .map(|row| (prints[row], points.ids[row], row as u32))
+        .collect();
+    suspects.sort_unstable();
+    // Were two vectors to share a fingerprint, their piles would come out in fragments, each still valid.
+    suspects
+        .chunk_by(|a, b| a.0 == b.0 && points.vector(a.2 as usize) == points.vector(b.2 as usize))
+        .filter(|pile| pile.len() > k + 1)
+        .map(|pile| Pile { leader: pile[0].2, surplus: pile[k + 1..].iter().map(|point| point.2).collect() })
+        .collect()
+}
+
+/// Equal for equal vectors; adding zero turns -0.0 into 0.0.
+fn fingerprint(vector: &[f32]) -> u64 {
+    let word = |x: &f32| u64::from((x + 0.0).to_bits());
+    let mixed = vector.chunks(2).fold(0u64, |hash, pair| {
+        let both = word(&pair[0]) | pair.get(1).map_or(0, word) << 32;
+        (hash.rotate_left(23) ^ both).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+    });
+    xxhash_rust::xxh3::xxh3_64(&mixed.to_le_bytes())
+}
+
+pub fn keep_surplus(context: Context, points: &Points, piles: &[Pile]) -> Result<()> {
+    if piles.is_empty() {
+        return Ok(());
+    }
+    let id = |row: &u32| points.ids[*row as usize];
+    let (ids, leaders) =
+        piles.iter().flat_map(|pile| pile.surplus.iter().map(|row| (id(row), id(&pile.leader)))).unzip();
+    context.files.write(Kind::Surplus, spread(0, [("ids", list::<U64>(ids)), ("leaders", list::<U64>(leaders))]))
+}
+
+/// Tells each `(shard, leader)` the lowest ids of its pile. In `points`, repeats are adjacent and ascend by id.
+pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<()> {
+    if asked.is_empty() {
+        return Ok(());
+    }
+    let k = context.spec.list_length();
+    let mut starts: HashMap<u64, usize> = asked.iter().map(|&(_, leader)| (leader, 0)).collect();
+    let mut start = 0;
+    for row in 1..=points.len() {
+        if row < points.len() && points.vector(row) == points.vector(start) {
+            continue;
+        }
+        if row - start > k {
+            for id in &points.ids[start..row] {
+                starts.entry(*id).and_modify(|found| *found = start);
+            }
+        }
+        start = row;
+    }
+    let shards = asked.chunk_by(|a, b| a.0 == b.0).flat_map(|asked| asked.chunks(batch_items(8 + 8 * k)));
+    let sections = shards.map(|asked| {
+        let leaders: Vec<u64> = asked.iter().map(|pile| pile.1).collect();
+        let lowest: Vec<u64> = leaders.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
+        (asked[0].0, batch([("leaders", list::<U64>(leaders)), ("lowest", list::<U64>(lowest))]))
+    });
+    context.files.write(Kind::Piles, sections.collect())
+}
+
+/// Round 2: writes the rows of one shard's surplus.
+pub fn answer(context: Context) -> Result<Facts> {
+    let k = context.spec.list_length();
+    let (mut dictionary, mut first_slots) = (Vec::new(), HashMap::new());
+    for section in context.files.read(Kind::Piles, context.index)? {
+        let slots = (dictionary.len() as u32..).step_by(k);
+        first_slots.extend(column::<U64>(&section.batch, "leaders")?.iter().copied().zip(slots));
+        dictionary.extend_from_slice(column::<U64>(&section.batch, "lowest")?);
+    }
+    let mut surplus = Vec::new();
+    for section in context.files.read(Kind::Surplus, 0)? {
+        let leaders = column::<U64>(&section.batch, "leaders")?;
+        for (&id, leader) in column::<U64>(&section.batch, "ids")?.iter().zip(leaders) {
+            surplus.push((id, *first_slots.get(leader).ok_or_else(|| malformed("piles"))?));
+        }
+    }
+    let groups: Vec<_> = surplus.chunks(group_rows(k)).collect();
+    write_groups(context, Kind::RepeatRows, &dictionary, &groups, |surplus| Group {
+        ids: surplus.iter().map(|point| point.0).collect(),
+        slots: surplus.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
+        distances: vec![0.0; surplus.len() * k],
+    })
+}

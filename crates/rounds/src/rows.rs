@@ -1,0 +1,70 @@
+//! Writing finished lists as result rows.
+
+use kestrel_search::Points;
+use kestrel_tables::{ResultWriter, Rows, encode_group};
+use kestrel_task::{Facts, Kind, Result, TaskError};
+use rayon::prelude::*;
+
+use crate::Context;
+use crate::lists::Neighbourhoods;
+
+/// The rows of one Parquet row group. Neighbours are slots of the file's dictionary.
+pub struct Group {
+    pub ids: Vec<u64>,
+    pub slots: Vec<u32>,
+    pub distances: Vec<f32>,
+}
+
+/// 65,536 rows at k = 20.
+pub fn group_rows(k: usize) -> usize {
+    (20 << 16) / k.max(20)
+}
+
+/// Stores the lists of `rows`, which no later round can change.
+pub fn settle(context: Context, kind: Kind, points: &Points, lists: &Neighbourhoods, rows: &[u32]) -> Result<Facts> {
+    let k = context.spec.list_length();
+    assert!(rows.iter().all(|&row| lists.is_full(row as usize)), "a short list was about to be stored");
+    let groups: Vec<_> = rows.chunks(group_rows(k)).collect();
+    write_groups(context, kind, &lists.ids, &groups, |rows| {
+        let mut group = Group {
+            ids: rows.iter().map(|&row| points.ids[row as usize]).collect(),
+            slots: Vec::with_capacity(rows.len() * k),
+            distances: Vec::with_capacity(rows.len() * k),
+        };
+        for &row in *rows {
+            let (slots, squared) = lists.row(row as usize);
+            group.slots.extend_from_slice(slots);
+            group.distances.extend(squared.iter().map(|squared| squared.sqrt() as f32));
+        }
+        group
+    })
+}
+
+/// Encodes a few groups at a time, so that memory does not grow with the file.
+pub fn write_groups<T: Sync>(
+    context: Context,
+    kind: Kind,
+    dictionary: &[u64],
+    groups: &[T],
+    fill: impl Fn(&T) -> Group + Sync,
+) -> Result<Facts> {
+    if groups.is_empty() || !context.files.wants(kind) {
+        return Ok(Facts::default());
+    }
+    let storage = |error: std::io::Error| TaskError::Storage(error.to_string());
+    let k = context.spec.list_length();
+    let mut writer = ResultWriter::new(context.files.create(kind)?).map_err(storage)?;
+    for wave in groups.chunks(rayon::current_num_threads()) {
+        if context.files.cancelled() {
+            return Err(TaskError::Cancelled);
+        }
+        let encode = |Group { ids, slots, distances }| {
+            encode_group(Rows { k, ids: &ids, slots: &slots, dictionary, distances: &distances })
+        };
+        for group in wave.par_iter().map(&fill).map(encode).collect::<Vec<_>>() {
+            writer.append(group).map_err(storage)?;
+        }
+    }
+    let written = writer.finish().map_err(storage)?;
+    Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() })
+}
