@@ -46,7 +46,8 @@ fn grid_step(scale: i32, dim: usize) -> f64 {
 }
 
 fn error_share() -> f64 {
-    static SHARE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("X_EPS").map_or(ERROR_SHARE, |v| v.parse().unwrap()));
+    static SHARE: std::sync::LazyLock<f64> =
+        std::sync::LazyLock::new(|| std::env::var("X_EPS").map_or(ERROR_SHARE, |v| v.parse().unwrap()));
     *SHARE
 }
 
@@ -150,4 +151,38 @@ fn rice_shift(spread: u64) -> u32 {
 /// One jump to a distant point must not spoil the codes of those after it.
 fn learn(spread: &mut u64, folded: u64) {
     *spread = (*spread - *spread / 16 + folded.min(*spread / 4 + 2)).min(1 << 50);
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_sketch_states_its_own_error(
+            dim in 1..40usize,
+            offset in prop::sample::select(vec![0.0, 1.0, -3e5, 1e20]),
+            scale in prop::sample::select(vec![1e-25, 1e-6, 1.0, 1e15]),
+            rows in prop::collection::vec((prop::collection::vec(-1.0..1.0f64, 40), 1e-4..4.0f64), 1..60),
+        ) {
+            let vector = |row: &[f64]| row[..dim].iter().map(|x| (offset + scale * x) as f32).collect::<Vec<_>>();
+            let owned: Vec<_> = rows.iter().map(|(row, radius)| (vector(row), radius * scale)).collect();
+            let points: Vec<_> = owned.iter().map(|(x, r)| (&x[..], *r)).filter(|&(x, r)| can_sketch(x, r)).collect();
+            let mut sketches = Sketches::default();
+            read_sketches(&sketch(dim, &points), dim, points.len(), &mut sketches).unwrap();
+            for (at, &(vector, radius)) in points.iter().enumerate() {
+                let error = squared_distance(vector, &sketches.centres[at * dim..][..dim]).sqrt();
+                prop_assert!(error <= sketches.errors[at]);
+                prop_assert!(radius + error <= sketches.reaches[at]);
+                prop_assert!(sketches.reaches[at] < 1.5 * radius);
+            }
+        }
+
+        #[test]
+        fn noise_never_panics(bytes in prop::collection::vec(any::<u8>(), 0..200), count in 0..9usize) {
+            read_sketches(&bytes, 3, count, &mut Sketches::default());
+        }
+    }
 }

@@ -28,7 +28,10 @@ pub fn absorb(context: Context) -> Result<Facts> {
     questions.par_sort_unstable_by_key(|question| (question.region, question.row));
 
     let mail = questions.par_chunk_by(|a, b| a.region == b.region).map(|questions| {
-        let queries: Vec<_> = questions.iter().map(|question| (points.vector(question.row as usize), limit(question))).collect();
+        let queries: Vec<_> = questions
+            .iter()
+            .map(|question| (points.vector(question.row as usize), limit(question)))
+            .collect();
         (questions[0].region, write_queries(points.dim, &queries))
     });
     context.files.write(Kind::Queries, address(mail.collect()))?;

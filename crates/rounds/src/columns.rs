@@ -32,7 +32,9 @@ pub fn spread<const N: usize>(key: u32, lists: [(&str, ArrayRef); N]) -> Vec<(u3
         let (start, end) = (values.len() * at / count, values.len() * (at + 1) / count);
         values.slice(start, end - start)
     };
-    (0..count).map(|at| (key, batch(lists.each_ref().map(|(name, values)| (*name, slice(values, at)))))).collect()
+    (0..count)
+        .map(|at| (key, batch(lists.each_ref().map(|(name, values)| (*name, slice(values, at))))))
+        .collect()
 }
 
 /// The lists of one column, end to end.

@@ -34,9 +34,15 @@ pub fn home(context: Context) -> Result<Facts> {
     // Equal vectors share a region, so a list that is all at distance zero is final.
     let may_change = |lists: &Neighbourhoods, row: usize| is_wanted(row) && lists.limit_squared(row) > 0.0;
     for other in plan.tile_group(region).filter(|&other| other != region) {
-        let rows: Vec<u32> = (0..points.len() as u32).filter(|&row| may_change(&lists, row as usize)).collect();
+        let rows: Vec<u32> =
+            (0..points.len() as u32).filter(|&row| may_change(&lists, row as usize)).collect();
         if !rows.is_empty() {
-            lists.offer(context, &points, &rows, read_points(spec.dim, &files.read(Kind::Points, other)?)?)?;
+            lists.offer(
+                context,
+                &points,
+                &rows,
+                read_points(spec.dim, &files.read(Kind::Points, other)?)?,
+            )?;
         }
     }
 
@@ -63,7 +69,8 @@ fn send_sketches(
     limits: &[f64],
     questions: Vec<Question>,
 ) -> Result<(Vec<Question>, usize)> {
-    let ball = |question: &Question| (points.vector(question.row as usize), limits[question.row as usize].sqrt());
+    let ball =
+        |question: &Question| (points.vector(question.row as usize), limits[question.row as usize].sqrt());
     let theta: f64 = std::env::var("X_THETA").map_or(2.0, |v| v.parse().unwrap());
     let (mut sketched, mut unasked): (Vec<_>, Vec<_>) = questions.into_par_iter().partition(|question| {
         let (vector, radius) = ball(question);
@@ -80,7 +87,13 @@ fn send_sketches(
 }
 
 /// Stores the settled rows, and a bit for each point that says whether it was among them.
-fn settle_home(context: Context, points: &Points, lists: &Neighbourhoods, open: &[u32], settled: &[u32]) -> Result<Facts> {
+fn settle_home(
+    context: Context,
+    points: &Points,
+    lists: &Neighbourhoods,
+    open: &[u32],
+    settled: &[u32],
+) -> Result<Facts> {
     if settled.is_empty() || !context.files.wants(Kind::HomeRows) && !context.files.wants(Kind::Settled) {
         return Ok(Facts::default());
     }
@@ -99,7 +112,9 @@ fn still_open(context: Context, count: usize) -> Result<Option<Vec<bool>>> {
     let bits = joined::<U8>(&context.files.read(Kind::Settled, 0)?, "settled")?;
     match bits.len() {
         0 => Ok(None),
-        bytes if bytes == count.div_ceil(8) => Ok(Some((0..count).map(|row| bits[row / 8] >> (row % 8) & 1 == 0).collect())),
+        bytes if bytes == count.div_ceil(8) => {
+            Ok(Some((0..count).map(|row| bits[row / 8] >> (row % 8) & 1 == 0).collect()))
+        }
         _ => Err(malformed("settled bits")),
     }
 }

@@ -18,15 +18,17 @@ pub fn send(context: Context, ids: &[u64]) -> Result<()> {
 
 pub fn check(context: Context) -> Result<Facts> {
     let sections = context.files.read(Kind::Ids, context.index)?;
-    let columns = sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
+    let columns =
+        sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
     let mut ids = columns.concat();
     ids.par_sort_unstable();
     let Some(id) = ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]) else {
         return Ok(Facts::default());
     };
-    let holders = sections.iter().zip(columns).flat_map(|(section, ids)| {
-        ids.iter().filter(move |&&other| other == id).map(|_| section.from)
-    });
+    let holders = sections
+        .iter()
+        .zip(columns)
+        .flat_map(|(section, ids)| ids.iter().filter(move |&&other| other == id).map(|_| section.from));
     let holders: Vec<u32> = holders.take(2).collect();
     Err(TaskError::RepeatedId { id, shards: [holders[0], holders[1]] })
 }

@@ -32,7 +32,7 @@ impl Neighbourhoods {
     /// The given rows, with only the ids that they use.
     pub fn select(&self, rows: &[u32]) -> Self {
         let k = self.lists.k;
-        let mut chosen = Self { lists: empty_lists(k, rows.len()), ids: Vec::new() };
+        let mut chosen = Self { lists: Lists::empty(rows.len(), k), ids: Vec::new() };
         let mut renumbered = vec![UNUSED; self.ids.len()];
         for (at, &row) in rows.iter().enumerate() {
             let (slots, squared) = self.row(row as usize);
@@ -98,7 +98,9 @@ fn merge_two(a: (&[u32], &[f64]), b: (&[u32], &[f64]), ids: &[u64], k: usize, me
     let (mut i, mut j) = (0, 0);
     while merged.len() < k && (i < a.0.len() || j < b.0.len()) {
         let order = match (a.1.get(i), b.1.get(j)) {
-            (Some(x), Some(y)) => x.total_cmp(y).then_with(|| ids[a.0[i] as usize].cmp(&ids[b.0[j] as usize])),
+            (Some(x), Some(y)) => {
+                x.total_cmp(y).then_with(|| ids[a.0[i] as usize].cmp(&ids[b.0[j] as usize]))
+            }
             (Some(_), None) => std::cmp::Ordering::Less,
             _ => std::cmp::Ordering::Greater,
         };
@@ -116,10 +118,6 @@ fn adopt(slots: &mut [u32], position: u32, source: &[u64], ids: &mut Vec<u64>) -
         ids.push(source[position as usize]);
     }
     *slot
-}
-
-pub fn empty_lists(k: usize, rows: usize) -> Lists {
-    Lists { k, lengths: vec![0; rows], positions: vec![0; rows * k], squared: vec![0.0; rows * k] }
 }
 
 /// Keeps the queries in flight, and their lists, to about 64 MiB.

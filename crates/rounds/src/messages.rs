@@ -20,13 +20,18 @@ pub fn write_points(points: &Points, rows: &[u32], notes: &[u64]) -> Vec<RecordB
             let ids: Vec<u64> = rows.iter().map(|&row| points.ids[row as usize]).collect();
             let vectors = pack(points.dim, rows.iter().map(|&row| points.vector(row as usize)));
             let notes = notes.chunks(note_count).nth(at).unwrap_or_default().to_vec();
-            batch([("ids", list::<U64>(ids)), ("vectors", list::<U8>(vectors)), ("notes", list::<U64>(notes))])
+            batch([
+                ("ids", list::<U64>(ids)),
+                ("vectors", list::<U8>(vectors)),
+                ("notes", list::<U64>(notes)),
+            ])
         })
         .collect()
 }
 
 pub fn read_points(dim: usize, sections: &[Section]) -> Result<Points> {
-    let ids = sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
+    let ids =
+        sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
     let mut points = Points { dim, ids: ids.concat(), coords: Vec::new() };
     points.coords = vec![0.0; points.len() * dim];
     let mut rest = &mut points.coords[..];

@@ -9,9 +9,9 @@ use std::collections::HashMap;
 use kestrel_search::Points;
 use kestrel_task::{Facts, Kind, Result};
 
+use crate::Context;
 use crate::columns::{U64, batch, batch_items, column, list, malformed, spread};
 use crate::rows::{Group, group_rows, write_groups};
-use crate::Context;
 
 pub struct Pile {
     /// The row with the lowest id. That id names the pile in messages.
@@ -58,7 +58,9 @@ pub fn keep_surplus(context: Context, points: &Points, piles: &[Pile]) -> Result
     let id = |row: &u32| points.ids[*row as usize];
     let (ids, leaders) =
         piles.iter().flat_map(|pile| pile.surplus.iter().map(|row| (id(row), id(&pile.leader)))).unzip();
-    context.files.write(Kind::Surplus, spread(0, [("ids", list::<U64>(ids)), ("leaders", list::<U64>(leaders))]))
+    context
+        .files
+        .write(Kind::Surplus, spread(0, [("ids", list::<U64>(ids)), ("leaders", list::<U64>(leaders))]))
 }
 
 /// Tells each `(shard, leader)` the lowest ids of its pile. In `points`, repeats are adjacent and ascend by id.
@@ -83,7 +85,8 @@ pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<
     let shards = asked.chunk_by(|a, b| a.0 == b.0).flat_map(|asked| asked.chunks(batch_items(8 + 8 * k)));
     let sections = shards.map(|asked| {
         let leaders: Vec<u64> = asked.iter().map(|pile| pile.1).collect();
-        let lowest: Vec<u64> = leaders.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
+        let lowest: Vec<u64> =
+            leaders.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
         (asked[0].0, batch([("leaders", list::<U64>(leaders)), ("lowest", list::<U64>(lowest))]))
     });
     context.files.write(Kind::Piles, sections.collect())

@@ -21,7 +21,13 @@ pub fn group_rows(k: usize) -> usize {
 }
 
 /// Stores the lists of `rows`, which no later round can change.
-pub fn settle(context: Context, kind: Kind, points: &Points, lists: &Neighbourhoods, rows: &[u32]) -> Result<Facts> {
+pub fn settle(
+    context: Context,
+    kind: Kind,
+    points: &Points,
+    lists: &Neighbourhoods,
+    rows: &[u32],
+) -> Result<Facts> {
     let k = context.spec.list_length();
     assert!(rows.iter().all(|&row| lists.is_full(row as usize)), "a short list was about to be stored");
     let groups: Vec<_> = rows.chunks(group_rows(k)).collect();

@@ -9,7 +9,8 @@ use crate::lists::Neighbourhoods;
 
 pub fn save_index(context: Context, points: Points, skeleton: Vec<u8>) -> Result<()> {
     let Points { ids, coords, .. } = points;
-    let lists = [("ids", list::<U64>(ids)), ("coords", list::<F32>(coords)), ("skeleton", list::<U8>(skeleton))];
+    let lists =
+        [("ids", list::<U64>(ids)), ("coords", list::<F32>(coords)), ("skeleton", list::<U8>(skeleton))];
     context.files.write(Kind::Index, spread(0, lists))
 }
 
@@ -24,7 +25,11 @@ pub fn load_index(context: Context) -> Result<Option<Index>> {
 }
 
 fn load_points(context: Context, sections: &[Section]) -> Result<Points> {
-    Ok(Points { dim: context.spec.dim, ids: joined::<U64>(sections, "ids")?, coords: joined::<F32>(sections, "coords")? })
+    Ok(Points {
+        dim: context.spec.dim,
+        ids: joined::<U64>(sections, "ids")?,
+        coords: joined::<F32>(sections, "coords")?,
+    })
 }
 
 /// A region that an open point's ball may touch.
@@ -47,7 +52,12 @@ pub struct Open {
 
 impl Open {
     /// The points that `questions` are about, with the questions renumbered to match.
-    pub fn select(points: &Points, lists: &Neighbourhoods, mut questions: Vec<Question>, sketched: usize) -> Self {
+    pub fn select(
+        points: &Points,
+        lists: &Neighbourhoods,
+        mut questions: Vec<Question>,
+        sketched: usize,
+    ) -> Self {
         let (rows, _) = open_and_settled(points.len(), &questions);
         let mut renumbered = vec![0; points.len()];
         (0..).zip(&rows).for_each(|(new, &old)| renumbered[old as usize] = new);

@@ -27,7 +27,8 @@ pub fn support(context: Context) -> Result<Facts> {
         for first in (0..sketches.reaches.len()).step_by(step) {
             let end = (first + step).min(sketches.reaches.len());
             // If |x - y| <= r, then |centre - y| <= r + |x - centre| <= reach.
-            let limits: Vec<f64> = sketches.reaches[first..end].iter().map(|reach| reach * reach * ROUND_UP).collect();
+            let limits: Vec<f64> =
+                sketches.reaches[first..end].iter().map(|reach| reach * reach * ROUND_UP).collect();
             let centres = &sketches.centres[first * dim..end * dim];
             let found = context.search(|stop| index.neighbours_of(centres, &limits, crowd, stop))?;
             for (at, &error) in sketches.errors[first..end].iter().enumerate() {
@@ -84,7 +85,11 @@ impl Loan {
 
     fn positions(&self) -> Vec<u32> {
         let words = (0u32..).zip(&self.lent).filter(|(_, word)| **word != 0);
-        words.flat_map(|(at, word)| (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * 64 + bit)).collect()
+        words
+            .flat_map(|(at, word)| {
+                (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| at * 64 + bit)
+            })
+            .collect()
     }
 }
 
@@ -96,11 +101,13 @@ fn lend(
 ) -> Result<Facts> {
     let Some(index) = load_index(context)? else { return Ok(Facts::default()) };
     let reply = |sections: &[Section]| {
-        let mut loan = Loan { lent: vec![0; index.points().len().div_ceil(64)], refused: Vec::new(), asked: 0 };
+        let mut loan =
+            Loan { lent: vec![0; index.points().len().div_ceil(64)], refused: Vec::new(), asked: 0 };
         sections.iter().try_for_each(|section| answer(&index, &section.batch, &mut loan))?;
         let positions = loan.positions();
         let is_empty = positions.is_empty() && loan.refused.is_empty();
-        let batches = if is_empty { Vec::new() } else { write_points(index.points(), &positions, &loan.refused) };
+        let batches =
+            if is_empty { Vec::new() } else { write_points(index.points(), &positions, &loan.refused) };
         Ok((positions.len() as u64, (sections[0].from, batches)))
     };
     let sections = context.files.read(asks, context.index)?;

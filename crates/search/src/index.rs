@@ -42,6 +42,10 @@ impl Index {
         &self.points
     }
 
+    pub fn into_points(self) -> Points {
+        self.points
+    }
+
     /// What [`Index::restore`] needs beside the points.
     pub fn skeleton(&self) -> Vec<u8> {
         Vec::new()
