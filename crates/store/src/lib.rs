@@ -1,1 +1,28 @@
-//! Immutable checksummed files, on disk and over Arrow Flight.
+//! Immutable checksummed files, on disk and over Arrow Flight. Knows nothing of geometry.
+//!
+//! Every stored file is an Arrow IPC file whose footer lists a key and a checksum for each record
+//! batch, so one key can be read, verified and served without decoding it or touching the rest.
+//! A *blob* (Parquet, JSON) is the same thing with one column of bytes, cut into chunks.
+//!
+//! A [`Folder`] is one node's disk. A [`Server`] offers it to other nodes, and a [`Client`] calls them.
+
+mod draft;
+mod error;
+pub mod failpoint;
+mod file;
+mod flight;
+mod folder;
+mod frame;
+mod index;
+mod lookup;
+mod name;
+mod sync;
+
+pub use draft::{BlobWriter, Durability, Sealed};
+pub use error::{ErrorKind, Result, StoreError};
+pub use flight::{Client, Credentials, Peer, Server, ServerConfig, Stop};
+pub use folder::{Folder, Listed, Space};
+pub use frame::{Sections, section_bytes};
+pub use index::{Checksum, Stat};
+pub use lookup::Row;
+pub use name::Name;

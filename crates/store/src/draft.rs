@@ -1,0 +1,145 @@
+//! Writing a file. It has no name until it is whole, and vanishes if it is dropped before then.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+
+use crate::file::StoredFile;
+use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
+use crate::index::{Index, MAGIC, prefix};
+use crate::sync::{sync_data, sync_names};
+use crate::{Folder, Name, Result, Stat, failpoint};
+
+/// When a file reaches the disk itself. One that a power cut catches before then is afterwards
+/// whole, missing or corrupt; it never reads as other data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Durability {
+    /// Whenever the kernel likes: most scratch files are deleted first.
+    Scratch,
+    /// In the background, starting now. [`Folder::confirm`] waits for it.
+    Soon,
+    /// Before the write returns, directories included.
+    Now,
+}
+
+/// Removes the file unless it has been renamed.
+struct TemporaryPath(PathBuf);
+
+impl Drop for TemporaryPath {
+    fn drop(&mut self) {
+        // If this fails, the next sweep does it.
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+pub(crate) struct Draft {
+    folder: Folder,
+    name: Name,
+    path: TemporaryPath,
+    writer: BufWriter<File>,
+    index: Index,
+}
+
+impl Draft {
+    pub fn create(folder: &Folder, name: &Name, schema_message: &[u8]) -> Result<Self> {
+        let index = Index::new(Bytes::copy_from_slice(schema_message))?;
+        let (path, file) = folder.create_temporary()?;
+        let mut writer = BufWriter::with_capacity(128 << 10, file);
+        writer.write_all(&[MAGIC, &prefix(schema_message.len()), schema_message].concat())?;
+        Ok(Self { folder: folder.clone(), name: name.clone(), path: TemporaryPath(path), writer, index })
+    }
+
+    pub fn append(&mut self, frame: &Frame) -> Result<()> {
+        self.index.push(frame)?;
+        self.writer.write_all(&prefix(frame.header.len()))?;
+        self.writer.write_all(&frame.header)?;
+        Ok(self.writer.write_all(&frame.body)?)
+    }
+
+    pub fn seal(mut self) -> Result<Sealed> {
+        failpoint::hit("store.write")?;
+        self.writer.write_all(&self.index.footer())?;
+        let file = self.writer.into_inner().map_err(io::IntoInnerError::into_error)?;
+        let (stat, index) = (self.index.stat(), Arc::new(self.index));
+        let stored = StoredFile { folder: self.folder, name: self.name, file, index, stat };
+        Ok(Sealed { stored, path: self.path })
+    }
+}
+
+/// A whole file that no reader can see yet.
+pub struct Sealed {
+    stored: StoredFile,
+    path: TemporaryPath,
+}
+
+impl Sealed {
+    pub fn stat(&self) -> Stat {
+        self.stored.stat
+    }
+
+    /// Gives the file its name. If the same bytes have it already, that is a success, and they are
+    /// then intact and as durable as was asked. Other bytes are a [`crate::ErrorKind::Conflict`].
+    pub fn publish(self, durability: Durability) -> Result<Stat> {
+        let Self { stored, path } = self;
+        let (folder, name, stat) = (stored.folder.clone(), stored.name.clone(), stored.stat);
+        let publish = || {
+            if durability == Durability::Now {
+                sync_data(&stored.file)?;
+                folder.replace(&path.0, &name, stat)?;
+                return sync_names(&folder, [&name]);
+            }
+            if folder.insert(&path.0, &name, stat)? && durability == Durability::Soon {
+                // The lock kept sweeps away from the draft. Now it would keep others from syncing it.
+                stored.file.unlock()?;
+                folder.syncer().start(stored);
+            }
+            Ok(())
+        };
+        publish().map(|()| stat).map_err(|error| error.about(&name))
+    }
+}
+
+/// Streams a blob to disk.
+pub struct BlobWriter {
+    draft: Draft,
+    pending: BytesMut,
+}
+
+impl BlobWriter {
+    pub(crate) fn create(folder: &Folder, name: &Name) -> Result<Self> {
+        Ok(Self {
+            draft: Draft::create(folder, name, &encode_schema(&BLOB_SCHEMA))?,
+            pending: BytesMut::new(),
+        })
+    }
+
+    /// Chunks end at fixed offsets, so the checksum does not depend on how the blob was handed over.
+    pub fn append(&mut self, mut bytes: &[u8]) -> Result<()> {
+        while !bytes.is_empty() {
+            let room = CHUNK_BYTES - self.pending.len();
+            let (taken, rest) = bytes.split_at(bytes.len().min(room));
+            self.pending.reserve(room);
+            self.pending.extend_from_slice(taken);
+            if self.pending.len() == CHUNK_BYTES {
+                self.append_chunk()?;
+            }
+            bytes = rest;
+        }
+        Ok(())
+    }
+
+    pub fn seal(mut self) -> Result<Sealed> {
+        if !self.pending.is_empty() {
+            self.append_chunk()?;
+        }
+        self.draft.seal()
+    }
+
+    fn append_chunk(&mut self) -> Result<()> {
+        self.draft.append(&Frame::of_chunk(self.pending.split().freeze()))
+    }
+}

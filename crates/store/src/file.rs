@@ -1,0 +1,110 @@
+//! Reading a stored file. No byte leaves here unverified.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+
+use crate::frame::Frame;
+use crate::index::{Index, PREFIX_BYTES, TAIL_BYTES, read_at};
+use crate::{ErrorKind, Folder, Name, Result, Sections, Stat, StoreError, failpoint};
+
+/// About 30 MB: a thousand files of a thousand sections.
+const CACHED_ENTRIES_MAX: usize = 1 << 20;
+/// What a cached file's schema weighs, in entries.
+const SCHEMA_WEIGHT: usize = 64;
+
+/// Parsed footers, so that a thousand readers of a thousand-section file do not each parse it.
+///
+/// Keyed by a file's last bytes, which hold its checksum: no entry can go stale, whoever else
+/// writes to the folder.
+#[derive(Default)]
+pub(crate) struct IndexCache(Mutex<Cached>);
+
+#[derive(Default)]
+struct Cached {
+    by_tail: HashMap<Vec<u8>, (Arc<Index>, Stat)>,
+    weight: usize,
+}
+
+impl IndexCache {
+    pub fn read(&self, file: &File) -> Result<(Arc<Index>, Stat)> {
+        let length = file.metadata()?.len();
+        let tail = read_at(file, length.saturating_sub(TAIL_BYTES as u64), TAIL_BYTES)?;
+        if let Some(found) = self.0.lock().unwrap().by_tail.get(&tail) {
+            return Ok(found.clone());
+        }
+        let (index, stat) = Index::read(file, length)?;
+        let index = Arc::new(index);
+        let mut cached = self.0.lock().unwrap();
+        if cached.weight > CACHED_ENTRIES_MAX {
+            *cached = Cached::default();
+        }
+        cached.weight += index.entries.len() + SCHEMA_WEIGHT;
+        cached.by_tail.insert(tail, (Arc::clone(&index), stat));
+        Ok((index, stat))
+    }
+}
+
+/// An open file. It stays readable if it is deleted, and quarantines itself if it proves corrupt.
+pub(crate) struct StoredFile {
+    pub folder: Folder,
+    pub name: Name,
+    pub file: File,
+    pub index: Arc<Index>,
+    pub stat: Stat,
+}
+
+impl StoredFile {
+    pub fn frame(&self, position: usize) -> Result<Frame> {
+        let entry = self.index.entries[position];
+        let read = || {
+            failpoint::hit("store.read")?;
+            let start = entry.offset + PREFIX_BYTES as u64;
+            let mut header = Bytes::from(read_at(&self.file, start, entry.stored_bytes() - PREFIX_BYTES)?);
+            let body = header.split_off(entry.header_bytes as usize);
+            Frame::verified(entry.key, header, body, entry.checksum)
+        };
+        read().map_err(|error| self.failed(error))
+    }
+
+    pub fn frames(&self, key: Option<u32>) -> impl Iterator<Item = Result<Frame>> {
+        self.index.select(key).map(|position| self.frame(position))
+    }
+
+    pub fn sections(&self, key: u32) -> Result<Sections> {
+        let mut sections = Sections::default();
+        for frame in self.frames(Some(key)) {
+            sections.push(&frame?, &self.index.schema)?;
+        }
+        Ok(sections)
+    }
+
+    pub fn blob(&self) -> Result<Vec<u8>> {
+        self.expect_blob()?;
+        let mut blob = Vec::with_capacity(self.stat.bytes.min(self.file.metadata()?.len()) as usize);
+        for frame in self.frames(None) {
+            blob.extend_from_slice(&frame?.chunk()?);
+        }
+        Ok(blob)
+    }
+
+    pub fn expect_blob(&self) -> Result<()> {
+        if self.index.is_blob() {
+            Ok(())
+        } else {
+            Err(ErrorKind::Invalid.because("not a blob").about(&self.name))
+        }
+    }
+
+    /// Reads every batch, and the footer too, whatever the cache says of it.
+    pub fn verify(&self) -> Result<()> {
+        Index::read(&self.file, self.file.metadata()?.len()).map_err(|error| self.failed(error))?;
+        self.frames(None).try_for_each(|frame| frame.map(drop))
+    }
+
+    fn failed(&self, error: StoreError) -> StoreError {
+        self.folder.read_failed(&self.name, &self.file, error)
+    }
+}

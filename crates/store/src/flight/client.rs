@@ -1,0 +1,360 @@
+//! Calls to other nodes' stores. Each blocks its caller, and ends soon after its peer falls silent.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use arrow_flight::{Action, FlightData, FlightDescriptor};
+use bytes::Bytes;
+use futures::{SinkExt, StreamExt, future, stream};
+use serde::de::DeserializeOwned;
+use tokio::runtime::{Builder, Runtime};
+
+use super::connection::Connection;
+use super::wire::{self, Command, Put};
+use super::{Credentials, Peer, download};
+use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
+use crate::index::Index;
+use crate::{
+    Checksum, Durability, ErrorKind, Folder, Listed, Name, Result, Row, Sections, Space, Stat, StoreError,
+};
+
+/// Outlasts two lost SYNs.
+const SILENCE_DEFAULT: Duration = Duration::from_secs(4);
+/// For this long, a peer that did not answer is tried after the other holders of a file.
+const SUSPICION: Duration = Duration::from_secs(10);
+/// Enough to hide round trips, and few enough that a thousand senders do not swamp one receiver.
+const PEERS_AT_ONCE: usize = 16;
+const STOP_POLL: Duration = Duration::from_millis(20);
+
+/// Set by another thread, to end a call with [`ErrorKind::Cancelled`].
+pub type Stop<'a> = &'a AtomicBool;
+
+/// Cheap to clone. Clones share one connection to each peer, and a thread or two.
+#[derive(Clone)]
+pub struct Client {
+    pool: Arc<Pool>,
+    silence: Duration,
+    timeout: Option<Duration>,
+}
+
+struct Pool {
+    credentials: Credentials,
+    connections: Mutex<HashMap<Peer, Connection>>,
+    last_failures: Mutex<HashMap<Peer, Instant>>,
+    runtime: Background,
+}
+
+/// A runtime that can be dropped anywhere, without waiting for a thread that is stuck on a disk.
+pub(super) struct Background(Option<Runtime>);
+
+impl Background {
+    pub fn start(name: &str, threads: usize) -> Result<Self> {
+        // A thousand peers need more descriptors than the usual soft limit. If it cannot be raised,
+        // the connection that fails will say so.
+        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+        let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
+        let _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(threads.clamp(1, cores))
+            .max_blocking_threads(super::service::DISK_THREADS_MAX)
+            .thread_keep_alive(Duration::from_secs(2))
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn get(&self) -> &Runtime {
+        self.0.as_ref().expect("taken only by drop")
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+impl Client {
+    pub fn new(credentials: Credentials) -> Result<Self> {
+        let (connections, last_failures) = Default::default();
+        let runtime = Background::start("store-client", 2)?;
+        let pool = Arc::new(Pool { credentials, connections, last_failures, runtime });
+        Ok(Self { pool, silence: SILENCE_DEFAULT, timeout: None })
+    }
+
+    /// The same connections, giving up on a peer after `silence`, or after `timeout` even if it lives.
+    pub fn impatient(&self, silence: Duration, timeout: Option<Duration>) -> Self {
+        Self { pool: Arc::clone(&self.pool), silence, timeout }
+    }
+
+    /// Whether `peer` has just failed to answer, and had better be tried last.
+    pub fn suspects(&self, peer: &Peer) -> bool {
+        self.pool.last_failures.lock().unwrap().get(peer).is_some_and(|when| when.elapsed() < SUSPICION)
+    }
+
+    pub fn put_blob(
+        &self,
+        peer: &Peer,
+        name: &Name,
+        blob: &Bytes,
+        durability: Durability,
+        stop: Stop,
+    ) -> Result<Stat> {
+        let schema = encode_schema(&BLOB_SCHEMA);
+        let frames = || blob.chunks(CHUNK_BYTES).map(|chunk| Ok(Frame::of_chunk(blob.slice_ref(chunk))));
+        let put = Put { name: name.clone(), durability };
+        self.block(stop, self.call(peer, |connection| upload(connection, &put, &schema, frames())))
+    }
+
+    /// Sends a file of `folder`, of either shape.
+    pub fn put_file(
+        &self,
+        peer: &Peer,
+        folder: &Folder,
+        name: &Name,
+        durability: Durability,
+        stop: Stop,
+    ) -> Result<Stat> {
+        let stored = folder.open_file(name, None)?;
+        let (put, schema) = (Put { name: name.clone(), durability }, &stored.index.schema_message);
+        self.block(stop, self.call(peer, |connection| upload(connection, &put, schema, stored.frames(None))))
+    }
+
+    /// Reads the first good copy.
+    pub fn get_blob(
+        &self,
+        holders: &[Peer],
+        name: &Name,
+        checksum: Option<Checksum>,
+        stop: Stop,
+    ) -> Result<Vec<u8>> {
+        self.block(stop, self.call_any(holders, |connection| download::blob(connection, name, checksum)))
+    }
+
+    /// What each peer's files hold under `key`, in the order asked, with one request to each peer.
+    pub fn get_sections(
+        &self,
+        requests: &[(Peer, Vec<Name>)],
+        key: u32,
+        stop: Stop,
+    ) -> Result<Vec<Vec<Result<Sections>>>> {
+        let fetches = requests.iter().enumerate().map(|(position, (peer, names))| async move {
+            let found = self.call(peer, |connection| download::sections(connection, names, key)).await;
+            let found = match found {
+                Ok(files) => files.into_iter().map(|file| file.map_err(|error| blame(peer, error))).collect(),
+                Err(error) => vec![Err(error); names.len()],
+            };
+            (position, found)
+        });
+        let fetches = stream::iter(fetches).buffer_unordered(PEERS_AT_ONCE);
+        let mut found: Vec<_> = self.block(stop, async { Ok(fetches.collect().await) })?;
+        found.sort_by_key(|(position, _)| *position);
+        Ok(found.into_iter().map(|(_, files)| files).collect())
+    }
+
+    /// Which peers answer and are serving. It touches no disk.
+    pub fn ping(&self, peers: &[Peer], stop: Stop) -> Result<Vec<bool>> {
+        let pings = peers.iter().map(|peer| async {
+            self.call(peer, |connection| act::<Result<()>>(connection, &Command::Ping)).await.is_ok()
+        });
+        self.block(stop, async { Ok(future::join_all(pings).await) })
+    }
+
+    /// See [`Folder::list`].
+    pub fn list(&self, peer: &Peer, under: Option<Name>, stop: Stop) -> Result<Vec<Listed>> {
+        self.command(peer, Command::List(under), stop)
+    }
+
+    /// See [`Folder::delete`].
+    pub fn delete(&self, peer: &Peer, names: Vec<Name>, stop: Stop) -> Result<()> {
+        self.command(peer, Command::Delete(names), stop)
+    }
+
+    /// See [`Folder::verify`].
+    pub fn verify(&self, peer: &Peer, name: Name, stop: Stop) -> Result<Stat> {
+        self.command(peer, Command::Verify(name), stop)
+    }
+
+    /// See [`Folder::confirm`].
+    pub fn confirm(&self, peer: &Peer, files: Vec<(Name, Checksum)>, stop: Stop) -> Result<Vec<Name>> {
+        self.command(peer, Command::Confirm(files), stop)
+    }
+
+    /// Has `peer` fetch a durable copy from the first of `sources` that can supply one.
+    pub fn copy(
+        &self,
+        peer: &Peer,
+        name: Name,
+        checksum: Checksum,
+        sources: Vec<Peer>,
+        stop: Stop,
+    ) -> Result<Stat> {
+        self.command(peer, Command::Copy { name, checksum, sources }, stop)
+    }
+
+    /// See [`Folder::find_row`].
+    pub fn find_row(
+        &self,
+        peer: &Peer,
+        files: Vec<(Name, Checksum)>,
+        id: u64,
+        stop: Stop,
+    ) -> Result<Option<Row>> {
+        self.command(peer, Command::FindRow { files, id }, stop)
+    }
+
+    pub fn space(&self, peer: &Peer, stop: Stop) -> Result<Space> {
+        self.command(peer, Command::Space, stop)
+    }
+
+    /// The serving end of [`Self::copy`].
+    pub(super) fn pull(
+        &self,
+        sources: &[Peer],
+        name: &Name,
+        checksum: Checksum,
+        folder: &Folder,
+    ) -> Result<Stat> {
+        let fetch = self.call_any(sources, |connection| download::copy(connection, name, checksum, folder));
+        self.block(&AtomicBool::new(false), fetch)?.publish(Durability::Now)
+    }
+
+    fn command<T: DeserializeOwned>(&self, peer: &Peer, command: Command, stop: Stop) -> Result<T> {
+        let answer: Result<T> = self.block(stop, self.call(peer, |connection| act(connection, &command)))?;
+        answer.map_err(|error| blame(peer, error))
+    }
+
+    /// Checksums and decoding run here, on the caller's thread; the pool's only move bytes.
+    fn block<T>(&self, stop: Stop, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let stopped = async {
+            while !stop.load(Ordering::Relaxed) {
+                tokio::time::sleep(STOP_POLL).await;
+            }
+            Err(ErrorKind::Cancelled.because("cancelled"))
+        };
+        self.pool.runtime.get().block_on(async {
+            tokio::select! { biased; stopped = stopped => stopped, done = work => done }
+        })
+    }
+
+    async fn call_any<T, F>(&self, holders: &[Peer], request: impl Fn(Connection) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut holders: Vec<_> = holders.iter().collect();
+        holders.sort_by_cached_key(|peer| self.suspects(peer));
+        let mut errors = Vec::new();
+        for peer in holders {
+            match self.call(peer, &request).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(StoreError::of_all(&errors))
+    }
+
+    /// Every request is idempotent, so one that breaks an old connection is tried again on a new
+    /// one: the peer may have restarted since.
+    async fn call<T, F>(&self, peer: &Peer, request: impl Fn(Connection) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut may_retry = true;
+        loop {
+            let connection = self.pool.connection(peer).map_err(|error| blame(peer, error))?;
+            let was_open = connection.bytes_received() > 0;
+            let overdue = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX));
+            let error = tokio::select! {
+                biased;
+                answer = request(connection.clone()) => match answer {
+                    Err(error) if error.kind == ErrorKind::Unreachable => error,
+                    answer => {
+                        self.pool.last_failures.lock().unwrap().remove(peer);
+                        return answer.map_err(|error| blame(peer, error));
+                    }
+                },
+                () = connection.silence(self.silence) => {
+                    may_retry = false;
+                    ErrorKind::Unreachable.because(format_args!("silent for {:.1?}", self.silence))
+                }
+                () = overdue => return Err(blame(peer, ErrorKind::Unreachable.because("no answer in time"))),
+            };
+            self.pool.discard(peer, &connection);
+            if !(std::mem::take(&mut may_retry) && was_open) {
+                return Err(blame(peer, error));
+            }
+        }
+    }
+}
+
+impl Pool {
+    fn connection(&self, peer: &Peer) -> Result<Connection> {
+        let mut connections = self.connections.lock().unwrap();
+        if !connections.contains_key(peer) {
+            connections.insert(peer.clone(), Connection::new(peer, &self.credentials)?);
+        }
+        Ok(connections[peer].clone())
+    }
+
+    /// After a partition, TCP may back off for minutes on the old socket, so the next call makes another.
+    fn discard(&self, peer: &Peer, failed: &Connection) {
+        self.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
+        let mut connections = self.connections.lock().unwrap();
+        if connections.get(peer).is_some_and(|pooled| pooled.is_same(failed)) {
+            connections.remove(peer);
+        }
+    }
+}
+
+fn blame(peer: &Peer, error: StoreError) -> StoreError {
+    error.about(format_args!("node {} ({})", peer.node, peer.address))
+}
+
+async fn act<T: DeserializeOwned>(connection: Connection, command: &Command) -> Result<T> {
+    let action = connection.request(Action::new("kestrel", wire::encode(command)));
+    let mut pieces = connection.flight().do_action(action).await?.into_inner();
+    let mut answer = Vec::new();
+    while let Some(piece) = pieces.message().await? {
+        answer.extend_from_slice(&piece.body);
+    }
+    wire::decode(&answer)
+}
+
+async fn upload(
+    connection: Connection,
+    put: &Put,
+    schema: &Bytes,
+    frames: impl Iterator<Item = Result<Frame>>,
+) -> Result<Stat> {
+    let (mut sender, messages) = futures::channel::mpsc::channel(1);
+    let send = async move {
+        let mut index = Index::new(schema.clone())?;
+        let descriptor = FlightDescriptor::new_cmd(wire::encode(put));
+        let mut message = FlightData::new().with_descriptor(descriptor).with_data_header(schema.clone());
+        for frame in frames {
+            // If the server has stopped listening, its answer says why.
+            if sender.send(message).await.is_err() {
+                return Ok(());
+            }
+            let frame = frame?;
+            index.push(&frame)?;
+            message = frame.into();
+        }
+        let _ =
+            sender.send_all(&mut stream::iter([Ok(message), Ok(wire::note(&index.stat().checksum))])).await;
+        Result::Ok(())
+    };
+    let receive = async {
+        let mut answers = connection.flight().do_put(connection.request(messages)).await?.into_inner();
+        let answer = answers.message().await?.ok_or_else(|| wire::invalid("a put has no answer"))?;
+        answers.message().await?;
+        wire::decode(&answer.app_metadata)
+    };
+    Ok(future::try_join(send, receive).await?.1)
+}

@@ -1,0 +1,12 @@
+//! A node's files over Arrow Flight.
+
+mod client;
+mod connection;
+mod download;
+mod server;
+mod service;
+mod wire;
+
+pub use client::{Client, Stop};
+pub use connection::{Credentials, Peer};
+pub use server::{Server, ServerConfig};

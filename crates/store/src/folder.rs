@@ -1,0 +1,311 @@
+//! One node's disk, shared by its server and its worker.
+//!
+//! ```text
+//! files/NAME     stored files
+//! tmp/           drafts, each locked by its writer
+//! quarantine/    corrupt files, kept a week for a person to look at
+//! ```
+//!
+//! The folder itself is locked for the moment in which a name changes hands.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use arrow_array::RecordBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::draft::Draft;
+use crate::file::{IndexCache, StoredFile};
+use crate::frame::{Frame, encode_schema};
+use crate::sync::{MODE_FRESH, Syncer, sync_names, sync_published};
+use crate::{BlobWriter, Checksum, Durability, ErrorKind, Name, Result, Sealed, Sections, Stat, StoreError};
+
+/// Ample for a writer to lock the draft that it has just created.
+const DRAFT_GRACE: Duration = Duration::from_secs(10);
+const QUARANTINE_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: Name,
+    pub stat: Stat,
+    /// Since it was written, by the holder's clock.
+    pub age_seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Space {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
+
+/// Cheap to clone. Any number of threads and processes may use one folder.
+#[derive(Clone)]
+pub struct Folder(Arc<Shared>);
+
+struct Shared {
+    root: PathBuf,
+    indexes: IndexCache,
+    syncer: OnceLock<Syncer>,
+    quarantined: AtomicU64,
+}
+
+impl Folder {
+    /// Creates the folder if need be, and clears away what crashed writers left in it.
+    pub fn open(root: impl AsRef<Path>) -> Result<Self> {
+        let root = std::path::absolute(root)?;
+        let new_levels = root.ancestors().take_while(|path| !path.exists()).count();
+        fs::create_dir_all(&root).map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
+        for parent in root.ancestors().skip(1).take(new_levels) {
+            File::open(parent)?.sync_all()?;
+        }
+        let (indexes, syncer, quarantined) = Default::default();
+        let folder = Self(Arc::new(Shared { root, indexes, syncer, quarantined }));
+        folder.sweep();
+        Ok(folder)
+    }
+
+    pub fn create_blob(&self, name: &Name) -> Result<BlobWriter> {
+        BlobWriter::create(self, name)
+    }
+
+    pub fn write_blob(&self, name: &Name, blob: &[u8], durability: Durability) -> Result<Stat> {
+        let mut writer = self.create_blob(name)?;
+        writer.append(blob)?;
+        writer.seal()?.publish(durability)
+    }
+
+    /// Takes one batch or more, of one schema, keys ascending.
+    pub fn seal_sections(&self, name: &Name, sections: &[(u32, RecordBatch)]) -> Result<Sealed> {
+        let schema = sections.first().map(|(_, batch)| batch.schema_ref());
+        let schema = schema.filter(|&schema| sections.iter().all(|(_, batch)| batch.schema_ref() == schema));
+        let schema =
+            schema.ok_or_else(|| ErrorKind::Invalid.because("a file needs batches of one schema"))?;
+        let mut draft = Draft::create(self, name, &encode_schema(schema))?;
+        for (key, batch) in sections {
+            draft.append(&Frame::of_batch(*key, batch)?)?;
+        }
+        draft.seal()
+    }
+
+    /// Writes a scratch file.
+    pub fn write_sections(&self, name: &Name, sections: &[(u32, RecordBatch)]) -> Result<Stat> {
+        self.seal_sections(name, sections)?.publish(Durability::Scratch)
+    }
+
+    pub fn read_blob(&self, name: &Name, checksum: Option<Checksum>) -> Result<Vec<u8>> {
+        self.open_file(name, checksum)?.blob()
+    }
+
+    pub fn read_sections(&self, name: &Name, key: u32) -> Result<Sections> {
+        self.open_file(name, None)?.sections(key)
+    }
+
+    /// Scrubs a file: reads all of it, and quarantines it if it is corrupt.
+    pub fn verify(&self, name: &Name) -> Result<Stat> {
+        let stored = self.open_file(name, None)?;
+        stored.verify().map(|()| stored.stat)
+    }
+
+    /// Returns the files that are absent or bad, once all the others are durable.
+    pub fn confirm(&self, files: &[(Name, Checksum)]) -> Result<Vec<Name>> {
+        let (durable, bad): (Vec<_>, Vec<_>) = files.iter().partition(|(name, checksum)| {
+            self.open_file(name, Some(*checksum)).and_then(|stored| sync_published(stored, true)).is_ok()
+        });
+        sync_names(self, durable.iter().map(|(name, _)| name))?;
+        Ok(bad.into_iter().map(|(name, _)| name.clone()).collect())
+    }
+
+    /// The file `under` or the files below it, sorted; with `None`, all. Corrupt ones are left out.
+    pub fn list(&self, under: Option<&Name>) -> Result<Vec<Listed>> {
+        let mut pending = under.map_or_else(|| self.folders(), |name| Ok(vec![name.clone()]))?;
+        let mut files = Vec::new();
+        while let Some(name) = pending.pop() {
+            if self.path(&name).is_dir() {
+                pending.extend(self.children(&format!("{name}/"))?);
+                continue;
+            }
+            match self.open_file(&name, None) {
+                Ok(StoredFile { file, stat, .. }) => {
+                    files.push(Listed { name, stat, age_seconds: age(&file)?.as_secs_f64() });
+                }
+                Err(error) if error.kind.is_loss() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        files.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(files)
+    }
+
+    /// The first segments of all names, sorted.
+    pub fn folders(&self) -> Result<Vec<Name>> {
+        self.children("")
+    }
+
+    /// Deletes a file or a whole folder, if it exists. A power cut may bring it back.
+    pub fn delete(&self, name: &Name) -> Result<()> {
+        let path = self.path(name);
+        // No lock and no rename: deleting has to work on a full disk.
+        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        self.sweep();
+        match removed.map_err(StoreError::from) {
+            Err(error) if error.kind != ErrorKind::Missing => Err(error.about(name)),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn space(&self) -> Result<Space> {
+        let disk = rustix::fs::statvfs(self.root()).map_err(io::Error::from)?;
+        Ok(Space { free_bytes: disk.f_bavail * disk.f_frsize, total_bytes: disk.f_blocks * disk.f_frsize })
+    }
+
+    pub(crate) fn root(&self) -> &Path {
+        &self.0.root
+    }
+
+    pub(crate) fn path(&self, name: &Name) -> PathBuf {
+        self.root().join("files").join(name.as_str())
+    }
+
+    pub(crate) fn syncer(&self) -> &Syncer {
+        self.0.syncer.get_or_init(Syncer::spawn)
+    }
+
+    pub(crate) fn quarantined(&self) -> u64 {
+        self.0.quarantined.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn open_file(&self, name: &Name, checksum: Option<Checksum>) -> Result<StoredFile> {
+        let file = File::open(self.path(name)).map_err(|error| StoreError::from(error).about(name))?;
+        let (index, stat) =
+            self.0.indexes.read(&file).map_err(|error| self.read_failed(name, &file, error))?;
+        stat.expect(checksum).map_err(|error| error.about(name))?;
+        Ok(StoredFile { folder: self.clone(), name: name.clone(), file, index, stat })
+    }
+
+    pub(crate) fn read_failed(&self, name: &Name, file: &File, error: StoreError) -> StoreError {
+        if error.kind == ErrorKind::Corrupt {
+            self.quarantine(name, file);
+        }
+        error.about(name)
+    }
+
+    /// Takes `name` away from `file`, so that repair sees it as missing. A good copy that has
+    /// meanwhile replaced it is left alone.
+    pub(crate) fn quarantine(&self, name: &Name, file: &File) {
+        let set_aside = || {
+            let (_lock, path) = (self.lock()?, self.path(name));
+            if fs::metadata(&path)?.ino() == file.metadata()?.ino() {
+                self.0.quarantined.fetch_add(1, Ordering::Relaxed);
+                let leaf = name.as_str().rsplit('/').next().unwrap_or_default();
+                let kept = self.root().join("quarantine").join(format!("{}-{leaf}", unique()));
+                with_parent(&kept, || fs::rename(&path, &kept)).or_else(|_| fs::remove_file(&path))?;
+                file.set_modified(SystemTime::now())?;
+            }
+            io::Result::Ok(())
+        };
+        // The caller is already reporting an error, and so will the next reader if the file stays.
+        let _ = set_aside();
+    }
+
+    /// A locked draft, open for reading and writing.
+    pub(crate) fn create_temporary(&self) -> Result<(PathBuf, File)> {
+        let path = self.root().join("tmp").join(unique());
+        let create = || File::options().read(true).write(true).create_new(true).mode(MODE_FRESH).open(&path);
+        let file = with_parent(&path, create)?;
+        file.lock()?;
+        Ok((path, file))
+    }
+
+    /// Names a draft that is not synced. It never displaces a good copy, which may be a durable one:
+    /// then the answer is false.
+    pub(crate) fn insert(&self, draft: &Path, name: &Name, stat: Stat) -> Result<bool> {
+        let path = self.path(name);
+        if self.holder(name, stat)?.is_some_and(|holder| holder.verify().is_ok()) {
+            return Ok(false);
+        }
+        let lock = self.lock()?;
+        if path.exists() {
+            drop(lock);
+            return self.open_file(name, Some(stat.checksum))?.verify().map(|()| false);
+        }
+        with_parent(&path, || fs::rename(draft, &path))?;
+        Ok(true)
+    }
+
+    /// Names a synced draft, in place of any copy of the same bytes: that one may be neither synced nor intact.
+    pub(crate) fn replace(&self, draft: &Path, name: &Name, stat: Stat) -> Result<()> {
+        let (_lock, path) = (self.lock()?, self.path(name));
+        match File::open(&path).map_err(StoreError::from).and_then(|file| self.0.indexes.read(&file)) {
+            Ok((_, held)) => drop(held.expect(Some(stat.checksum))?),
+            Err(error) if error.kind.is_loss() => {}
+            Err(error) => return Err(error),
+        }
+        Ok(with_parent(&path, || fs::rename(draft, &path))?)
+    }
+
+    /// The copy of the same bytes that has this name, if any.
+    fn holder(&self, name: &Name, stat: Stat) -> Result<Option<StoredFile>> {
+        match self.open_file(name, None) {
+            Ok(held) => held.stat.expect(Some(stat.checksum)).map(|_| Some(held)),
+            Err(error) if error.kind.is_loss() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Excludes other threads and processes until it is dropped.
+    fn lock(&self) -> io::Result<File> {
+        let directory = File::open(self.root())?;
+        directory.lock()?;
+        Ok(directory)
+    }
+
+    fn children(&self, prefix: &str) -> Result<Vec<Name>> {
+        let entries = match fs::read_dir(self.root().join("files").join(prefix)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut names = Vec::new();
+        for entry in entries {
+            names.extend(Name::new(&format!("{prefix}{}", entry?.file_name().to_string_lossy())).ok());
+        }
+        names.sort();
+        Ok(names)
+    }
+
+    /// Removes the drafts of dead writers, and old quarantined files. What fails waits for the next sweep.
+    fn sweep(&self) {
+        for (directory, kept) in [("tmp", DRAFT_GRACE), ("quarantine", QUARANTINE_KEPT)] {
+            for entry in fs::read_dir(self.root().join(directory)).into_iter().flatten().flatten() {
+                let Ok(file) = File::open(entry.path()) else { continue };
+                if age(&file).is_ok_and(|age| age > kept) && file.try_lock().is_ok() {
+                    let _ = fs::remove_file(entry.path());
+                }
+            }
+        }
+    }
+}
+
+/// Directories are made on demand, so that a disk wiped under a running node is only an empty one.
+fn with_parent<T>(path: &Path, create: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    match (create(), path.parent()) {
+        (Err(error), Some(parent)) if error.kind() == io::ErrorKind::NotFound => {
+            fs::create_dir_all(parent).and_then(|()| create())
+        }
+        (created, _) => created,
+    }
+}
+
+fn age(file: &File) -> io::Result<Duration> {
+    Ok(file.metadata()?.modified()?.elapsed().unwrap_or_default())
+}
+
+fn unique() -> String {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
+    format!("{now}-{}-{}", std::process::id(), COUNT.fetch_add(1, Ordering::Relaxed))
+}
