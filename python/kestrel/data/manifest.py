@@ -24,6 +24,10 @@ class DurableFile(NamedTuple):
     rows: int
     nodes: tuple[str, ...]
 
+    def path(self, folder: str) -> str:
+        """Its name in a store."""
+        return f"{folder}/{self.name}"
+
 
 @dataclass(frozen=True)
 class Manifest:

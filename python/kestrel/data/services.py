@@ -1,0 +1,119 @@
+"""What every node does for the data on its disk: reconcile it on joining, then keep it up."""
+
+import contextlib
+import logging
+import random
+import threading
+
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Get, Mirror
+from kestrel.data import datasets, keys
+from kestrel.data.collection import collect
+from kestrel.data.copies import CopyList, Overtaken
+from kestrel.data.disk import Disk, State
+from kestrel.data.holdings import Holding, Holdings
+from kestrel.data.repair import Absences, Repair
+from kestrel.errors import UnavailableError
+
+log = logging.getLogger(__name__)
+
+# A node that has lost its lease starts a new `maintain`, perhaps while the last is still in a step.
+# Its fences hold only if one thread at a time raises and lifts them.
+_one_keeper = threading.Lock()
+
+# Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
+_NODES_AT_FULL_PACE = 100
+
+
+def reconcile(context: Context) -> None:
+    """Before the node serves: owns up to each copy that its disk has lost, and deletes what is dead."""
+    etcd, node, disk = context.etcd, context.node.name, Disk(context.node.dir)
+    holdings = Holdings(node)
+    manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
+    holdings.load_manifests(manifests)
+    holdings.load_copies(copies)
+    listing = holdings.listing(disk)
+    lost = [h for h in holdings.survey(listing) if node in h.copies.nodes and not h.is_present]
+    for holding in lost:
+        while True:
+            with contextlib.suppress(Overtaken):
+                listed = CopyList.read(etcd, holding.folder, holding.file)
+                if node in listed.copies.nodes and etcd.get(keys.manifest(holding.folder), fast=True):
+                    listed.strike(node)
+                break
+    if lost:
+        log.warning(
+            "this disk lacks %d files that it once held; their other holders will send them", len(lost)
+        )
+    collect(etcd, disk, listing, holdings)
+
+
+def maintain(context: Context) -> None:
+    """Collects, repairs and scrubs until `context.stop` is set."""
+    settings = context.config.settings
+    period = settings.upkeep_seconds * max(1, len(context.config.nodes) / _NODES_AT_FULL_PACE)
+    with _one_keeper, contextlib.closing(_Upkeep(context)) as upkeep:
+        while not context.stop.wait(period * random.uniform(0.5, 1.5)):
+            try:
+                upkeep.run(scrub_bytes=settings.scrub_mib_per_second * period * 2**20)
+            except (UnavailableError, OSError) as error:
+                log.warning("upkeep is put off: %s", error)
+
+
+class _Upkeep:
+    def __init__(self, context: Context):
+        self._context = context
+        self._disk, self._client = Disk(context.node.dir), context.config.store_client()
+        self._holdings = Holdings(context.node.name)
+        self._absences = Absences(context.config.settings.repair_after_seconds)
+        self._mirrors = {p: Mirror(context.etcd, p) for p in (keys.MANIFESTS, keys.COPIES, keys.DRAINING)}
+        self._loaded: dict[str, object] = {}
+        self._unscrubbed: list[Holding] = []
+        self._scrub_credit = 0.0
+
+    def close(self) -> None:
+        for mirror in self._mirrors.values():
+            mirror.close()
+
+    def run(self, scrub_bytes: float) -> None:
+        etcd, node = self._context.etcd, self._context.node.name
+        members = self._context.membership.members()
+        if node not in members or not all(mirror.revision for mirror in self._mirrors.values()):
+            return
+        self._load(keys.MANIFESTS, self._holdings.load_manifests)
+        self._load(keys.COPIES, self._holdings.load_copies)
+        if node == min(members):
+            datasets.purge_dropped(etcd)
+        listing = self._holdings.listing(self._disk)
+        collect(etcd, self._disk, listing, self._holdings)
+
+        self._absences.forget(members)
+        draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
+        repair = Repair(node, members, draining, self._absences, self._disk, self._client)
+        held = list(self._holdings.survey(listing))
+        for holding in [*self._scrub(held, scrub_bytes), *filter(repair.wants, held)]:
+            # A long pass would go on sending files to nodes that have died since it began.
+            if self._context.stop.is_set() or self._context.membership.members().keys() != members.keys():
+                return
+            with contextlib.suppress(Overtaken):
+                repair.tend(CopyList.read(etcd, holding.folder, holding.file))
+
+    def _load(self, prefix: str, load) -> None:
+        entries = self._mirrors[prefix].entries()
+        if self._loaded.get(prefix) is not entries:
+            load(entries.values())
+            self._loaded[prefix] = entries
+
+    def _scrub(self, held: list[Holding], budget: float) -> list[Holding]:
+        """Reads the next few files through, and returns those that are not good."""
+        if not self._unscrubbed:
+            # Shuffled, so that a node that restarts often still gets round to every file.
+            self._unscrubbed = random.sample(held, len(held))
+        self._scrub_credit = min(self._scrub_credit, 0) + budget
+        corrupt = []
+        while self._unscrubbed and self._scrub_credit > 0:
+            holding = self._unscrubbed.pop()
+            self._scrub_credit -= holding.file.size
+            if self._disk.examine(holding.folder, holding.file) != State.GOOD:
+                corrupt.append(holding)
+        return corrupt
