@@ -1,1 +1,22 @@
 """The exact k nearest neighbours of every point."""
+
+import importlib
+
+# Each public name and its module. They load on first use, so that the command starts without NumPy.
+_HOMES = {
+    "Neighbors": "kestrel._knn",
+    "__version__": "kestrel._native",
+    "knn": "kestrel._knn",
+}
+
+__all__ = [name for name in _HOMES if not name.startswith("_")]
+
+
+def __getattr__(name: str):
+    if name not in _HOMES:
+        raise AttributeError(f"module 'kestrel' has no attribute {name!r}")
+    return getattr(importlib.import_module(_HOMES[name]), name)
+
+
+def __dir__() -> list[str]:
+    return sorted({*globals(), *_HOMES})

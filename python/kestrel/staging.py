@@ -12,10 +12,11 @@ from kestrel.errors import ConflictError, StorageError
 
 
 @contextlib.contextmanager
-def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
+def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]:
     """Yields a hidden folder beside `out`, which becomes `out` if the block succeeds and is removed if not.
 
     It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
+    That holds against any end of the process; with `fsync`, against a power cut too.
     """
     out = Path(out)
     _refuse_existing(out)
@@ -27,8 +28,12 @@ def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
                 for leftover in stage.iterdir():
                     (shutil.rmtree if leftover.is_dir() else os.remove)(leftover)
                 yield stage
+                if fsync:
+                    _sync(*stage.iterdir(), stage)
                 _refuse_existing(out)
                 stage.rename(out)
+                if fsync:
+                    _sync(out.parent)
             except BaseException:
                 shutil.rmtree(stage, ignore_errors=True)
                 raise
@@ -36,6 +41,15 @@ def staged_folder(out: str | os.PathLike) -> Iterator[Path]:
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
+
+
+def _sync(*paths: Path) -> None:
+    for path in paths:
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def _refuse_existing(out: Path) -> None:

@@ -1,4 +1,5 @@
 //! Scheduling a job's tasks, and running one.
 
+pub mod local;
 pub mod protocol;
 pub mod tally;

@@ -71,7 +71,7 @@ pub fn interruptible<T: Send>(
             while signals.is_ok() && watcher.recv_timeout(SIGNAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 signals = Python::attach(|py| py.check_signals());
             }
-            cancelled.store(signals.is_err(), Ordering::Relaxed);
+            cancelled.fetch_or(signals.is_err(), Ordering::Relaxed);
             let outcome = worker.join().unwrap_or_else(|panic| Err(Failure::from_panic(&*panic)));
             signals?;
             Ok(outcome?)

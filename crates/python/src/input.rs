@@ -8,7 +8,7 @@ use kestrel_task::TaskError;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyByteArray, PyBytes};
 
 use crate::call::{Failure, interruptible};
 
@@ -82,6 +82,19 @@ impl Input {
                 self.0.validate(&|| cancelled.load(Ordering::Relaxed))?.ok_or(TaskError::Cancelled)?;
             Ok(format!("{digest:032x}"))
         })
+    }
+
+    /// Every row's id, as little-endian uint64.
+    fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
+        let ids = interruptible(py, |cancelled| {
+            let mut ids = Vec::with_capacity(8 * self.0.rows() as usize);
+            let shards = self.0.cut(self.0.rows().div_ceil(self.0.shard_rows_max()));
+            for rows in shards.into_iter().take_while(|_| !cancelled.load(Ordering::Relaxed)) {
+                ids.extend(self.0.read(rows)?.ids.iter().flat_map(|id| id.to_le_bytes()));
+            }
+            Ok(ids)
+        })?;
+        Ok(PyByteArray::new(py, &ids))
     }
 
     /// The rows from `start` up to `stop`, in the form in which a cluster stores them.

@@ -4,6 +4,7 @@ mod call;
 mod certificates;
 mod etcd;
 mod input;
+mod local;
 
 use pyo3::prelude::*;
 
@@ -17,5 +18,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     certificates::register(module)?;
     etcd::register(module)?;
     input::register(module)?;
+    local::register(module)?;
     Ok(())
 }

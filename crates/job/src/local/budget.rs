@@ -1,0 +1,52 @@
+//! How `--memory` is divided.
+
+use kestrel_tables::Input;
+use kestrel_task::{PlanSummary, Stage, Width};
+
+use super::Options;
+
+/// A shard's task holds its points, their packed copy, and tables for cells, repeats and ids.
+const SHARD_COPIES: u64 = 4;
+const ID_BUCKET_BYTES: u64 = 64 << 20;
+/// Enough shards to keep many threads busy, if each can have enough rows to be worth a task.
+/// Neither depends on the threads, so that they do not change the bytes that are exchanged.
+const SHARDS_WANTED: u64 = 32;
+const SHARD_ROWS_MIN: u64 = 32 << 10;
+
+pub(super) struct Budget {
+    /// For the files between tasks. What does not fit goes to disk.
+    pub shelf_bytes: u64,
+    /// For all the tasks that run at once.
+    pub task_bytes: u64,
+    pub shards: u64,
+    shard_task_bytes: u64,
+    threads: u64,
+}
+
+impl Budget {
+    pub fn new(input: &Input, options: &Options) -> Self {
+        let (rows, shelf_bytes) = (input.rows(), options.memory_bytes / 4);
+        let task_bytes = options.memory_bytes - shelf_bytes;
+        let row_bytes = SHARD_COPIES * (8 + 4 * input.dim().max(24) as u64);
+        let shards = match options.shard_rows {
+            Some(shard_rows) => rows.div_ceil(shard_rows),
+            None => {
+                let shard_rows = (task_bytes / 2 / row_bytes).clamp(1, input.shard_rows_max());
+                rows.div_ceil(shard_rows).max((rows / SHARD_ROWS_MIN).min(SHARDS_WANTED))
+            }
+        };
+        let shard_task_bytes = rows.div_ceil(shards) * row_bytes;
+        Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads: options.threads as u64 }
+    }
+
+    /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.
+    pub fn tasks_at_once(&self, stage: Stage, plan: Option<&PlanSummary>) -> usize {
+        let bytes = match (stage.spec().width, plan) {
+            (Width::Shards, _) => self.shard_task_bytes,
+            (Width::IdBuckets, _) => ID_BUCKET_BYTES,
+            (Width::Regions, Some(plan)) => plan.chosen.task_memory_bytes,
+            (Width::Fixed(_), _) | (Width::Regions, None) => self.task_bytes,
+        };
+        (self.task_bytes / bytes.max(1)).clamp(1, self.threads) as usize
+    }
+}

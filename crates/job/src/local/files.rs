@@ -1,0 +1,120 @@
+//! One task's view of the shelf, counting what it reads and writes.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+
+use arrow_array::RecordBatch;
+use kestrel_search::Points;
+use kestrel_task::{FileId, Files, Kind, Result, Section, TaskError, TaskId};
+
+use super::Job;
+use crate::protocol::{Read, Written};
+
+pub(super) struct TaskFiles<'a> {
+    job: &'a Job<'a>,
+    task: TaskId,
+    written: Tab,
+    read: Tab,
+}
+
+/// Bytes by kind.
+#[derive(Default)]
+struct Tab(Mutex<BTreeMap<Kind, u64>>);
+
+impl Tab {
+    fn add(&self, kind: Kind, bytes: u64) {
+        *self.0.lock().unwrap().entry(kind).or_default() += bytes;
+    }
+
+    fn list<T>(self, entry: impl Fn(Kind, u64) -> T) -> Vec<T> {
+        self.0.into_inner().unwrap().into_iter().map(|(kind, bytes)| entry(kind, bytes)).collect()
+    }
+}
+
+impl<'a> TaskFiles<'a> {
+    pub fn new(job: &'a Job, task: TaskId) -> Self {
+        Self { job, task, written: Tab::default(), read: Tab::default() }
+    }
+
+    pub fn into_traffic(self) -> (Vec<Written>, Vec<Read>) {
+        let written =
+            |kind, bytes| Written { kind, bytes, checksum: String::new(), keys: Vec::new(), mirror: None };
+        (self.written.list(written), self.read.list(|kind, bytes| Read { kind, bytes, remote_bytes: 0 }))
+    }
+
+    fn output(&self, kind: Kind) -> FileId {
+        assert!(self.task.stage.spec().outputs.contains(&kind), "{} may not write {kind:?}", self.task);
+        FileId { kind, index: self.task.index }
+    }
+}
+
+impl Files for TaskFiles<'_> {
+    fn shard(&self) -> Result<Points> {
+        let points = self.job.input.read(self.job.shards[self.task.index as usize].clone())?;
+        self.read.add(Kind::Shard, (8 * points.ids.len() + 4 * points.coords.len()) as u64);
+        Ok(points)
+    }
+
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        let mut sections = Vec::new();
+        for file in self.job.shelf.inputs(self.task, kind) {
+            let (batches, bytes) = self.job.shelf.read(&file, key)?;
+            self.read.add(kind, bytes);
+            sections.extend(batches.into_iter().map(|batch| Section { from: file.id.index, batch }));
+        }
+        Ok(sections)
+    }
+
+    fn wants(&self, _: Kind) -> bool {
+        true
+    }
+
+    fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()> {
+        if !sections.is_empty() {
+            self.written.add(kind, self.job.shelf.put(self.output(kind), sections)?);
+        }
+        Ok(())
+    }
+
+    fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {
+        let path = self.job.folder.join(self.output(kind).to_string());
+        let file = File::create_new(&path).map_err(|error| TaskError::Storage(explain(&path, &error)))?;
+        Ok(Box::new(BufWriter::with_capacity(256 << 10, ResultFile { file, path, kind, tab: &self.written })))
+    }
+
+    fn cancelled(&self) -> bool {
+        self.job.is_stopping()
+    }
+}
+
+struct ResultFile<'a> {
+    file: File,
+    path: PathBuf,
+    kind: Kind,
+    tab: &'a Tab,
+}
+
+impl Write for ResultFile<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write_all(bytes).map_err(|error| io::Error::other(explain(&self.path, &error)))?;
+        self.tab.add(self.kind, bytes.len() as u64);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A failed write, worded for the user.
+pub(super) fn explain(path: &Path, error: &io::Error) -> String {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            format!("{}: the disk is full; free some space, or write elsewhere", path.display())
+        }
+        _ => format!("{}: cannot be written ({error}); check the disk, or write elsewhere", path.display()),
+    }
+}

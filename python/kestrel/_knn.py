@@ -1,0 +1,123 @@
+"""`kestrel.knn`: neighbours of points that Python already holds."""
+
+import operator
+import tempfile
+import warnings
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from kestrel import inputs, local, units
+from kestrel.options import JobOptions
+
+
+@dataclass(frozen=True, eq=False)
+class Neighbors:
+    """Every point's nearest others, nearest first, with ties in the order of their ids.
+
+    Attributes
+    ----------
+    ids : ndarray of shape (n,), uint64
+        In the order of the input's rows.
+    neighbors : ndarray of shape (n, min(k, n - 1)), uint64
+        Ids, which for a matrix are row numbers. No point is its own neighbour.
+    distances : ndarray of the same shape, float32
+        Euclidean.
+    report : dict
+        What `_report.json` would hold.
+    """
+
+    ids: np.ndarray
+    neighbors: np.ndarray
+    distances: np.ndarray
+    report: dict = field(repr=False)
+
+    def to_arrow(self) -> pa.Table:
+        """The columns `id`, `neighbors` and `distances`, as `kestrel knn` writes them, without a copy."""
+        k = self.neighbors.shape[1]
+        batch_rows = (1 << 30) // max(k, 1)  # A list array's offsets have 32 bits.
+
+        def lists(matrix: np.ndarray) -> pa.ChunkedArray:
+            parts = (matrix[start : start + batch_rows] for start in range(0, len(matrix), batch_rows))
+            return pa.chunked_array(
+                pa.ListArray.from_arrays(np.arange(len(part) + 1, dtype=np.int32) * k, part.reshape(-1))
+                for part in parts
+            )
+
+        return pa.table(
+            {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
+        )
+
+
+def knn(
+    points,
+    k: int = 20,
+    *,
+    ids=None,
+    id_column: str = "id",
+    vector_column: str = "vector",
+    round_float64: bool = False,
+    regions: int | None = None,
+    threads: int | None = None,
+    memory: int | str | None = None,
+) -> Neighbors:
+    """Finds the exact `k` nearest neighbours of every point.
+
+    Parameters
+    ----------
+    points : array of shape (n, dim), Arrow table, path, or list of paths
+        A table, which may be a pandas or Polars frame, has a column of ids and a column of lists.
+        Paths name Parquet or .npy files, or folders of them.
+    k : int
+        From 1 to 1,000.
+    ids : array of shape (n,), optional
+        Distinct and not negative. A matrix's rows are numbered from 0 without them.
+    id_column, vector_column : str
+        The names of a table's columns.
+    round_float64 : bool
+        Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
+    regions, threads : int, optional
+        These change the speed, and never the answer.
+    memory : int or str, optional
+        Bytes, or a size such as "4GiB", for the search itself. The rest goes to the temporary folder.
+
+    Raises
+    ------
+    kestrel.errors.InputError
+        If the points or the options are not valid. It is a `ValueError`.
+
+    Examples
+    --------
+    >>> import kestrel
+    >>> found = kestrel.knn([[0, 0], [3, 4], [3, 5], [9, 9]], k=2)
+    >>> found.neighbors[0], found.distances[1]
+    (array([1, 2], dtype=uint64), array([1., 5.], dtype=float32))
+    """
+    options = JobOptions(operator.index(k), None if regions is None else operator.index(regions))
+    memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
+    source = inputs.as_input(
+        points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
+    )
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        report = local.run_job(source, Path(folder), options, threads=threads, memory=memory)
+        if warning := report["plan"]["warning"]:
+            warnings.warn(warning, stacklevel=2)
+        return _gather(Path(folder), np.frombuffer(source.ids(), np.uint64), report)
+
+
+def _gather(folder: Path, ids: np.ndarray, report: dict) -> Neighbors:
+    """Reads a result, whose rows lie by region, into the order of `ids`."""
+    shape = len(ids), min(report["k"], len(ids) - 1)
+    found = Neighbors(ids, np.empty(shape, np.uint64), np.empty(shape, np.float32), report)
+    order = np.argsort(ids)
+    ascending = ids[order]
+    for path in folder.glob("*.parquet"):
+        with pq.ParquetFile(path) as file:
+            for batch in file.iter_batches():
+                rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
+                for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
+                    matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
+    return found

@@ -1,0 +1,58 @@
+"""`kestrel knn`: a whole job in one process, with no services."""
+
+import signal
+
+from kestrel.cli import arguments as shared
+
+
+def register(commands) -> None:
+    parser = commands.add_parser(
+        "knn",
+        help="find every point's neighbours in one process",
+        description="Writes the exact k nearest neighbours of every point of INPUT to the new folder OUT.",
+    )
+    parser.add_argument("input", nargs="+", metavar="INPUT", help="Parquet or .npy files, or folders of them")
+    parser.add_argument("out", metavar="OUT", help="the folder to make; it appears whole or not at all")
+    shared.add_job_options(parser)
+    shared.add_input_options(parser)
+    parser.add_argument("--threads", type=int, metavar="T", help="default: one for each core")
+    parser.add_argument(
+        "--memory",
+        type=shared.size,
+        metavar="SIZE",
+        help="such as 4GiB; the rest goes to the disk beside OUT (default: half of the machine's)",
+    )
+    parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
+    parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
+    parser.set_defaults(run=run)
+
+
+def run(arguments) -> None:
+    from kestrel import _native, local, staging
+    from kestrel.cli.progress import Progress, summary
+
+    # Being told to stop, or losing the terminal, should leave as little behind as Ctrl-C does.
+    for number in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(number) == signal.SIG_DFL:
+            signal.signal(number, signal.default_int_handler)
+
+    def observe(event: dict) -> None:
+        match event:
+            case {"planned": plan}:
+                progress.planned(plan)
+            case {"progress": {"round": number, "stage": stage, "done": done, "tasks": tasks}}:
+                progress.update(number, done / max(tasks, 1), f"{stage} {done}/{tasks}")
+
+    options = shared.job_options(arguments)
+    points = _native.Input.open(
+        arguments.input, arguments.id_column, arguments.vector_column, arguments.round_float64
+    )
+    with (
+        staging.staged_folder(arguments.out, arguments.fsync) as folder,
+        Progress(arguments.quiet) as progress,
+    ):
+        report = local.run_job(
+            points, folder, options, threads=arguments.threads, memory=arguments.memory, observe=observe
+        )
+    if not arguments.quiet:
+        print(f"wrote {arguments.out}\n{summary(report)}")

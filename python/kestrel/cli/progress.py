@@ -1,0 +1,97 @@
+"""What a person sees of a running job. Progress goes to stderr, so that stdout can be piped."""
+
+import shutil
+import sys
+import time
+
+from kestrel import units
+
+ROUND_NAMES = ("plan", "home", "support", "reach", "finish")
+BAR_WIDTH = 24
+REDRAW_SECONDS = 0.1
+LOG_SECONDS = 10
+
+
+class Progress:
+    """A line for each round: a moving bar on a terminal, and plain lines elsewhere. Use it in a `with`."""
+
+    def __init__(self, quiet: bool = False):
+        self._quiet = quiet
+        self._is_terminal = sys.stderr.isatty()
+        self._round = None
+        self._round_started = self._shown = time.monotonic()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, error_type, *_):
+        if error_type is None:
+            self._end_round()
+        else:
+            self._clear()
+
+    def update(self, round_number: int, share: float, detail: str = "") -> None:
+        """`share` is how much of the work that `detail` describes is done, from 0 to 1."""
+        now = time.monotonic()
+        if round_number != self._round:
+            self._end_round()
+            self._round = round_number
+            self._round_started = self._shown = now
+        if self._quiet or now - self._shown < (REDRAW_SECONDS if self._is_terminal else LOG_SECONDS):
+            return
+        self._shown = now
+        if self._is_terminal:
+            bar = ("#" * int(share * BAR_WIDTH)).ljust(BAR_WIDTH, "-")
+            line = f"{self._title()} [{bar}] {detail}"[: shutil.get_terminal_size().columns - 1]
+            print(f"\r{line}\x1b[K", end="", file=sys.stderr, flush=True)
+        else:
+            self.note(f"{self._title()} {share:4.0%} {detail}")
+
+    def planned(self, plan: dict) -> None:
+        chosen = plan["chosen"]
+        self.note(
+            f"plan: {_count(chosen['regions'], 'region')}, replication about {chosen['replication']:.2f}"
+        )
+        if plan["warning"]:
+            self.warn(plan["warning"])
+
+    def note(self, text: str) -> None:
+        if not self._quiet:
+            self._say(text)
+
+    def warn(self, text: str) -> None:
+        """Shown even when quiet."""
+        self._say(f"kestrel: warning: {text}")
+
+    def _say(self, text: str) -> None:
+        self._clear()
+        print(text, file=sys.stderr, flush=True)
+
+    def _clear(self) -> None:
+        if self._is_terminal:
+            print("\r\x1b[K", end="", file=sys.stderr, flush=True)
+
+    def _title(self) -> str:
+        return f"round {self._round} {ROUND_NAMES[self._round]:<7} {time.monotonic() - self._round_started:6.1f} s"
+
+    def _end_round(self) -> None:
+        if self._round is not None:
+            self.note(f"{self._title()} done")
+
+
+def _count(number: int, noun: str) -> str:
+    return f"{number:,} {noun}{'' if number == 1 else 's'}"
+
+
+def summary(report: dict) -> str:
+    """The few lines that end a job, from its `_report.json`."""
+    redone = f", {_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""
+    lines = {
+        "points": f"{report['points']:,} of dimension {report['dim']}, k = {report['k']}",
+        "time": f"{report['seconds']:.2f} s, {report['cpu_seconds']:.2f} CPU s{redone}",
+        "replication": f"{report['replication']:.2f} over {_count(report['regions'], 'region')}"
+        f" (forecast {report['forecast_replication']:.2f})",
+        "stored": units.format_bytes(report["result_bytes"]),
+        "digest": report["digest"],
+    }
+    return "\n".join(f"  {name:<12} {text}" for name, text in lines.items())

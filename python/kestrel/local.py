@@ -1,0 +1,59 @@
+"""A job in this process, from an opened input to a folder of results."""
+
+import dataclasses
+import json
+import os
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from kestrel import _native, units
+from kestrel.errors import InputError
+from kestrel.options import JobOptions
+
+REPORT_NAME = "_report.json"
+MEMORY_MIN = 64 << 20
+THREADS_MAX = 4096
+
+
+def run_job(
+    points: _native.Input,
+    folder: Path,
+    options: JobOptions,
+    *,
+    threads: int | None = None,
+    memory: int | None = None,
+    shard_rows: int | None = None,
+    observe: Callable[[dict], None] = lambda event: None,
+) -> dict:
+    """Writes the result and its report into the empty `folder`, and returns the report.
+
+    `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
+    """
+    threads = _native.usable_cores() if threads is None else threads
+    memory = usable_memory() // 2 if memory is None else memory
+    if not 1 <= threads <= THREADS_MAX:
+        raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
+    if memory < MEMORY_MIN:
+        raise InputError(
+            f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
+        )
+    settings = dataclasses.asdict(options) | {
+        "threads": threads,
+        "memory_bytes": memory,
+        "disk_bytes": shutil.disk_usage(folder).free,
+        "shard_rows": shard_rows,
+    }
+    report = _native.run_local(points, json.dumps(settings), folder, lambda event: observe(json.loads(event)))
+    (folder / REPORT_NAME).write_text(report + "\n")
+    return json.loads(report)
+
+
+def usable_memory() -> int:
+    """The machine's, or the container's if that is less."""
+    limits = [os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")]
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        path = Path("/sys/fs/cgroup", name)
+        if os.access(path, os.R_OK) and (text := path.read_text().strip()).isdigit():
+            limits.append(int(text))
+    return min(limits)
