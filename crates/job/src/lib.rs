@@ -3,3 +3,4 @@
 pub mod local;
 pub mod protocol;
 pub mod tally;
+pub mod worker;

@@ -5,6 +5,8 @@ mod certificates;
 mod etcd;
 mod input;
 mod local;
+mod store;
+mod worker;
 
 use pyo3::prelude::*;
 
@@ -19,5 +21,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     etcd::register(module)?;
     input::register(module)?;
     local::register(module)?;
+    store::register(module)?;
+    worker::register(module)?;
     Ok(())
 }

@@ -1,0 +1,208 @@
+//! Reading a task's inputs: this node's copies from its disk, and the rest with one request to each peer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::slice;
+use std::sync::{Mutex, MutexGuard};
+
+use kestrel_search::Points;
+use kestrel_store::{ErrorKind, Name, Sections, StoreError};
+use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError};
+
+use super::{Attempt, malformed_assignment};
+use crate::protocol::{NodeId, Read, Source};
+
+/// A few for each of a few jobs.
+const PLANS_KEPT: usize = 8;
+
+/// What an attempt has moved, and what it has learnt of other nodes.
+#[derive(Default)]
+pub struct Reads {
+    pub by_kind: BTreeMap<Kind, Read>,
+    pub unreachable: BTreeSet<String>,
+    pub missing: BTreeSet<(FileId, String)>,
+}
+
+/// The small files that every task of a stage reads, which would otherwise swamp their holders.
+#[derive(Default)]
+pub struct PlanCache(Mutex<VecDeque<(PlanKey, Vec<Section>)>>);
+
+type PlanKey = (Name, u32);
+
+impl PlanCache {
+    fn get_or_read(&self, key: PlanKey, read: impl FnOnce() -> Result<Vec<Section>>) -> Result<Vec<Section>> {
+        if let Some((_, sections)) = self.0.lock().unwrap().iter().find(|(cached, _)| *cached == key) {
+            return Ok(sections.clone());
+        }
+        let sections = read()?;
+        let mut plans = self.0.lock().unwrap();
+        plans.truncate(PLANS_KEPT - 1);
+        plans.push_front((key, sections.clone()));
+        Ok(sections)
+    }
+}
+
+/// One input file, on its way.
+struct Wanted {
+    file: FileId,
+    name: Name,
+    /// The holders that are still to be tried, best first.
+    holders: VecDeque<NodeId>,
+    failures: Vec<String>,
+    found: Option<Sections>,
+}
+
+impl Attempt<'_> {
+    pub(super) fn reads(&self) -> MutexGuard<'_, Reads> {
+        self.reads.lock().unwrap()
+    }
+
+    pub(super) fn read_shard(&self) -> Result<Points> {
+        let shard = self.assignment.shard.as_ref();
+        let shard = shard.ok_or_else(|| TaskError::Malformed("assignment: it has no shard".into()))?;
+        let file = FileId { kind: Kind::Shard, index: self.assignment.task.index };
+        let name = Name::new(&shard.path).map_err(malformed_assignment)?;
+        let checksum = Some(shard.checksum.parse().map_err(malformed_assignment)?);
+        let mut failures = Vec::new();
+        for holder in self.nearest_first(&shard.holders) {
+            let blob = if holder == self.assignment.node {
+                self.worker.folder.read_blob(&name, checksum)
+            } else {
+                let peer = self.peer(holder)?;
+                let fetch =
+                    || self.worker.client.get_blob(slice::from_ref(&peer), &name, checksum, self.stop);
+                self.worker.turn.without(fetch)
+            };
+            let blob = match blob {
+                Ok(blob) => blob,
+                Err(error) => {
+                    failures.push(self.note_failure(file, holder, error)?);
+                    continue;
+                }
+            };
+            self.count(Kind::Shard, holder, blob.len() as u64);
+            let points = kestrel_tables::decode_shard(blob.into())?;
+            if (points.len() as u64, points.dim) != (shard.rows, self.assignment.spec.dim) {
+                return Err(TaskError::Malformed(format!(
+                    "{name}: its rows are not those that were recorded"
+                )));
+            }
+            return Ok(points);
+        }
+        Err(unreadable(file, &failures))
+    }
+
+    pub(super) fn read_sections(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        let sources = self.assignment.inputs.get(&kind).map_or(&[][..], Vec::as_slice);
+        let inputs = self.assignment.task.stage.spec().inputs;
+        match sources {
+            [Source(index, _)] if kind.class() == Class::Control && inputs.contains(&Input::Every(kind)) => {
+                let name = self.name(FileId { kind, index: *index })?;
+                self.worker.plans.get_or_read((name, key), || self.gather(kind, key, sources))
+            }
+            _ => self.gather(kind, key, sources),
+        }
+    }
+
+    /// Tries every file's best holder, then the next best of those that failed, and so on. It goes on
+    /// past a lost file, so that one receipt names them all.
+    fn gather(&self, kind: Kind, key: u32, sources: &[Source]) -> Result<Vec<Section>> {
+        let mut wanted = Vec::with_capacity(sources.len());
+        for Source(index, holders) in sources {
+            let (file, holders) = (FileId { kind, index: *index }, self.nearest_first(holders).into());
+            wanted.push(Wanted { file, name: self.name(file)?, holders, failures: Vec::new(), found: None });
+        }
+        loop {
+            let mut by_holder = BTreeMap::<NodeId, Vec<&mut Wanted>>::new();
+            for file in wanted.iter_mut().filter(|file| file.found.is_none()) {
+                if let Some(holder) = file.holders.pop_front() {
+                    by_holder.entry(holder).or_default().push(file);
+                }
+            }
+            if by_holder.is_empty() {
+                break;
+            }
+            self.fetch(by_holder, key)?;
+        }
+        let mut sections = Vec::new();
+        for Wanted { file, failures, found, .. } in wanted {
+            let batches = found.ok_or_else(|| unreadable(file, &failures))?.batches;
+            sections.extend(batches.into_iter().map(|batch| Section { from: file.index, batch }));
+        }
+        Ok(sections)
+    }
+
+    fn fetch(&self, mut by_holder: BTreeMap<NodeId, Vec<&mut Wanted>>, key: u32) -> Result<()> {
+        let here = self.assignment.node;
+        let local = by_holder.remove(&here).unwrap_or_default();
+        // Each node starts with the one after itself, or all would ask the same peer first.
+        let remote: Vec<_> = by_holder.split_off(&here).into_iter().chain(by_holder).collect();
+        let mut requests = Vec::with_capacity(remote.len());
+        for (holder, files) in &remote {
+            requests.push((self.peer(*holder)?, files.iter().map(|file| file.name.clone()).collect()));
+        }
+        if !requests.is_empty() {
+            let fetch = || self.worker.client.get_sections(&requests, key, self.stop);
+            let answers = self.worker.turn.without(fetch).map_err(|_| TaskError::Cancelled)?;
+            for ((holder, files), answers) in remote.into_iter().zip(answers) {
+                for (file, answer) in files.into_iter().zip(answers) {
+                    self.receive(file, holder, answer)?;
+                }
+            }
+        }
+        for file in local {
+            let answer = self.worker.folder.read_sections(&file.name, key);
+            self.receive(file, here, answer)?;
+        }
+        Ok(())
+    }
+
+    fn receive(
+        &self,
+        file: &mut Wanted,
+        holder: NodeId,
+        answer: kestrel_store::Result<Sections>,
+    ) -> Result<()> {
+        match answer {
+            Ok(sections) => {
+                self.count(file.file.kind, holder, sections.bytes);
+                file.found = Some(sections);
+            }
+            Err(error) => file.failures.push(self.note_failure(file.file, holder, error)?),
+        }
+        Ok(())
+    }
+
+    /// This node first, and last those that have just failed to answer.
+    fn nearest_first(&self, holders: &[NodeId]) -> Vec<NodeId> {
+        let is_suspect = |node| self.peer(node).is_ok_and(|peer| self.worker.client.suspects(&peer));
+        let mut holders = holders.to_vec();
+        holders.sort_by_key(|&node| (node != self.assignment.node, is_suspect(node)));
+        holders
+    }
+
+    fn count(&self, kind: Kind, holder: NodeId, bytes: u64) {
+        let mut reads = self.reads();
+        let read = reads.by_kind.entry(kind).or_insert(Read { kind, bytes: 0, remote_bytes: 0 });
+        read.bytes += bytes;
+        read.remote_bytes += if holder == self.assignment.node { 0 } else { bytes };
+    }
+
+    /// Records why `holder` could not supply `file`, and words it.
+    fn note_failure(&self, file: FileId, holder: NodeId, error: StoreError) -> Result<String> {
+        let node = self.peer(holder)?.node;
+        let is_local = holder == self.assignment.node;
+        let reason = if is_local { format!("node {node}: {error}") } else { error.to_string() };
+        match error.kind {
+            ErrorKind::Cancelled => return Err(TaskError::Cancelled),
+            // A copy that its holder's disk cannot read is as good as gone.
+            kind if kind.is_loss() || kind == ErrorKind::Disk => self.reads().missing.insert((file, node)),
+            _ => self.reads().unreachable.insert(node),
+        };
+        Ok(reason)
+    }
+}
+
+fn unreadable(file: FileId, failures: &[String]) -> TaskError {
+    let reason = if failures.is_empty() { "no node holds it".into() } else { failures.join("; ") };
+    TaskError::Unreadable { file, reason }
+}

@@ -1,0 +1,212 @@
+//! Running one attempt at one task on a node, against its own disk and its peers' stores.
+//!
+//! No attempt waits for `fsync`. Durable outputs are written here and on a node of another host, both
+//! start syncing in the background, and the coordinator confirms them before it commits.
+
+mod attempts;
+mod inputs;
+mod outputs;
+mod turn;
+
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use arrow_array::RecordBatch;
+use bytes::Bytes;
+use kestrel_search::Points;
+use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
+use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Section, TaskError, TaskId};
+use rustix::time::{ClockId, clock_gettime};
+
+use self::attempts::Attempts;
+use self::inputs::{PlanCache, Reads};
+use self::outputs::Outputs;
+use self::turn::Turn;
+use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Written};
+
+/// Short, because another mirror will do as well.
+const MIRROR_SILENCE: Duration = Duration::from_secs(1);
+
+/// What the tasks do: `kestrel_rounds::run`, outside this crate's tests.
+pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<Facts>;
+
+/// Call [`Self::run`] from two threads or so: one task then computes while another moves its files.
+pub struct Worker {
+    node: String,
+    folder: Folder,
+    client: Client,
+    threads: usize,
+    program: Program,
+    attempts: Attempts,
+    plans: PlanCache,
+    turn: Turn,
+}
+
+impl Worker {
+    pub fn new(node: String, folder: Folder, client: Client, threads: usize, program: Program) -> Self {
+        let (attempts, plans, threads) = (Attempts::default(), PlanCache::default(), threads.max(1));
+        Self { node, folder, client, threads, program, attempts, plans, turn: Turn::new(threads) }
+    }
+
+    /// Every failure, a panic included, comes back in the receipt.
+    pub fn run(&self, assignment: &Assignment) -> Receipt {
+        let (started, cpu_before) = (Instant::now(), thread_cpu_seconds());
+        let running = self.attempts.begin(&assignment.folder, assignment.attempt);
+        let (reads, outputs) = Default::default();
+        let attempt = Attempt { worker: self, assignment, stop: running.stop(), reads, outputs };
+        let mut cpu_seconds = 0.0;
+        let mut written = Vec::new();
+        let outcome = attempt.perform(&mut cpu_seconds, &mut written);
+        let Reads { by_kind, unreachable, missing } = std::mem::take(&mut *attempt.reads());
+        let receipt = Receipt {
+            task: assignment.task,
+            attempt: assignment.attempt,
+            wanted: assignment.wanted.clone(),
+            start: assignment.start,
+            node: self.node.clone(),
+            outcome,
+            written,
+            read: by_kind.into_values().collect(),
+            unreachable: unreachable.into_iter().collect(),
+            missing: missing.into_iter().collect(),
+            seconds: started.elapsed().as_secs_f64(),
+            cpu_seconds: cpu_seconds + thread_cpu_seconds() - cpu_before,
+        };
+        // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
+        let _ = attempt.keep(&receipt);
+        receipt
+    }
+
+    /// Stops one attempt, even if it has yet to begin; or, with `None`, all that are running in `folder`.
+    pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
+        self.attempts.cancel(folder, attempt);
+    }
+}
+
+/// The [`Files`] of one assignment.
+struct Attempt<'a> {
+    worker: &'a Worker,
+    assignment: &'a Assignment,
+    stop: &'a AtomicBool,
+    reads: Mutex<Reads>,
+    outputs: Mutex<Outputs>,
+}
+
+impl Attempt<'_> {
+    fn perform(&self, cpu_seconds: &mut f64, written: &mut Vec<Written>) -> Result<Facts> {
+        if self.peer(self.assignment.node)?.node != self.worker.node {
+            return Err(TaskError::Storage(format!("node {} was given another's task", self.worker.node)));
+        }
+        self.failpoint("start")?;
+        // Threads of its own let the task's CPU time be told from its neighbour's.
+        let pool =
+            rayon::ThreadPoolBuilder::new().num_threads(self.worker.threads).thread_name(|_| "task".into());
+        let pool =
+            pool.build().map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
+        let facts = self.worker.turn.with(|| pool.install(|| self.compute()));
+        *cpu_seconds = pool.broadcast(|_| thread_cpu_seconds()).into_iter().sum();
+        // If an output failed, that is the cause of whatever the task made of it.
+        let facts = self.finish_outputs(facts.is_ok(), written).and(facts)?;
+        self.failpoint("end").map(|()| facts)
+    }
+
+    fn compute(&self) -> Result<Facts> {
+        if self.cancelled() {
+            return Err(TaskError::Cancelled);
+        }
+        let Assignment { task, spec, .. } = self.assignment;
+        catch_unwind(AssertUnwindSafe(|| (self.worker.program)(*task, spec, self))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(TaskError::Malformed(format!(
+                "state: task {task} panicked: {}",
+                text.unwrap_or("no message")
+            )))
+        })
+    }
+
+    fn failpoint(&self, moment: &str) -> Result<()> {
+        let task = self.assignment.task.to_string();
+        let stage = task.rsplit_once('-').map_or("", |(stage, _)| stage);
+        failpoint::hit(&format!("task.{stage}.{moment}")).map_err(|error| self.cannot_store(error.into()))
+    }
+
+    /// Leaves the receipt here and on a mirror, where a later coordinator will look for it.
+    fn keep(&self, receipt: &Receipt) -> kestrel_store::Result<()> {
+        let name = Name::new(&protocol::receipt_path(&self.assignment.folder, receipt.attempt))?;
+        let json = Bytes::from(serde_json::to_vec(receipt).expect("a receipt is plain data"));
+        if let Some(mirror) = self.mirrors().into_iter().next() {
+            let client = self.worker.client.impatient(MIRROR_SILENCE, Some(5 * MIRROR_SILENCE));
+            let (name, json) = (name.clone(), json.clone());
+            thread::Builder::new().spawn(move || {
+                client.put_blob(&mirror, &name, &json, Durability::Scratch, &AtomicBool::new(false))
+            })?;
+        }
+        self.worker.folder.write_blob(&name, &json, Durability::Scratch).map(drop)
+    }
+
+    /// Those that have just failed to answer come last.
+    fn mirrors(&self) -> Vec<Peer> {
+        let others = self.assignment.mirrors.iter().filter(|&&node| node != self.assignment.node);
+        let mut mirrors: Vec<_> = others.filter_map(|&node| self.peer(node).ok()).collect();
+        mirrors.sort_by_cached_key(|peer| self.worker.client.suspects(peer));
+        mirrors
+    }
+
+    fn peer(&self, node: NodeId) -> Result<Peer> {
+        let (node, address) =
+            self.assignment.peers.get(&node).cloned().ok_or_else(|| {
+                TaskError::Malformed(format!("assignment: node number {node} has no address"))
+            })?;
+        Ok(Peer { node, address })
+    }
+
+    fn name(&self, file: FileId) -> Result<Name> {
+        Name::new(&protocol::path(&self.assignment.folder, file)).map_err(malformed_assignment)
+    }
+
+    fn cannot_store(&self, error: StoreError) -> TaskError {
+        match error.kind {
+            ErrorKind::Cancelled => TaskError::Cancelled,
+            _ => TaskError::Storage(format!("node {} cannot store its work: {error}", self.worker.node)),
+        }
+    }
+}
+
+impl Files for Attempt<'_> {
+    fn shard(&self) -> Result<Points> {
+        self.read_shard()
+    }
+
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        self.read_sections(kind, key)
+    }
+
+    fn wants(&self, kind: Kind) -> bool {
+        self.assignment.wanted.contains(&kind)
+    }
+
+    fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()> {
+        if sections.is_empty() || !self.wants(kind) { Ok(()) } else { self.write_sections(kind, &sections) }
+    }
+
+    fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {
+        Ok(if self.wants(kind) { Box::new(self.create_rows(kind)?) } else { Box::new(std::io::sink()) })
+    }
+
+    fn cancelled(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+fn malformed_assignment(error: StoreError) -> TaskError {
+    TaskError::Malformed(format!("assignment: {error}"))
+}
+
+fn thread_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
+}

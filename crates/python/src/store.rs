@@ -1,0 +1,269 @@
+//! A node's files: on its own disk, served to others, and fetched from them.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_store::{
+    Checksum, Client, Credentials, Durability, Folder, Listed, Name, Peer, Result, Server, ServerConfig,
+    Stat, Stop,
+};
+use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+
+use crate::call::interruptible;
+
+pyo3::create_exception!(kestrel._native, StoreError, PyOSError, "A store failed; `kind` says how.");
+
+/// A node's name and address.
+type Address = (String, String);
+
+#[pyclass(frozen, get_all, module = "kestrel._native")]
+struct StoredFile {
+    name: String,
+    bytes: u64,
+    checksum: String,
+    age_seconds: f64,
+}
+
+impl StoredFile {
+    fn new(name: &str, stat: Stat) -> Self {
+        Self { name: name.to_owned(), bytes: stat.bytes, checksum: stat.checksum.into(), age_seconds: 0.0 }
+    }
+
+    fn all(listing: Vec<Listed>) -> Vec<Self> {
+        let convert =
+            |file: Listed| Self { age_seconds: file.age_seconds, ..Self::new(file.name.as_str(), file.stat) };
+        listing.into_iter().map(convert).collect()
+    }
+}
+
+#[pyclass(frozen, module = "kestrel._native")]
+struct StoreFolder(Folder);
+
+#[pymethods]
+impl StoreFolder {
+    #[new]
+    fn new(py: Python<'_>, path: PathBuf) -> PyResult<Self> {
+        on_disk(py, || Folder::open(path).map(Self))
+    }
+
+    fn put(&self, py: Python<'_>, name: &str, data: &[u8]) -> PyResult<StoredFile> {
+        let stat = on_disk(py, || self.0.write_blob(&Name::new(name)?, data, Durability::Now))?;
+        Ok(StoredFile::new(name, stat))
+    }
+
+    #[pyo3(signature = (name, checksum=None))]
+    fn get(&self, py: Python<'_>, name: &str, checksum: Option<&str>) -> PyResult<Vec<u8>> {
+        on_disk(py, || self.0.read_blob(&Name::new(name)?, checksum.map(str::parse).transpose()?))
+    }
+
+    #[pyo3(signature = (prefix=""))]
+    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<StoredFile>> {
+        on_disk(py, || self.0.list(under(prefix)?.as_ref()).map(StoredFile::all))
+    }
+
+    fn folders(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        on_disk(py, || Ok(self.0.folders()?.iter().map(Name::to_string).collect()))
+    }
+
+    fn delete(&self, py: Python<'_>, name_or_prefix: &str) -> PyResult<()> {
+        on_disk(py, || self.0.delete(&Name::new(name_or_prefix)?))
+    }
+
+    fn verify(&self, py: Python<'_>, name: &str) -> PyResult<StoredFile> {
+        on_disk(py, || Ok(StoredFile::new(name, self.0.verify(&Name::new(name)?)?)))
+    }
+
+    fn space(&self, py: Python<'_>) -> PyResult<(u64, u64)> {
+        on_disk(py, || self.0.space().map(|space| (space.free_bytes, space.total_bytes)))
+    }
+}
+
+#[pyclass(frozen, module = "kestrel._native")]
+pub struct StoreClient(pub Client);
+
+#[pymethods]
+impl StoreClient {
+    #[new]
+    #[pyo3(signature = (*, cluster, token, ca_pem))]
+    fn new(cluster: String, token: String, ca_pem: String) -> PyResult<Self> {
+        Client::new(Credentials { cluster, token, ca_pem }).map(Self).map_err(raise)
+    }
+
+    #[pyo3(signature = (*, silence=4.0, timeout=None))]
+    fn impatient(&self, silence: f64, timeout: Option<f64>) -> PyResult<Self> {
+        Ok(Self(self.0.impatient(duration(silence)?, timeout.map(duration).transpose()?)))
+    }
+
+    fn put(&self, py: Python<'_>, peer: Address, name: &str, data: PyBackedBytes) -> PyResult<StoredFile> {
+        let data = Bytes::from_owner(data);
+        let put =
+            |stop: Stop| self.0.put_blob(&to_peer(peer), &Name::new(name)?, &data, Durability::Now, stop);
+        Ok(StoredFile::new(name, remotely(py, put)?))
+    }
+
+    #[pyo3(signature = (peers, name, checksum=None))]
+    fn get(
+        &self,
+        py: Python<'_>,
+        peers: Vec<Address>,
+        name: &str,
+        checksum: Option<&str>,
+    ) -> PyResult<Vec<u8>> {
+        remotely(py, |stop| {
+            self.0.get_blob(&to_peers(peers), &Name::new(name)?, checksum.map(str::parse).transpose()?, stop)
+        })
+    }
+
+    #[pyo3(signature = (peer, prefix=""))]
+    fn list(&self, py: Python<'_>, peer: Address, prefix: &str) -> PyResult<Vec<StoredFile>> {
+        remotely(py, |stop| self.0.list(&to_peer(peer), under(prefix)?, stop).map(StoredFile::all))
+    }
+
+    fn delete(&self, py: Python<'_>, peer: Address, names_or_prefixes: Vec<String>) -> PyResult<()> {
+        let names = names_or_prefixes.into_iter().map(Name::try_from);
+        remotely(py, |stop| self.0.delete(&to_peer(peer), names.collect::<Result<_>>()?, stop))
+    }
+
+    fn copy(
+        &self,
+        py: Python<'_>,
+        peer: Address,
+        name: &str,
+        checksum: &str,
+        sources: Vec<Address>,
+    ) -> PyResult<StoredFile> {
+        let copy = |stop: Stop| {
+            self.0.copy(&to_peer(peer), Name::new(name)?, checksum.parse()?, to_peers(sources), stop)
+        };
+        Ok(StoredFile::new(name, remotely(py, copy)?))
+    }
+
+    fn verify(&self, py: Python<'_>, peer: Address, name: &str) -> PyResult<StoredFile> {
+        remotely(py, |stop| Ok(StoredFile::new(name, self.0.verify(&to_peer(peer), Name::new(name)?, stop)?)))
+    }
+
+    fn confirm(&self, py: Python<'_>, peer: Address, files: Vec<(String, String)>) -> PyResult<Vec<String>> {
+        let bad = remotely(py, |stop| self.0.confirm(&to_peer(peer), to_files(files)?, stop))?;
+        Ok(bad.iter().map(Name::to_string).collect())
+    }
+
+    fn ping(&self, py: Python<'_>, peers: Vec<Address>, timeout: f64) -> PyResult<Vec<bool>> {
+        // By silence and not by the clock, so that a stall of this process accuses no one.
+        let client = self.0.impatient(duration(timeout)?, Some(duration(10.0 * timeout)?));
+        remotely(py, |stop| client.ping(&to_peers(peers), stop))
+    }
+
+    fn space(&self, py: Python<'_>, peer: Address) -> PyResult<(u64, u64)> {
+        remotely(py, |stop| {
+            self.0.space(&to_peer(peer), stop).map(|space| (space.free_bytes, space.total_bytes))
+        })
+    }
+
+    fn find_row(
+        &self,
+        py: Python<'_>,
+        peer: Address,
+        files: Vec<(String, String)>,
+        id: u64,
+    ) -> PyResult<Option<(Vec<u64>, Vec<f32>)>> {
+        let row = remotely(py, |stop| self.0.find_row(&to_peer(peer), to_files(files)?, id, stop))?;
+        Ok(row.map(|row| (row.neighbors, row.distance_bits.into_iter().map(f32::from_bits).collect())))
+    }
+}
+
+#[pyclass(frozen, module = "kestrel._native")]
+struct StoreServer {
+    #[pyo3(get)]
+    port: u16,
+    /// `None` once stopped.
+    server: Mutex<Option<Server>>,
+}
+
+#[pymethods]
+impl StoreServer {
+    #[new]
+    #[pyo3(signature = (path, *, listen, node, cluster, write_token, read_token, ca_pem, cert_pem, key_pem, threads=2))]
+    #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
+    fn new(
+        py: Python<'_>,
+        path: PathBuf,
+        listen: String,
+        node: String,
+        cluster: String,
+        write_token: String,
+        read_token: String,
+        ca_pem: String,
+        cert_pem: String,
+        key_pem: String,
+        threads: usize,
+    ) -> PyResult<Self> {
+        let credentials = Credentials { cluster, token: write_token, ca_pem };
+        let config = ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads };
+        let server = on_disk(py, || Server::start(Folder::open(path)?, config))?;
+        Ok(Self { port: server.port(), server: Mutex::new(Some(server)) })
+    }
+
+    fn set_serving(&self, serving: bool) {
+        self.server.lock().unwrap().iter().for_each(|server| server.set_serving(serving));
+    }
+
+    fn counters(&self) -> HashMap<&'static str, u64> {
+        self.server.lock().unwrap().iter().flat_map(Server::counters).collect()
+    }
+
+    fn stop(&self, py: Python<'_>) {
+        py.detach(|| drop(self.server.lock().unwrap().take()));
+    }
+}
+
+#[pyfunction]
+fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
+    Ok(py.detach(|| kestrel_store::failpoint::hit(name))?)
+}
+
+pub fn on_disk<T: Send>(py: Python<'_>, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
+    py.detach(work).map_err(raise)
+}
+
+fn remotely<T: Send>(py: Python<'_>, call: impl FnOnce(Stop) -> Result<T> + Send) -> PyResult<T> {
+    interruptible(py, |stop| Ok(call(stop)))?.map_err(raise)
+}
+
+fn raise(error: kestrel_store::StoreError) -> PyErr {
+    let raised = StoreError::new_err(error.message);
+    Python::attach(|py| raised.value(py).setattr("kind", error.kind.to_string())).err().unwrap_or(raised)
+}
+
+fn to_peer((node, address): Address) -> Peer {
+    Peer { node, address }
+}
+
+fn to_peers(addresses: Vec<Address>) -> Vec<Peer> {
+    addresses.into_iter().map(to_peer).collect()
+}
+
+fn to_files(files: Vec<(String, String)>) -> Result<Vec<(Name, Checksum)>> {
+    files.into_iter().map(|(name, checksum)| Ok((name.try_into()?, checksum.parse()?))).collect()
+}
+
+fn under(prefix: &str) -> Result<Option<Name>> {
+    (!prefix.is_empty()).then(|| Name::new(prefix.strip_suffix('/').unwrap_or(prefix))).transpose()
+}
+
+fn duration(seconds: f64) -> PyResult<Duration> {
+    Duration::try_from_secs_f64(seconds).map_err(|error| PyValueError::new_err(error.to_string()))
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("StoreError", module.py().get_type::<StoreError>())?;
+    module.add_class::<StoredFile>()?;
+    module.add_class::<StoreFolder>()?;
+    module.add_class::<StoreClient>()?;
+    module.add_class::<StoreServer>()?;
+    module.add_function(wrap_pyfunction!(failpoint, module)?)
+}

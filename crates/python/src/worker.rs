@@ -1,0 +1,50 @@
+//! The worker inside a node's Ray actor.
+
+use std::path::PathBuf;
+
+use kestrel_job::protocol::{Assignment, AttemptId};
+use kestrel_store::Folder;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::store::{StoreClient, on_disk};
+
+#[pyclass(frozen, module = "kestrel._native")]
+struct Worker(kestrel_job::worker::Worker);
+
+#[pymethods]
+impl Worker {
+    #[new]
+    #[pyo3(signature = (path, *, node, client, threads))]
+    fn new(
+        py: Python<'_>,
+        path: PathBuf,
+        node: String,
+        client: &StoreClient,
+        threads: usize,
+    ) -> PyResult<Self> {
+        let folder = on_disk(py, || Folder::open(path))?;
+        Ok(Self(kestrel_job::worker::Worker::new(
+            node,
+            folder,
+            client.0.clone(),
+            threads,
+            kestrel_rounds::run,
+        )))
+    }
+
+    fn run(&self, py: Python<'_>, assignment_json: &str) -> PyResult<String> {
+        let run =
+            || serde_json::to_string(&self.0.run(&serde_json::from_str::<Assignment>(assignment_json)?));
+        py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
+    }
+
+    #[pyo3(signature = (folder, attempt=None))]
+    fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
+        self.0.cancel(folder, attempt);
+    }
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<Worker>()
+}

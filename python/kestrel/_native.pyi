@@ -1,0 +1,101 @@
+"""The Rust core. Calls that can block release the GIL, and all are thread-safe.
+
+A stored file's name is 1 to 8 segments of ``[A-Za-z0-9._-]``, none starting with a dot, joined by
+``/``. A prefix is a name's leading whole segments. A checksum is 32 hexadecimal digits.
+"""
+
+from builtins import list as _list
+from os import PathLike
+from typing import Any, TypeAlias
+
+_Peer: TypeAlias = tuple[str, str]  # a node's name, and host:port
+_File: TypeAlias = tuple[str, str]  # a name, and a checksum
+
+def __getattr__(name: str) -> Any: ...
+
+class StoreError(OSError):
+    """When several peers were tried, ``kind`` is a loss only if every one of them reported one.
+
+    Losses are ``missing``, ``corrupt`` and ``conflict`` (other bytes have the name). The other kinds
+    are ``unreachable``, ``not-serving``, ``denied``, ``wrong-peer``, ``version``, ``invalid``,
+    ``disk-full``, ``disk`` and ``cancelled``.
+    """
+
+    kind: str
+
+class StoredFile:
+    name: str
+    bytes: int
+    checksum: str
+    age_seconds: float  # by the holder's clock; only listings set it
+
+class StoreFolder:
+    """A node's files, straight from its disk. Several processes may open one folder."""
+
+    def __init__(self, path: str | PathLike[str]) -> None: ...
+    def put(self, name: str, data: bytes) -> StoredFile:
+        """Return once the file is fsynced. Putting the same bytes again is harmless."""
+    def get(self, name: str, checksum: str | None = None) -> bytes: ...
+    def list(self, prefix: str = "") -> _list[StoredFile]: ...
+    def folders(self) -> _list[str]: ...
+    def delete(self, name_or_prefix: str) -> None: ...
+    def verify(self, name: str) -> StoredFile:
+        """Read every byte. A corrupt file is quarantined, and is missing from then on."""
+    def space(self) -> tuple[int, int]:
+        """Free and total bytes."""
+
+class StoreClient:
+    """Calls to nodes, over one lazy connection to each."""
+
+    def __init__(self, *, cluster: str, token: str, ca_pem: str) -> None: ...
+    def impatient(self, *, silence: float = 4.0, timeout: float | None = None) -> StoreClient:
+        """The same connections, giving up on a peer after that much silence, or that long in all."""
+    def put(self, peer: _Peer, name: str, data: bytes) -> StoredFile: ...
+    def get(self, peers: _list[_Peer], name: str, checksum: str | None = None) -> bytes:
+        """Read the first good copy."""
+    def list(self, peer: _Peer, prefix: str = "") -> _list[StoredFile]: ...
+    def delete(self, peer: _Peer, names_or_prefixes: _list[str]) -> None: ...
+    def copy(self, peer: _Peer, name: str, checksum: str, sources: _list[_Peer]) -> StoredFile:
+        """Have ``peer`` fetch a durable copy from the first source that can supply one."""
+    def verify(self, peer: _Peer, name: str) -> StoredFile: ...
+    def confirm(self, peer: _Peer, files: _list[_File]) -> _list[str]:
+        """Return the names that are absent or bad, once all the others are fsynced."""
+    def ping(self, peers: _list[_Peer], timeout: float) -> _list[bool]:
+        """Which peers are serving, and not silent for ``timeout`` seconds."""
+    def space(self, peer: _Peer) -> tuple[int, int]: ...
+    def find_row(self, peer: _Peer, files: _list[_File], id: int) -> tuple[_list[int], _list[float]] | None:
+        """The neighbours and distances of ``id``, if one of these result files has it."""
+
+class StoreServer:
+    """Arrow Flight over TLS. Until ``set_serving(True)`` it offers only copy, delete, verify and space."""
+
+    port: int
+    def __init__(
+        self,
+        path: str | PathLike[str],
+        *,
+        listen: str,
+        node: str,
+        cluster: str,
+        write_token: str,
+        read_token: str,
+        ca_pem: str,
+        cert_pem: str,
+        key_pem: str,
+        threads: int = 2,
+    ) -> None: ...
+    def set_serving(self, serving: bool) -> None: ...
+    def counters(self) -> dict[str, int]: ...
+    def stop(self) -> None: ...
+
+class Worker:
+    """Runs tasks against the stores. Call ``run`` from two threads at once."""
+
+    def __init__(self, path: str | PathLike[str], *, node: str, client: StoreClient, threads: int) -> None: ...
+    def run(self, assignment_json: str) -> str:
+        """Return a receipt as JSON, even for a failure."""
+    def cancel(self, folder: str, attempt: int | None = None) -> None:
+        """Stop one attempt, even one that has yet to begin, or all that are running in ``folder``."""
+
+def failpoint(name: str) -> None:
+    """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
