@@ -1,0 +1,230 @@
+//! Keeps durable files on two hosts, confirms the results before the commit, and frees scratch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_task::{Class, FileId, Kind};
+
+use super::lineage::{File, Survey, kinds, readers};
+use super::messages::{ChoreId, StoredFile};
+use super::{Action, Failure, Schedule};
+use crate::protocol::NodeId;
+
+const COPIES_PER_NODE_MAX: u32 = 2;
+/// Above this many times the input on all disks, scratch that only a recovery would read goes too.
+const STORED_PER_INPUT_MAX: u64 = 9;
+
+pub struct Chore {
+    node: NodeId,
+    /// Set for a copy.
+    source: Option<NodeId>,
+    files: Vec<FileId>,
+    start: f64,
+}
+
+#[derive(Default)]
+pub struct Custody {
+    pub chores: BTreeMap<ChoreId, Chore>,
+    next_chore: ChoreId,
+    /// Copies that their nodes have said are fsynced.
+    confirmed: BTreeSet<(FileId, NodeId)>,
+    /// How long each confirmation took.
+    confirm_seconds: Vec<f64>,
+}
+
+impl Custody {
+    /// Forgets what a node promised, and expects no answer from it.
+    pub fn distrust(&mut self, node: NodeId) {
+        self.chores.retain(|_, chore| chore.node != node && chore.source != Some(node));
+        self.confirmed.retain(|(_, holder)| *holder != node);
+    }
+
+    fn add(&mut self, chore: Chore) -> ChoreId {
+        self.next_chore += 1;
+        self.chores.insert(self.next_chore, chore);
+        self.next_chore
+    }
+}
+
+fn is_result(kind: &Kind) -> bool {
+    kind.class() == Class::Result
+}
+
+impl Schedule {
+    pub(super) fn lose_copy(&mut self, file: FileId, node: NodeId) {
+        self.lineage.drop_holder(file, node);
+        self.custody.confirmed.remove(&(file, node));
+        self.note_fault(node, format!("lost {}", self.path(file)));
+    }
+
+    pub(super) fn finish_chore(&mut self, id: ChoreId, absent: &[String]) {
+        let Some(chore) = self.custody.chores.remove(&id) else { return };
+        if chore.source.is_none() {
+            self.custody.confirm_seconds.push(self.now - chore.start);
+        }
+        for id in chore.files {
+            if absent.contains(&self.path(id)) {
+                self.lose_copy(id, chore.source.unwrap_or(chore.node));
+            } else if let Some(file) = self.lineage.file_mut(id) {
+                file.add_holder(chore.node);
+                if chore.source.is_some() {
+                    self.tally.add_copy(id.kind, file.bytes);
+                }
+                self.custody.confirmed.insert((id, chore.node));
+                self.idle_seconds = 0.0;
+            }
+        }
+    }
+
+    pub(super) fn fail_chore(&mut self, id: ChoreId, unreachable: bool, reason: &str) {
+        let Some(chore) = self.custody.chores.remove(&id) else { return };
+        match chore.source {
+            Some(source) if unreachable => self.nodes.complain(chore.node, source),
+            _ => self.nodes[chore.node].sick.strike(self.now, 2.0),
+        }
+        self.last_trouble = Some(format!("{} could not store a result: {reason}", self.nodes[chore.node].name));
+    }
+
+    /// The nodes whose chores take far longer than confirmations usually do: slow disks, most likely.
+    fn laggards(&self) -> BTreeSet<NodeId> {
+        let mut seconds = self.custody.confirm_seconds.clone();
+        if seconds.len() < 2 * self.custody.chores.len() || seconds.is_empty() {
+            return BTreeSet::new();
+        }
+        seconds.sort_by(f64::total_cmp);
+        let patience = 2.0 + 2.0 * seconds[seconds.len() * 3 / 4];
+        let overdue = self.custody.chores.values().filter(|chore| self.now - chore.start > patience);
+        overdue.map(|chore| chore.node).collect()
+    }
+
+    /// Orders another copy of each durable file that is readable on one host only.
+    pub(super) fn restore_copies(&mut self, has_tasks: bool) {
+        let laggards = self.laggards();
+        let mut busy = vec![0u32; self.nodes.ids().len()];
+        let mut under_way: BTreeMap<FileId, Vec<NodeId>> = BTreeMap::new();
+        for chore in self.custody.chores.values().filter(|chore| chore.source.is_some()) {
+            busy[chore.node as usize] += 1;
+            under_way.entry(chore.files[0]).or_default().push(chore.node);
+        }
+        let mut short = Vec::new();
+        for kind in kinds().filter(|kind| kind.is_durable() && *kind != Kind::Shard) {
+            for (id, file) in self.lineage.files(kind) {
+                let readable = || file.holders.iter().copied().filter(|node| self.nodes.is_readable(*node));
+                let expected = || readable().chain(under_way.get(&id).into_iter().flatten().copied());
+                let is_sound = |node: &NodeId| {
+                    (self.nodes.can_store(*node) && !laggards.contains(node))
+                        || self.custody.confirmed.contains(&(id, *node))
+                };
+                // A sick node's copy counts until the end, when it must be confirmed like any other.
+                let counts = |node: &NodeId| is_sound(node) || (has_tasks && !laggards.contains(node));
+                if !self.nodes.span_hosts(expected().filter(counts)) {
+                    let source = readable().max_by_key(|node| (is_sound(node), !self.nodes.is_slow(*node)));
+                    let taken: Vec<u32> = expected().filter(counts).map(|node| self.nodes[node].host).collect();
+                    short.extend(source.map(|source| (id, source, taken)));
+                }
+            }
+        }
+        for (id, source, taken) in short {
+            let fits = |node: &NodeId| {
+                busy[*node as usize] < COPIES_PER_NODE_MAX
+                    && self.nodes.can_store(*node)
+                    && !taken.contains(&self.nodes[*node].host)
+                    && !laggards.contains(node)
+            };
+            let scatter = |node: NodeId| (node + id.index * 7 + id.kind as u32) % self.nodes.ids().end;
+            let rank = |node: &NodeId| (self.nodes.is_slow(*node), busy[*node as usize], scatter(*node));
+            if let Some(node) = self.nodes.ids().filter(fits).min_by_key(rank) {
+                busy[node as usize] += 1;
+                self.order_copy(id, source, node);
+            }
+        }
+    }
+
+    fn order_copy(&mut self, id: FileId, source: NodeId, node: NodeId) {
+        let chore = self.custody.add(Chore { node, source: Some(source), files: vec![id], start: self.now });
+        let (node, source) = (self.nodes[node].name.clone(), self.nodes[source].name.clone());
+        let checksum = self.lineage.file(id).expect("only a file is copied").checksum.clone();
+        self.actions.push(Action::Copy { chore, node, source, path: self.path(id), checksum });
+    }
+
+    fn results(&self) -> impl Iterator<Item = (FileId, &File)> {
+        kinds().filter(is_result).flat_map(|kind| self.lineage.files(kind))
+    }
+
+    fn confirmed_holders(&self, id: FileId, file: &File) -> Vec<NodeId> {
+        let holders = file.holders.iter().copied().filter(|node| self.nodes.is_readable(*node));
+        holders.filter(|node| self.custody.confirmed.contains(&(id, *node))).collect()
+    }
+
+    /// With no task left, asks every holder to vouch for its results, and commits when enough have.
+    pub(super) fn confirm_and_commit(&mut self) {
+        let asked: BTreeSet<_> =
+            self.custody.chores.values().filter(|chore| chore.source.is_none()).map(|chore| chore.node).collect();
+        let mut questions: BTreeMap<NodeId, Vec<(FileId, String)>> = BTreeMap::new();
+        let mut is_safe = true;
+        for (id, file) in self.results() {
+            let confirmed = self.confirmed_holders(id, file);
+            if !self.nodes.span_hosts(confirmed.iter().copied()) {
+                is_safe = false;
+                let open = file.holders.iter().filter(|node| !confirmed.contains(node) && !asked.contains(node));
+                for node in open.filter(|node| self.nodes.can_store(**node)) {
+                    questions.entry(*node).or_default().push((id, file.checksum.clone()));
+                }
+            }
+        }
+        for (node, files) in questions {
+            let ids = files.iter().map(|(id, _)| *id).collect();
+            let chore = self.custody.add(Chore { node, source: None, files: ids, start: self.now });
+            let files = files.into_iter().map(|(id, checksum)| (self.path(id), checksum)).collect();
+            self.actions.push(Action::Confirm { chore, node: self.nodes[node].name.clone(), files });
+        }
+        if is_safe {
+            self.commit();
+        }
+    }
+
+    fn commit(&mut self) {
+        let stored = |(id, file): (FileId, &File)| StoredFile {
+            path: self.path(id),
+            bytes: file.bytes,
+            checksum: file.checksum.clone(),
+            rows: file.rows,
+            nodes: self.confirmed_holders(id, file).iter().map(|node| self.nodes[*node].name.clone()).collect(),
+        };
+        let files: Vec<_> = self.results().map(stored).collect();
+        let (rows, points) = (files.iter().map(|file| file.rows).sum::<u64>(), self.setup.spec.points);
+        if (rows, self.tally.rows()) == (points, points) {
+            self.end(Action::Commit { files });
+        } else {
+            self.fail(Failure::Stuck(format!("the tasks wrote {rows} rows for {points} points; this is a bug")));
+        }
+    }
+
+    /// Deletes scratch that no single fault could make useful again; and, when disks fill, all that
+    /// only a recovery would read.
+    pub(super) fn free_scratch(&mut self, survey: &Survey) {
+        let held = |kind| self.lineage.files(kind).map(|(_, file)| file.bytes * file.holders.len() as u64);
+        let stored: u64 = kinds().flat_map(held).sum();
+        let is_tight = stored > STORED_PER_INPUT_MAX * self.setup.spec.input_bytes();
+        let (mut retired, mut doomed) = (Vec::new(), Vec::new());
+        for kind in kinds().filter(|kind| !kind.is_durable()).collect::<Vec<_>>().into_iter().rev() {
+            if readers(kind).any(|stage| survey.needs_stage(stage) || self.lineage.count(stage).is_none()) {
+                continue;
+            }
+            let mut made_from_it = readers(kind).flat_map(|stage| stage.spec().outputs);
+            if made_from_it.all(|made| made.is_durable() || retired.contains(made)) {
+                retired.push(kind);
+            }
+            doomed.extend((is_tight || retired.contains(&kind)).then_some(kind));
+        }
+        let mut deletions: BTreeMap<NodeId, Vec<FileId>> = BTreeMap::new();
+        for kind in doomed {
+            for (id, file) in self.lineage.files_mut(kind) {
+                file.holders.drain(..).for_each(|node| deletions.entry(node).or_default().push(id));
+            }
+        }
+        for (node, files) in deletions.into_iter().filter(|(node, _)| self.nodes[*node].is_up) {
+            let paths = files.into_iter().map(|id| self.path(id)).collect();
+            self.actions.push(Action::Delete { node: self.nodes[node].name.clone(), paths });
+        }
+    }
+}

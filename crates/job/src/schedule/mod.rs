@@ -1,0 +1,226 @@
+//! The life of one job, as a pure state machine: events and the time go in, actions come out.
+//!
+//! It reads no clock, draws no random number and does no I/O, so the coordinator and the simulation
+//! drive the very same code. It knows of the method only what the stage table says.
+//!
+//! Each step surveys what is still needed ([`lineage`]), stops what is not ([`attempts`]), fills the
+//! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), races late tasks ([`pace`]), and
+//! sees to second copies and the commit ([`custody`]).
+
+mod attempts;
+mod custody;
+mod lineage;
+mod messages;
+mod nodes;
+mod pace;
+mod placement;
+mod progress;
+
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_task::{FileId, Kind, PlanSummary, Stage, TaskId};
+
+use self::attempts::Attempt;
+use self::custody::Custody;
+use self::lineage::{File, Lineage, kinds};
+pub use self::messages::{Action, ChoreId, Event, Failure, Member, Setup, StoredFile};
+use self::nodes::Nodes;
+use self::pace::Pace;
+pub use self::progress::Progress;
+use crate::protocol::{self, AttemptId, NodeId, Receipt};
+use crate::tally::{Fault, Tally};
+
+pub struct Schedule {
+    setup: Setup,
+    /// Seconds since the job was submitted.
+    now: f64,
+    lineage: Lineage,
+    nodes: Nodes,
+    pace: Pace,
+    custody: Custody,
+    tally: Tally,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    /// Attempts that were given up for lost, and when.
+    unreported: BTreeMap<AttemptId, (Attempt, f64)>,
+    next_attempt: AttemptId,
+    /// How many attempts each node has been given.
+    started: Vec<u32>,
+    failures: HashMap<TaskId, u32>,
+    last_trouble: Option<String>,
+    /// Time with nothing in flight, since anything last succeeded.
+    idle_seconds: f64,
+    round: u8,
+    planned_at: Option<f64>,
+    actions: Vec<Action>,
+    is_over: bool,
+}
+
+impl Schedule {
+    pub fn new(setup: Setup, now: f64) -> Schedule {
+        assert_eq!(setup.shards.len(), setup.spec.shards as usize);
+        let mut nodes = Nodes::default();
+        let shard = |stored: &StoredFile| {
+            let mut file = File::new(stored.bytes, stored.checksum.clone(), stored.rows);
+            stored.nodes.iter().for_each(|name| file.add_holder(nodes.id(name)));
+            file
+        };
+        Schedule {
+            now,
+            lineage: Lineage::new(&setup.spec, setup.shards.iter().map(shard).collect()),
+            nodes,
+            pace: Pace::new(setup.shards.iter().map(|shard| shard.rows).collect()),
+            custody: Custody::default(),
+            tally: Tally::new(setup.spec.clone()),
+            attempts: BTreeMap::new(),
+            unreported: BTreeMap::new(),
+            next_attempt: setup.first_attempt,
+            started: Vec::new(),
+            failures: HashMap::new(),
+            last_trouble: None,
+            idle_seconds: 0.0,
+            round: 0,
+            planned_at: None,
+            actions: Vec::new(),
+            is_over: false,
+            setup,
+        }
+    }
+
+    pub fn plan(&self) -> Option<&PlanSummary> {
+        self.tally.plan()
+    }
+
+    /// Takes in all that has happened by `now`, and says what to do. Call it whenever there are
+    /// events, and about ten times a second when there are none.
+    pub fn step(&mut self, now: f64, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
+        let seconds = (now - self.now).max(0.0);
+        self.now += seconds;
+        self.nodes.set_time(self.now);
+        if self.attempts.values().all(|attempt| attempt.cancelled.is_some()) && self.custody.chores.is_empty() {
+            self.idle_seconds += seconds;
+        }
+        self.serve_attempts(seconds);
+        events.into_iter().for_each(|event| self.take_in(event));
+        if self.plan().is_some() {
+            self.planned_at.get_or_insert(self.now);
+            self.is_over |= self.setup.plan_only;
+        }
+        if !self.is_over {
+            self.decide();
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    fn take_in(&mut self, event: Event) {
+        match event {
+            Event::Up(member) => self.welcome(member),
+            Event::Down(name) => {
+                let node = self.nodes.id(&name);
+                if self.nodes[node].is_up {
+                    self.nodes.mark_down(node);
+                    self.do_without(node, "went down");
+                }
+            }
+            Event::Receipt(receipt) => self.receive(&receipt),
+            Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
+            Event::ChoreDone { chore, absent } => self.finish_chore(chore, &absent),
+            Event::ChoreFailed { chore, unreachable, reason } => self.fail_chore(chore, unreachable, &reason),
+            Event::ShardCopied { index, node } => {
+                let node = self.nodes.id(&node);
+                let shard = self.lineage.file_mut(FileId { kind: Kind::Shard, index });
+                shard.expect("a job's shards never change").add_holder(node);
+            }
+            Event::Inherited { receipts, files } => self.inherit(receipts, files),
+            Event::Fault(fault) => self.tally.add_fault(fault),
+        }
+    }
+
+    fn welcome(&mut self, member: Member) {
+        let node = self.nodes.id(&member.name);
+        if self.nodes.mark_up(node, member) {
+            // Its durable files may have survived, and will be confirmed. Its scratch is not worth asking after.
+            for kind in kinds().filter(|kind| !kind.is_durable()) {
+                self.lineage.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
+            }
+            self.do_without(node, "restarted");
+        }
+    }
+
+    fn do_without(&mut self, node: NodeId, why: &str) {
+        self.abandon_attempts(node);
+        self.custody.distrust(node);
+        self.note_fault(node, why.to_owned());
+    }
+
+    fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)>) {
+        receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
+        receipts.dedup_by_key(|receipt| receipt.attempt);
+        receipts.iter().for_each(|receipt| self.learn_files(receipt));
+        self.round = receipts.iter().map(|receipt| receipt.task.stage.spec().round).max().unwrap_or(0);
+        let written = kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
+        let ids: HashMap<_, _> = written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
+        for (name, held) in files {
+            let node = self.nodes.id(&name);
+            for id in held.iter().filter_map(|file| ids.get(file)) {
+                self.lineage.file_mut(*id).expect("it was just listed").add_holder(node);
+            }
+        }
+    }
+
+    fn decide(&mut self) {
+        self.started.resize(self.nodes.ids().len(), 0);
+        for node in self.nodes.judge() {
+            self.do_without(node, "cannot be reached by other nodes");
+        }
+        let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
+        let survey = self.lineage.survey(&is_readable);
+        self.cancel_useless_attempts(&survey);
+        if self.is_over {
+            return;
+        }
+        self.place(&survey);
+        self.restore_copies(!survey.needs.is_empty());
+        if survey.needs.is_empty() {
+            self.round = Stage::ALL.iter().map(|stage| stage.spec().round).max().unwrap_or(0);
+            self.confirm_and_commit();
+        } else {
+            self.free_scratch(&survey);
+        }
+        if self.idle_seconds > self.setup.stall_seconds {
+            let stuck = format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
+            self.fail(survey.lost_shard.map_or(Failure::Stuck(stuck), |index| Failure::ShardLost { index }));
+        }
+    }
+
+    fn stall_reason(&self) -> String {
+        let cause = if !self.nodes.ids().any(|node| self.nodes.can_work(node)) {
+            "no node is able to run tasks"
+        } else if !self.nodes.span_hosts(self.nodes.ids().filter(|node| self.nodes.can_store(*node))) {
+            "results need two hosts, and only one is able to store them"
+        } else {
+            "a file that the job needs cannot be read"
+        };
+        self.last_trouble.as_ref().map_or(cause.to_owned(), |trouble| format!("{cause} (last, {trouble})"))
+    }
+
+    fn path(&self, file: FileId) -> String {
+        match file.kind {
+            Kind::Shard => self.setup.shards[file.index as usize].path.clone(),
+            _ => protocol::path(&self.setup.folder, file),
+        }
+    }
+
+    fn note_fault(&mut self, node: NodeId, what: String) {
+        self.tally.add_fault(Fault { time: self.now, node: Some(self.nodes[node].name.clone()), what });
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.end(Action::Fail { failure });
+    }
+
+    fn end(&mut self, action: Action) {
+        if !std::mem::replace(&mut self.is_over, true) {
+            self.actions.push(action);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! What each node can be trusted with, judged from what has gone wrong lately.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use super::messages::Member;
+use crate::protocol::NodeId;
+
+/// A spell of distrust that doubles each time, so that a passing fault costs little, and a lasting
+/// one is tried ever more rarely.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Penalty {
+    until: f64,
+    strikes: i32,
+}
+
+impl Penalty {
+    /// A strike during a spell is taken for the same fault.
+    pub fn strike(&mut self, now: f64, first_seconds: f64) {
+        if !self.holds(now) {
+            self.until = now + first_seconds * 2f64.powi(self.strikes.min(8));
+            self.strikes += 1;
+        }
+    }
+
+    pub fn holds(&self, now: f64) -> bool {
+        now < self.until
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Node {
+    pub name: String,
+    pub host: u32,
+    pub address: String,
+    incarnation: u64,
+    pub is_up: bool,
+    works: bool,
+    /// It could not store a file. What it has already can still be read.
+    pub sick: Penalty,
+    /// Its worker died.
+    pub crashed: Penalty,
+    /// It gets only the tasks whose state it holds.
+    pub slow: Penalty,
+    /// Several hosts cannot reach it, though the coordinator can.
+    shunned: Penalty,
+    /// It cannot reach a node that others can.
+    is_cut_off: bool,
+}
+
+#[derive(Default)]
+pub struct Nodes {
+    all: Vec<Node>,
+    ids: HashMap<String, NodeId>,
+    hosts: HashMap<String, u32>,
+    /// Pairs of (reader, holder) where the first could not reach the second.
+    complaints: BTreeMap<(NodeId, NodeId), Penalty>,
+    now: f64,
+}
+
+impl std::ops::Index<NodeId> for Nodes {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.all[id as usize]
+    }
+}
+
+impl std::ops::IndexMut<NodeId> for Nodes {
+    fn index_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.all[id as usize]
+    }
+}
+
+impl Nodes {
+    pub fn ids(&self) -> std::ops::Range<NodeId> {
+        0..self.all.len() as NodeId
+    }
+
+    /// A node that has not been seen before starts out down.
+    pub fn id(&mut self, name: &str) -> NodeId {
+        if let Some(id) = self.ids.get(name) {
+            return *id;
+        }
+        self.ids.insert(name.to_owned(), self.all.len() as NodeId);
+        self.all.push(Node { name: name.to_owned(), ..Node::default() });
+        self.all.len() as NodeId - 1
+    }
+
+    /// Returns whether the node has restarted since it was last seen.
+    pub fn mark_up(&mut self, id: NodeId, member: Member) -> bool {
+        let host_count = self.hosts.len() as u32;
+        let host = *self.hosts.entry(member.host).or_insert(host_count);
+        let node = &mut self[id];
+        let has_restarted = !node.address.is_empty() && node.incarnation != member.incarnation;
+        (node.host, node.address, node.incarnation) = (host, member.address, member.incarnation);
+        (node.is_up, node.works) = (true, member.works);
+        has_restarted
+    }
+
+    /// Its death explains every complaint by or about it.
+    pub fn mark_down(&mut self, id: NodeId) {
+        self[id].is_up = false;
+        self[id].shunned = Penalty::default();
+        self.complaints.retain(|(reader, holder), _| *reader != id && *holder != id);
+    }
+
+    pub fn complain(&mut self, reader: NodeId, holder: NodeId) {
+        if self[reader].is_up && self.is_readable(holder) {
+            self.complaints.entry((reader, holder)).or_default().strike(self.now, 2.0);
+        }
+    }
+
+    pub fn set_time(&mut self, now: f64) {
+        self.now = now;
+    }
+
+    /// Decides which end of each broken link to do without: a holder that several hosts accuse, unless
+    /// they accuse even more hosts themselves; otherwise the reader. Returns the newly shunned.
+    pub fn judge(&mut self) -> Vec<NodeId> {
+        let current = self.complaints.iter().filter(|(_, penalty)| penalty.holds(self.now));
+        let links: Vec<_> = current.map(|(link, _)| *link).filter(|link| self.is_readable(link.1)).collect();
+        let mut accused_hosts: BTreeMap<NodeId, BTreeSet<u32>> = BTreeMap::new();
+        let mut accusers: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
+        for &(reader, holder) in &links {
+            accused_hosts.entry(reader).or_default().insert(self[holder].host);
+            accusers.entry(holder).or_default().push(reader);
+        }
+        let mut shunned = Vec::new();
+        for (holder, readers) in accusers {
+            let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
+            if hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts) {
+                self.all[holder as usize].shunned.strike(self.now, 10.0);
+                shunned.push(holder);
+            }
+        }
+        self.all.iter_mut().for_each(|node| node.is_cut_off = false);
+        for (reader, holder) in links {
+            self[reader].is_cut_off |= self.is_readable(holder);
+        }
+        shunned
+    }
+
+    pub fn is_readable(&self, id: NodeId) -> bool {
+        self[id].is_up && !self[id].shunned.holds(self.now)
+    }
+
+    pub fn can_store(&self, id: NodeId) -> bool {
+        self.is_readable(id) && !self[id].is_cut_off && !self[id].sick.holds(self.now)
+    }
+
+    pub fn can_work(&self, id: NodeId) -> bool {
+        self.can_store(id) && self[id].works && !self[id].crashed.holds(self.now)
+    }
+
+    pub fn is_slow(&self, id: NodeId) -> bool {
+        self[id].slow.holds(self.now)
+    }
+
+    /// Whether `nodes` are on two hosts or more.
+    pub fn span_hosts(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let mut hosts = nodes.into_iter().map(|id| self[id].host);
+        hosts.next().is_some_and(|first| hosts.any(|host| host != first))
+    }
+}

@@ -1,0 +1,236 @@
+//! Which node runs which task next.
+//!
+//! A task is *pinned* if it reads state, since moving state counts as replication; otherwise it is
+//! *movable*, and merely prefers a node that holds its shard. Every node gets one task before any
+//! gets two. The second hides the first one's waits, but the last tasks of a stage are kept back for
+//! whichever nodes fall idle first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
+
+use super::attempts::Attempt;
+use super::lineage::{File, Need, Survey, kind_of, readers};
+use super::{Action, Schedule};
+use crate::protocol::{Assignment, NodeId, Shard, Source};
+
+const SLOTS: u32 = 2;
+const MIRRORS: usize = 3;
+const RIVALS_MAX: usize = 3;
+/// A worker that has not obeyed a cancellation after this long is not to be waited for.
+const CANCEL_SECONDS: f64 = 1.0;
+
+#[derive(Clone, Copy, Default)]
+struct Load {
+    attempts: u32,
+    redos: u32,
+    is_stuck: bool,
+}
+
+/// One step's view of who has room.
+struct Room {
+    loads: Vec<Load>,
+    slots: u32,
+    /// The nodes that take movable tasks.
+    willing: Vec<bool>,
+}
+
+impl Room {
+    fn attempts(&self, node: NodeId) -> u32 {
+        self.loads[node as usize].attempts
+    }
+}
+
+impl Schedule {
+    pub(super) fn place(&mut self, survey: &Survey) {
+        let mut running: HashMap<TaskId, Vec<(NodeId, bool)>> = HashMap::new();
+        for attempt in self.attempts.values().filter(|attempt| attempt.cancelled.is_none()) {
+            running.entry(attempt.task).or_default().push((attempt.node, self.is_late(attempt)));
+        }
+        let mut room = self.room();
+        let ready = || survey.needs.iter().filter(|need| need.is_ready);
+        let mut waiting: Vec<Need> = ready().filter(|need| !running.contains_key(&need.task)).copied().collect();
+        // Recovery first; then stages in order, but those that no task waits for last; longest first.
+        let is_leaf = |stage: &Stage| stage.spec().outputs.iter().all(|kind| readers(*kind).next().is_none());
+        let leaves: Vec<bool> = Stage::ALL.iter().map(is_leaf).collect();
+        waiting.sort_by_cached_key(|Need { task, is_redo, .. }| {
+            (leaves[task.stage as usize], !is_redo, task.stage, Reverse(self.pace.weight(*task).to_bits()))
+        });
+        for tasks in waiting.chunk_by(|a, b| (a.task.stage, a.is_redo) == (b.task.stage, b.is_redo)) {
+            self.place_stage(tasks, &mut room);
+        }
+        for need in ready() {
+            if let Some(rivals) = running.get(&need.task)
+                && rivals.len() < RIVALS_MAX
+                && rivals.iter().all(|(_, is_late)| *is_late)
+            {
+                self.race(need, &mut room);
+            }
+        }
+    }
+
+    fn room(&self) -> Room {
+        let mut loads = vec![Load::default(); self.nodes.ids().len()];
+        for attempt in self.attempts.values() {
+            let load = &mut loads[attempt.node as usize];
+            load.attempts += 1;
+            load.redos += u32::from(attempt.is_redo);
+            load.is_stuck |= attempt.service > 2.0 * self.pace.late_after(attempt.task)
+                || attempt.cancelled.is_some_and(|time| self.now - time > CANCEL_SECONDS);
+        }
+        let is_fit = |node| !self.nodes.is_slow(node) && !loads[node as usize].is_stuck;
+        let any_is_fit = self.nodes.ids().any(|node| self.nodes.can_work(node) && is_fit(node));
+        let willing = self.nodes.ids().map(|node| self.nodes.can_work(node) && (is_fit(node) || !any_is_fit));
+        let task_bytes = self.tally.plan().map_or(0, |plan| plan.chosen.task_memory_bytes);
+        let slots = if task_bytes * u64::from(SLOTS) <= self.setup.spec.worker_memory_bytes { SLOTS } else { 1 };
+        Room { willing: willing.collect(), loads, slots }
+    }
+
+    /// Places what it can of one stage's waiting tasks, in their order.
+    fn place_stage(&mut self, tasks: &[Need], room: &mut Room) {
+        let mut movable = Vec::new();
+        for need in tasks {
+            let holders = self.own_holders(need.task, Class::State);
+            let can_wait_for = |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
+            match holders.iter().copied().filter(can_wait_for).min_by_key(|node| room.attempts(*node)) {
+                Some(node) if room.attempts(node) < room.slots => self.start(need, node, false, room),
+                Some(_) => {}
+                None => movable.push(need),
+            }
+        }
+        let willing_count = room.willing.iter().filter(|is_willing| **is_willing).count();
+        for level in 0..room.slots {
+            // Recovery holds up everything, so it takes any second slot, but only one on each node.
+            let is_redo = tasks[0].is_redo;
+            let is_open = |room: &Room, node: NodeId| {
+                let load = room.loads[node as usize];
+                room.willing[node as usize] && load.attempts == level && !(is_redo && load.redos > 0)
+            };
+            let kept_back = if level == 0 || is_redo { 0 } else { willing_count };
+            let mut spare = movable.len().saturating_sub(kept_back);
+            let mut open: Vec<NodeId> = self.nodes.ids().filter(|node| is_open(room, *node)).collect();
+            if spare == 0 || open.is_empty() {
+                continue;
+            }
+            open.sort_by_key(|node| Reverse((self.started[*node as usize], *node)));
+            movable.retain(|need| {
+                let holders = self.own_holders(need.task, Class::Input).iter().copied();
+                let near = holders.filter(|node| spare > 0 && is_open(room, *node));
+                let Some(node) = near.min_by_key(|node| self.started[*node as usize]) else { return true };
+                self.start(need, node, false, room);
+                spare -= 1;
+                false
+            });
+            open.retain(|node| is_open(room, *node));
+            for need in movable.drain(..spare.min(open.len())) {
+                self.start(need, open.pop().expect("as many nodes as tasks"), false, room);
+            }
+        }
+    }
+
+    /// Starts another attempt at a late task, if a node has nothing better to do.
+    fn race(&mut self, need: &Need, room: &mut Room) {
+        let racing = self.attempts.values().filter(|attempt| attempt.is_second && !self.is_late(attempt));
+        if racing.count() >= (self.nodes.ids().len() / 8).max(SLOTS as usize) {
+            return;
+        }
+        let shard_holders = self.own_holders(need.task, Class::Input);
+        let idle = self.nodes.ids().filter(|node| room.willing[*node as usize] && room.attempts(*node) == 0);
+        let best = idle.min_by_key(|node| (!shard_holders.contains(node), self.started[*node as usize]));
+        if let Some(node) = best {
+            self.start(need, node, true, room);
+        }
+    }
+
+    /// Who holds the task's largest own input of `class`.
+    fn own_holders(&self, task: TaskId, class: Class) -> &[NodeId] {
+        let own = task.stage.spec().inputs.iter().filter_map(|input| match *input {
+            Input::Own(kind) if kind.class() == class => self.lineage.file(FileId { kind, index: task.index }),
+            _ => None,
+        });
+        own.max_by_key(|file| file.bytes).map_or(&[], |file| &file.holders)
+    }
+
+    fn start(&mut self, need: &Need, node: NodeId, is_second: bool, room: &mut Room) {
+        let Need { task, is_redo, .. } = *need;
+        let assignment = Box::new(self.assignment(need, node));
+        let attempt = Attempt { task, node, start: self.now, service: 0.0, is_redo, is_second, cancelled: None };
+        self.attempts.insert(assignment.attempt, attempt);
+        self.next_attempt += 1;
+        self.started[node as usize] += 1;
+        self.round = self.round.max(task.stage.spec().round);
+        room.loads[node as usize].attempts += 1;
+        room.loads[node as usize].redos += u32::from(is_redo);
+        self.actions.push(Action::Run { node: self.nodes[node].name.clone(), assignment });
+    }
+
+    fn assignment(&self, need: &Need, node: NodeId) -> Assignment {
+        let mirrors = self.mirrors(node);
+        let mut is_named = vec![false; self.nodes.ids().len()];
+        mirrors.iter().chain([&node]).for_each(|node| is_named[*node as usize] = true);
+        let (mut shard, mut inputs) = (None, BTreeMap::new());
+        for &input in need.task.stage.spec().inputs {
+            let mut sources = Vec::new();
+            for (id, file) in self.lineage.input_files(input, need.task.index) {
+                let holders = self.best_holders(file, node);
+                holders.iter().for_each(|node| is_named[*node as usize] = true);
+                if id.kind == Kind::Shard {
+                    let (path, checksum) = (self.path(id), file.checksum.clone());
+                    shard = Some(Shard { path, checksum, rows: file.rows, holders });
+                } else if !holders.is_empty() {
+                    sources.push(Source(id.index, holders));
+                } else {
+                    assert!(matches!(input, Input::Earlier(_)), "{} is not ready: {id} is lost", need.task);
+                }
+            }
+            if kind_of(input) != Kind::Shard {
+                inputs.insert(kind_of(input), sources);
+            }
+        }
+        let named = self.nodes.ids().filter(|id| is_named[*id as usize]);
+        Assignment {
+            folder: self.setup.folder.clone(),
+            task: need.task,
+            attempt: self.next_attempt,
+            spec: self.setup.spec.clone(),
+            node,
+            start: self.now,
+            peers: named.map(|id| (id, (self.nodes[id].name.clone(), self.nodes[id].address.clone()))).collect(),
+            shard,
+            inputs,
+            wanted: need.wanted(),
+            mirrors,
+        }
+    }
+
+    /// Nearest first and slow ones last, with readers spread over equal copies.
+    fn best_holders(&self, file: &File, reader: NodeId) -> Vec<NodeId> {
+        let mut holders: Vec<_> = file.holders.iter().copied().filter(|id| self.nodes.is_readable(*id)).collect();
+        let turn = reader as usize % holders.len().max(1);
+        holders.rotate_left(turn);
+        let is_far = |id| self.nodes[id].host != self.nodes[reader].host;
+        holders.sort_by_key(|&id| (id != reader, self.nodes.is_slow(id), is_far(id)));
+        holders
+    }
+
+    /// Nodes on other hosts. Each task of a node looks a different distance round the ring, so its second
+    /// copies scatter; all nodes use the same distances, so each receives about as many as it sends.
+    fn mirrors(&self, node: NodeId) -> Vec<NodeId> {
+        const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
+        let count = self.nodes.ids().end;
+        let turn = (f64::from(self.started[node as usize]) * GOLDEN_RATIO).fract();
+        let first = node + 1 + (turn * f64::from(count - 1)) as u32;
+        let ring = (0..count).map(|step| (first + step) % count);
+        let mut mirrors: Vec<NodeId> = Vec::new();
+        for other in ring.filter(|other| self.nodes.can_store(*other) && !self.nodes.is_slow(*other)) {
+            if mirrors.iter().chain([&node]).all(|taken| self.nodes[*taken].host != self.nodes[other].host) {
+                mirrors.push(other);
+                if mirrors.len() == MIRRORS {
+                    break;
+                }
+            }
+        }
+        mirrors
+    }
+}
