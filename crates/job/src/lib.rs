@@ -2,5 +2,6 @@
 
 pub mod local;
 pub mod protocol;
+pub mod schedule;
 pub mod tally;
 pub mod worker;

@@ -41,7 +41,14 @@ impl Schedule {
         self.learn_files(receipt);
         for (file, holder) in &receipt.missing {
             let holder = self.nodes.id(holder);
-            self.lose_copy(*file, holder);
+            if self.lineage.file(*file).is_some_and(|file| file.holders.contains(&holder)) {
+                self.lose_copy(*file, holder);
+                // Finding its other losses one failed task at a time would take far longer.
+                if !file.kind.is_durable() {
+                    self.forget_scratch(holder);
+                    self.nodes[holder].sick.strike(self.now, 0.5);
+                }
+            }
         }
         let Some(attempt) = attempt else { return };
         match &receipt.outcome {
@@ -108,7 +115,7 @@ impl Schedule {
                 }
                 holders.into_iter().for_each(|holder| self.nodes.complain(attempt.node, holder));
             }
-            TaskError::Unreadable { .. } if !receipt.missing.is_empty() => return,
+            TaskError::Unreadable { .. } if !receipt.missing.is_empty() => {}
             // Nobody is named, so trust no copy, if the file can be made again.
             TaskError::Unreadable { file, .. } if file.kind.producer().is_some() => {
                 self.lineage.file_mut(*file).into_iter().for_each(|file| file.holders.clear());
@@ -159,7 +166,8 @@ impl Schedule {
             let is_hung = attempt.service > self.pace.hung_after(attempt.task);
             if is_hung || survey.need(attempt.task).is_none() {
                 attempt.cancelled = Some(self.now);
-                self.actions.push(Action::Cancel { node: self.nodes[attempt.node].name.clone(), attempt: *id });
+                self.actions
+                    .push(Action::Cancel { node: self.nodes[attempt.node].name.clone(), attempt: *id });
                 hung.extend(is_hung.then_some(*id));
             }
         }

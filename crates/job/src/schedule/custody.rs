@@ -81,7 +81,8 @@ impl Schedule {
             Some(source) if unreachable => self.nodes.complain(chore.node, source),
             _ => self.nodes[chore.node].sick.strike(self.now, 2.0),
         }
-        self.last_trouble = Some(format!("{} could not store a result: {reason}", self.nodes[chore.node].name));
+        self.last_trouble =
+            Some(format!("{} could not store a result: {reason}", self.nodes[chore.node].name));
     }
 
     /// The nodes whose chores take far longer than confirmations usually do: slow disks, most likely.
@@ -118,7 +119,8 @@ impl Schedule {
                 let counts = |node: &NodeId| is_sound(node) || (has_tasks && !laggards.contains(node));
                 if !self.nodes.span_hosts(expected().filter(counts)) {
                     let source = readable().max_by_key(|node| (is_sound(node), !self.nodes.is_slow(*node)));
-                    let taken: Vec<u32> = expected().filter(counts).map(|node| self.nodes[node].host).collect();
+                    let taken: Vec<u32> =
+                        expected().filter(counts).map(|node| self.nodes[node].host).collect();
                     short.extend(source.map(|source| (id, source, taken)));
                 }
             }
@@ -157,15 +159,21 @@ impl Schedule {
 
     /// With no task left, asks every holder to vouch for its results, and commits when enough have.
     pub(super) fn confirm_and_commit(&mut self) {
-        let asked: BTreeSet<_> =
-            self.custody.chores.values().filter(|chore| chore.source.is_none()).map(|chore| chore.node).collect();
+        let asked: BTreeSet<_> = self
+            .custody
+            .chores
+            .values()
+            .filter(|chore| chore.source.is_none())
+            .map(|chore| chore.node)
+            .collect();
         let mut questions: BTreeMap<NodeId, Vec<(FileId, String)>> = BTreeMap::new();
         let mut is_safe = true;
         for (id, file) in self.results() {
             let confirmed = self.confirmed_holders(id, file);
             if !self.nodes.span_hosts(confirmed.iter().copied()) {
                 is_safe = false;
-                let open = file.holders.iter().filter(|node| !confirmed.contains(node) && !asked.contains(node));
+                let open =
+                    file.holders.iter().filter(|node| !confirmed.contains(node) && !asked.contains(node));
                 for node in open.filter(|node| self.nodes.can_store(**node)) {
                     questions.entry(*node).or_default().push((id, file.checksum.clone()));
                 }
@@ -188,14 +196,20 @@ impl Schedule {
             bytes: file.bytes,
             checksum: file.checksum.clone(),
             rows: file.rows,
-            nodes: self.confirmed_holders(id, file).iter().map(|node| self.nodes[*node].name.clone()).collect(),
+            nodes: self
+                .confirmed_holders(id, file)
+                .iter()
+                .map(|node| self.nodes[*node].name.clone())
+                .collect(),
         };
         let files: Vec<_> = self.results().map(stored).collect();
         let (rows, points) = (files.iter().map(|file| file.rows).sum::<u64>(), self.setup.spec.points);
         if (rows, self.tally.rows()) == (points, points) {
             self.end(Action::Commit { files });
         } else {
-            self.fail(Failure::Stuck(format!("the tasks wrote {rows} rows for {points} points; this is a bug")));
+            self.fail(Failure::Stuck(format!(
+                "the tasks wrote {rows} rows for {points} points; this is a bug"
+            )));
         }
     }
 

@@ -268,7 +268,8 @@ impl Lineage {
     /// The stage's needs by index, given that later stages have marked the losses that they miss.
     fn survey_stage(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
         let Some(ran) = &self.ran[stage as usize] else { return Vec::new() };
-        let need = |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
+        let need =
+            |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
         let mut needs: Vec<_> =
             ran.iter().zip(0..).map(|(ran, index)| (!ran).then(|| need(index, false, u32::MAX))).collect();
         for (bit, &kind) in stage.spec().outputs.iter().enumerate() {
@@ -306,7 +307,8 @@ impl Lineage {
             }
             Input::Mail(kind) => {
                 for loss in lost {
-                    let file = self.file(FileId { kind, index: loss.index }).expect("only a file can be lost");
+                    let file =
+                        self.file(FileId { kind, index: loss.index }).expect("only a file can be lost");
                     file.keys.iter().for_each(|key| loss.is_missed |= block(needs.get_mut(*key as usize)));
                 }
                 !self.is_complete(kind)

@@ -50,16 +50,29 @@ pub enum Event {
     Up(Member),
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
-    Receipt(Receipt),
+    Receipt(Box<Receipt>),
     /// The worker died, or the call to it failed.
-    Crashed { attempt: AttemptId, reason: String },
+    Crashed {
+        attempt: AttemptId,
+        reason: String,
+    },
     /// The answer to [`Action::Copy`] or [`Action::Confirm`], with the paths that were not there intact.
-    ChoreDone { chore: ChoreId, absent: Vec<String> },
-    ChoreFailed { chore: ChoreId, unreachable: bool, reason: String },
-    /// Repair has made another copy of a shard.
-    ShardCopied { index: u32, node: String },
+    ChoreDone {
+        chore: ChoreId,
+        absent: Vec<String>,
+    },
+    ChoreFailed {
+        chore: ChoreId,
+        unreachable: bool,
+        reason: String,
+    },
+    /// The nodes that the catalog now lists for each shard.
+    ShardsLocated(Vec<Vec<String>>),
     /// What earlier coordinators left: receipts, and each node's files as (path, checksum).
-    Inherited { receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)> },
+    Inherited {
+        receipts: Vec<Receipt>,
+        files: Vec<(String, Vec<(String, String)>)>,
+    },
     /// Only for the report.
     Fault(Fault),
 }
@@ -67,18 +80,41 @@ pub enum Event {
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case", tag = "do")]
 pub enum Action {
-    Run { node: String, assignment: Box<Assignment> },
-    Cancel { node: String, attempt: AttemptId },
+    Run {
+        node: String,
+        assignment: Box<Assignment>,
+    },
+    Cancel {
+        node: String,
+        attempt: AttemptId,
+    },
     /// `node` is to fetch a file from `source`, and fsync it.
-    Copy { chore: ChoreId, node: String, source: String, path: String, checksum: String },
+    Copy {
+        chore: ChoreId,
+        node: String,
+        source: String,
+        path: String,
+        checksum: String,
+    },
     /// `node` is to say which of these (path, checksum) it lacks, once the others are fsynced.
-    Confirm { chore: ChoreId, node: String, files: Vec<(String, String)> },
+    Confirm {
+        chore: ChoreId,
+        node: String,
+        files: Vec<(String, String)>,
+    },
     /// Needs no answer.
-    Delete { node: String, paths: Vec<String> },
+    Delete {
+        node: String,
+        paths: Vec<String>,
+    },
     /// Every row is in `files`, each confirmed on two live hosts. The last action.
-    Commit { files: Vec<StoredFile> },
+    Commit {
+        files: Vec<StoredFile>,
+    },
     /// The last action.
-    Fail { failure: Failure },
+    Fail {
+        failure: Failure,
+    },
 }
 
 /// Why a job cannot commit.

@@ -96,7 +96,8 @@ impl Schedule {
         let seconds = (now - self.now).max(0.0);
         self.now += seconds;
         self.nodes.set_time(self.now);
-        if self.attempts.values().all(|attempt| attempt.cancelled.is_some()) && self.custody.chores.is_empty() {
+        if self.attempts.values().all(|attempt| attempt.cancelled.is_some()) && self.custody.chores.is_empty()
+        {
             self.idle_seconds += seconds;
         }
         self.serve_attempts(seconds);
@@ -125,11 +126,7 @@ impl Schedule {
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
             Event::ChoreDone { chore, absent } => self.finish_chore(chore, &absent),
             Event::ChoreFailed { chore, unreachable, reason } => self.fail_chore(chore, unreachable, &reason),
-            Event::ShardCopied { index, node } => {
-                let node = self.nodes.id(&node);
-                let shard = self.lineage.file_mut(FileId { kind: Kind::Shard, index });
-                shard.expect("a job's shards never change").add_holder(node);
-            }
+            Event::ShardsLocated(holders) => self.locate_shards(holders),
             Event::Inherited { receipts, files } => self.inherit(receipts, files),
             Event::Fault(fault) => self.tally.add_fault(fault),
         }
@@ -138,11 +135,25 @@ impl Schedule {
     fn welcome(&mut self, member: Member) {
         let node = self.nodes.id(&member.name);
         if self.nodes.mark_up(node, member) {
-            // Its durable files may have survived, and will be confirmed. Its scratch is not worth asking after.
-            for kind in kinds().filter(|kind| !kind.is_durable()) {
-                self.lineage.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
-            }
+            // Its durable files may have survived, and will be confirmed.
+            self.forget_scratch(node);
             self.do_without(node, "restarted");
+        }
+    }
+
+    /// Adds only holders that are news, since the catalog may still list one that has lost its copy.
+    fn locate_shards(&mut self, holders: Vec<Vec<String>>) {
+        let shards = self.lineage.files_mut(Kind::Shard).zip(&mut self.setup.shards);
+        for (((_, file), listed), names) in shards.zip(holders) {
+            let news = names.iter().filter(|name| !listed.nodes.contains(name));
+            news.for_each(|name| file.add_holder(self.nodes.id(name)));
+            listed.nodes = names;
+        }
+    }
+
+    fn forget_scratch(&mut self, node: NodeId) {
+        for kind in kinds().filter(|kind| !kind.is_durable()) {
+            self.lineage.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
         }
     }
 
@@ -158,7 +169,8 @@ impl Schedule {
         receipts.iter().for_each(|receipt| self.learn_files(receipt));
         self.round = receipts.iter().map(|receipt| receipt.task.stage.spec().round).max().unwrap_or(0);
         let written = kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
-        let ids: HashMap<_, _> = written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
+        let ids: HashMap<_, _> =
+            written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
         for (name, held) in files {
             let node = self.nodes.id(&name);
             for id in held.iter().filter_map(|file| ids.get(file)) {
@@ -187,7 +199,8 @@ impl Schedule {
             self.free_scratch(&survey);
         }
         if self.idle_seconds > self.setup.stall_seconds {
-            let stuck = format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
+            let stuck =
+                format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
             self.fail(survey.lost_shard.map_or(Failure::Stuck(stuck), |index| Failure::ShardLost { index }));
         }
     }

@@ -58,7 +58,9 @@ impl Pace {
 
     fn forecast(&self, task: TaskId) -> f64 {
         let seconds = self.region_seconds.get(task.index as usize);
-        seconds.filter(|_| task.stage.spec().width == Width::Regions).map_or(0.0, |seconds| f64::from(*seconds))
+        seconds
+            .filter(|_| task.stage.spec().width == Width::Regions)
+            .map_or(0.0, |seconds| f64::from(*seconds))
     }
 
     pub fn learn(&mut self, task: TaskId, service: f64) {

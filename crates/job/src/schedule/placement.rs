@@ -50,7 +50,8 @@ impl Schedule {
         }
         let mut room = self.room();
         let ready = || survey.needs.iter().filter(|need| need.is_ready);
-        let mut waiting: Vec<Need> = ready().filter(|need| !running.contains_key(&need.task)).copied().collect();
+        let mut waiting: Vec<Need> =
+            ready().filter(|need| !running.contains_key(&need.task)).copied().collect();
         // Recovery first; then stages in order, but those that no task waits for last; longest first.
         let is_leaf = |stage: &Stage| stage.spec().outputs.iter().all(|kind| readers(*kind).next().is_none());
         let leaves: Vec<bool> = Stage::ALL.iter().map(is_leaf).collect();
@@ -83,7 +84,8 @@ impl Schedule {
         let any_is_fit = self.nodes.ids().any(|node| self.nodes.can_work(node) && is_fit(node));
         let willing = self.nodes.ids().map(|node| self.nodes.can_work(node) && (is_fit(node) || !any_is_fit));
         let task_bytes = self.tally.plan().map_or(0, |plan| plan.chosen.task_memory_bytes);
-        let slots = if task_bytes * u64::from(SLOTS) <= self.setup.spec.worker_memory_bytes { SLOTS } else { 1 };
+        let slots =
+            if task_bytes * u64::from(SLOTS) <= self.setup.spec.worker_memory_bytes { SLOTS } else { 1 };
         Room { willing: willing.collect(), loads, slots }
     }
 
@@ -92,7 +94,8 @@ impl Schedule {
         let mut movable = Vec::new();
         for need in tasks {
             let holders = self.own_holders(need.task, Class::State);
-            let can_wait_for = |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
+            let can_wait_for =
+                |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
             match holders.iter().copied().filter(can_wait_for).min_by_key(|node| room.attempts(*node)) {
                 Some(node) if room.attempts(node) < room.slots => self.start(need, node, false, room),
                 Some(_) => {}
@@ -146,7 +149,9 @@ impl Schedule {
     /// Who holds the task's largest own input of `class`.
     fn own_holders(&self, task: TaskId, class: Class) -> &[NodeId] {
         let own = task.stage.spec().inputs.iter().filter_map(|input| match *input {
-            Input::Own(kind) if kind.class() == class => self.lineage.file(FileId { kind, index: task.index }),
+            Input::Own(kind) if kind.class() == class => {
+                self.lineage.file(FileId { kind, index: task.index })
+            }
             _ => None,
         });
         own.max_by_key(|file| file.bytes).map_or(&[], |file| &file.holders)
@@ -155,7 +160,8 @@ impl Schedule {
     fn start(&mut self, need: &Need, node: NodeId, is_second: bool, room: &mut Room) {
         let Need { task, is_redo, .. } = *need;
         let assignment = Box::new(self.assignment(need, node));
-        let attempt = Attempt { task, node, start: self.now, service: 0.0, is_redo, is_second, cancelled: None };
+        let attempt =
+            Attempt { task, node, start: self.now, service: 0.0, is_redo, is_second, cancelled: None };
         self.attempts.insert(assignment.attempt, attempt);
         self.next_attempt += 1;
         self.started[node as usize] += 1;
@@ -196,7 +202,9 @@ impl Schedule {
             spec: self.setup.spec.clone(),
             node,
             start: self.now,
-            peers: named.map(|id| (id, (self.nodes[id].name.clone(), self.nodes[id].address.clone()))).collect(),
+            peers: named
+                .map(|id| (id, (self.nodes[id].name.clone(), self.nodes[id].address.clone())))
+                .collect(),
             shard,
             inputs,
             wanted: need.wanted(),
@@ -206,7 +214,8 @@ impl Schedule {
 
     /// Nearest first and slow ones last, with readers spread over equal copies.
     fn best_holders(&self, file: &File, reader: NodeId) -> Vec<NodeId> {
-        let mut holders: Vec<_> = file.holders.iter().copied().filter(|id| self.nodes.is_readable(*id)).collect();
+        let mut holders: Vec<_> =
+            file.holders.iter().copied().filter(|id| self.nodes.is_readable(*id)).collect();
         let turn = reader as usize % holders.len().max(1);
         holders.rotate_left(turn);
         let is_far = |id| self.nodes[id].host != self.nodes[reader].host;

@@ -1,0 +1,70 @@
+//! A job's schedule, for the coordinator. Events and actions cross as JSON, so that Python passes
+//! receipts and assignments on without parsing them.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use kestrel_job::protocol::AttemptId;
+use kestrel_job::schedule::{self, Action, Event};
+use pyo3::prelude::*;
+use serde::Serialize;
+
+use crate::call::Failure;
+
+#[pyclass(module = "kestrel._native")]
+struct Schedule(schedule::Schedule);
+
+/// A node, an attempt and its assignment.
+type Run = (String, AttemptId, String);
+
+fn encode(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("its maps have plain keys")
+}
+
+fn malformed(error: serde_json::Error) -> Failure {
+    Failure::new("KestrelError", format!("a message to the schedule is malformed: {error}"))
+}
+
+#[pymethods]
+impl Schedule {
+    #[new]
+    fn new(setup: &str, now: f64) -> PyResult<Self> {
+        Ok(Schedule(schedule::Schedule::new(serde_json::from_str(setup).map_err(malformed)?, now)))
+    }
+
+    /// Returns the tasks to start, and a JSON list of the other actions.
+    fn step(&mut self, py: Python<'_>, now: f64, events: Vec<String>) -> PyResult<(Vec<Run>, String)> {
+        let step = || {
+            let events: Result<Vec<Event>, _> = events.iter().map(|event| serde_json::from_str(event)).collect();
+            let (mut runs, mut others) = (Vec::new(), Vec::new());
+            for action in self.0.step(now, events.map_err(malformed)?) {
+                match action {
+                    Action::Run { node, assignment } => runs.push((node, assignment.attempt, encode(&assignment))),
+                    other => others.push(other),
+                }
+            }
+            Ok((runs, encode(&others)))
+        };
+        let outcome = py.detach(|| catch_unwind(AssertUnwindSafe(step)).map_err(|e| Failure::from_panic(&*e))?);
+        Ok(outcome?)
+    }
+
+    fn round(&self) -> u8 {
+        self.0.round()
+    }
+
+    fn progress(&self) -> String {
+        encode(&self.0.progress())
+    }
+
+    fn plan(&self) -> Option<String> {
+        self.0.plan().map(encode)
+    }
+
+    fn report(&mut self, seconds: f64) -> String {
+        encode(&self.0.report(seconds))
+    }
+}
+
+pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_class::<Schedule>()
+}

@@ -1,0 +1,161 @@
+"""Connects a job's schedule to the world: its actions become calls to Ray and to the stores, and their
+answers become its events. Every decision is the schedule's (`crates/job/src/schedule`)."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import queue
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+
+from kestrel import _native
+from kestrel.jobs.roster import Post, Roster
+
+log = logging.getLogger(__name__)
+
+_TICK_SECONDS = 0.05
+_STORE_CALLS_MAX = 128
+_RECEIPT_PREFIX = "receipt-"
+
+
+class Driver:
+    """Drives one schedule, on the thread that iterates over `steps`."""
+
+    def __init__(self, roster: Roster, setup: dict, seconds_before: float, draining: set[str]) -> None:
+        self._roster, self._folder, self._draining = roster, setup["folder"], draining
+        self._zero = time.monotonic() - seconds_before
+        self.schedule = _native.Schedule(json.dumps(setup), seconds_before)
+        #: Events as JSON. None only wakes the loop.
+        self._events: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._pool = ThreadPoolExecutor(_STORE_CALLS_MAX, "store call")
+        self._posts: dict[str, Post] = {}
+        #: The actor of each attempt in flight.
+        self._actors: dict[int, object] = {}
+        #: The schedule's last action, if that was to commit or to fail.
+        self.ending: dict | None = None
+
+    def now(self) -> float:
+        return time.monotonic() - self._zero
+
+    def tell(self, event: str, body: object) -> None:
+        """From any thread."""
+        self._events.put(json.dumps({event: body}))
+
+    def in_background(self, work: Callable[[], None]) -> None:
+        self._pool.submit(work)
+
+    def steps(self) -> Iterator[None]:
+        """Yields after each step, until there is an `ending`. Closing it stops what still runs."""
+        try:
+            with self._roster.listening(partial(self._events.put, None)):
+                self._events.put(None)
+                while self.ending is None:
+                    events = self._gather()
+                    runs, others = self.schedule.step(self.now(), self._roster_events() + events)
+                    for node, attempt, assignment in runs:
+                        self._run(node, attempt, assignment)
+                    for action in json.loads(others):
+                        self._act(action)
+                    yield
+        finally:
+            self._pool.shutdown(wait=False, cancel_futures=True)
+            for attempt in list(self._actors):
+                self._cancel(attempt)
+
+    def _gather(self) -> list[str]:
+        events = []
+        with contextlib.suppress(queue.Empty):
+            events.append(self._events.get(timeout=_TICK_SECONDS))
+            while True:
+                events.append(self._events.get_nowait())
+        return [event for event in events if event]
+
+    def _roster_events(self) -> list[str]:
+        old, new = self._posts, self._roster.posts()
+        if new is old:
+            return []
+        self._posts = new
+        events = [{"down": name} for name in old.keys() - new.keys()]
+        for name, post in new.items():
+            if old.get(name) != post:
+                member, works = post.member, post.actor is not None and name not in self._draining
+                place = {"name": name, "host": member.host, "address": member.endpoint}
+                events.append({"up": {**place, "incarnation": member.incarnation, "works": works}})
+        return [json.dumps(event) for event in events]
+
+    def _run(self, node: str, attempt: int, assignment: str) -> None:
+        actor = self._actors[attempt] = self._posts[node].actor
+        actor.run.remote(assignment).future().add_done_callback(partial(self._on_reply, attempt))
+
+    def _on_reply(self, attempt: int, reply: Future) -> None:
+        self._actors.pop(attempt, None)
+        if error := reply.exception():
+            reason = str(getattr(error, "cause", None) or "its worker died or cannot be reached")
+            log.warning("attempt %d: %s", attempt, error)
+            self.tell("crashed", {"attempt": attempt, "reason": reason})
+            self._roster.ping_now()
+        else:
+            self._events.put(f'{{"receipt":{reply.result()}}}')
+
+    def _cancel(self, attempt: int) -> None:
+        if actor := self._actors.get(attempt):
+            actor.cancel.remote(self._folder, attempt)
+
+    def _act(self, action: dict) -> None:
+        store = self._roster.store
+        match action:
+            case {"do": "cancel", "attempt": attempt}:
+                self._cancel(attempt)
+            case {"do": "delete", "node": node, "paths": paths}:
+                # What this misses is collected with the rest of the folder.
+                self._pool.submit(store.delete, self._peer(node), paths)
+            case {"do": "confirm", "chore": chore, "node": node, "files": files}:
+                confirm = partial(store.confirm, self._peer(node), [tuple(file) for file in files])
+                self._pool.submit(self._do_chore, chore, confirm)
+            case {"do": "copy", "chore": chore, "node": node, "source": source}:
+                peers = self._peer(node), self._peer(source)
+                self._pool.submit(self._do_chore, chore, partial(self._copy, *peers, action))
+            case _:
+                self.ending = action
+
+    def _peer(self, node: str) -> tuple[str, str]:
+        return self._posts[node].member.peer
+
+    def _copy(self, target: tuple[str, str], source: tuple[str, str], action: dict) -> list[str]:
+        try:
+            self._roster.store.copy(target, action["path"], action["checksum"], [source])
+        except _native.StoreError as error:
+            if error.kind in ("missing", "corrupt"):
+                return [action["path"]]
+            raise
+        return []
+
+    def _do_chore(self, chore: int, work: Callable[[], list[str]]) -> None:
+        try:
+            self.tell("chore-done", {"chore": chore, "absent": work()})
+        except Exception as error:  # noqa: BLE001 - The schedule must hear of every chore.
+            unreachable = getattr(error, "kind", None) in ("unreachable", "not-serving")
+            self.tell("chore-failed", {"chore": chore, "unreachable": unreachable, "reason": str(error)})
+
+    def inherit(self) -> None:
+        """Stops what an earlier coordinator started, and learns what it finished. A node that does not
+        answer is passed over: what it alone knew is done again."""
+        posts, store = self._roster.posts(), self._roster.store
+        for post in posts.values():
+            if post.actor:
+                post.actor.cancel.remote(self._folder, None)
+        listings = {name: self._pool.submit(store.list, p.member.peer, self._folder) for name, p in posts.items()}
+        files, receipt_holders = [], {}
+        for name, listing in listings.items():
+            stored = [] if listing.exception() else listing.result()
+            files.append((name, [(file.name, file.checksum) for file in stored]))
+            for file in stored:
+                if file.name.startswith(f"{self._folder}/{_RECEIPT_PREFIX}"):
+                    receipt_holders.setdefault(file.name, []).append(posts[name].member.peer)
+        fetches = [self._pool.submit(store.get, peers, path) for path, peers in receipt_holders.items()]
+        receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
+        self.tell("inherited", {"receipts": receipts, "files": files})

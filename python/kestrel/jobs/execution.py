@@ -1,0 +1,208 @@
+"""One coordinator's turn at one job, or at one forecast: from the record in etcd to the commit."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import shutil
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+from kestrel import _native
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put
+from kestrel.data import catalog
+from kestrel.data.manifest import DurableFile, Result, Snapshot
+from kestrel.errors import JobFailedError
+from kestrel.jobs import records
+from kestrel.jobs.driver import Driver
+from kestrel.jobs.progress import Publisher
+from kestrel.jobs.records import Job
+from kestrel.jobs.roster import Roster
+
+log = logging.getLogger(__name__)
+
+#: Of a node's memory, what is left for tasks beside Python, Ray and the store.
+_TASK_MEMORY_SHARE = 0.8
+#: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
+_ATTEMPTS_PER_TURN = 10**7
+#: How often a job that stands still asks whether repair has moved its shards.
+_RELOCATE_SECONDS = 2.0
+#: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
+_MUSTER_SECONDS = 5.0
+#: The report is part of the commit, and an etcd transaction holds 1.5 MB.
+_SPANS_MAX = 25_000
+_FAULTS_MAX = 1_000
+_SUMMARY = ("points", "regions", "seconds", "replication", "digest", "coordinator")
+
+
+class Execution:
+    def __init__(self, context: Context, leadership: Leadership, roster: Roster) -> None:
+        self._context, self._etcd = context, context.etcd
+        self._leadership, self._roster = leadership, roster
+
+    def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
+        """Returns once the job has committed or failed, or `is_over` says that it is no longer ours."""
+        is_takeover = job.state == records.RUNNING
+        snapshot, draining = catalog.snapshot(self._etcd, job.dataset, job.id), catalog.draining(self._etcd)
+        if not is_takeover:
+            spec = self._spec(snapshot, job.options, draining)
+            job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
+        # Writing the record, even unchanged, shuts out every earlier turn.
+        taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
+        if not taken.succeeded:
+            return
+        job = replace(job, revision=taken.revision)
+        earlier = taken.reads[0][0].value if taken.reads[0] else {}
+        seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
+        setup = self._setup(job.folder, job.spec, snapshot, job.revision)
+        driver = Driver(self._roster, setup, seconds, draining)
+        if is_takeover:
+            self._take_over(driver, job, earlier)
+        publisher = Publisher(self._etcd, job.id, self._guards(job), self._context.node.name, earlier)
+        relocated_at = 0.0
+        with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
+            for _ in steps:
+                if is_over(job):
+                    return
+                publisher.offer(driver)
+                if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
+                    relocated_at = driver.now()
+                    driver.in_background(lambda: self._relocate(job, driver))
+        if driver.ending["do"] == "commit":
+            self._commit(job, snapshot, driver)
+        else:
+            self.fail(job, _explain(driver.ending["failure"], snapshot))
+
+    def _guards(self, job: Job) -> list[Clause]:
+        return [self._leadership.guard, job.is_unchanged]
+
+    def _spec(self, snapshot: Snapshot, options: dict, draining: set[str]) -> dict:
+        config, here = self._context.config, self._context.node
+        members = [post.member for name, post in self._roster.posts().items() if name not in draining]
+        nodes = members or [here]
+        return {
+            **options,
+            "dim": snapshot.dim,
+            "points": snapshot.points,
+            "shards": len(snapshot.shards),
+            "workers": len(nodes),
+            "worker_threads": min(node.cores for node in nodes),
+            "worker_memory_bytes": int(min(node.memory for node in nodes) * _TASK_MEMORY_SHARE),
+            "worker_disk_bytes": shutil.disk_usage(here.dir).free // len(config.nodes_on(here.host)),
+        }
+
+    def _setup(self, folder: str, spec: dict, snapshot: Snapshot, revision: int) -> dict:
+        shards = [
+            {
+                "path": f"{shard.folder}/{shard.file.name}",
+                "bytes": shard.file.size,
+                "checksum": shard.file.checksum,
+                "rows": shard.file.rows,
+                "nodes": shard.file.nodes,
+            }
+            for shard in snapshot.shards
+        ]
+        return {
+            "folder": folder,
+            "spec": spec,
+            "shards": shards,
+            "first_attempt": revision * _ATTEMPTS_PER_TURN,
+            "stall_seconds": self._context.config.settings.stall_seconds,
+            "plan_only": False,
+        }
+
+    def _take_over(self, driver: Driver, job: Job, earlier: dict) -> None:
+        deadline = time.monotonic() + _MUSTER_SECONDS
+        while 3 * len(self._roster.posts()) < 2 * job.spec["workers"] and time.monotonic() < deadline:
+            time.sleep(0.05)
+        what = f"took over as coordinator from {earlier.get('coordinator', 'another node')}"
+        driver.tell("fault", {"time": driver.now(), "node": self._context.node.name, "what": what})
+        driver.inherit()
+
+    def _relocate(self, job: Job, driver: Driver) -> None:
+        """Repair may have copied a shard that the schedule cannot read to a node where it can."""
+        shards = catalog.snapshot(self._etcd, job.dataset, job.id).shards
+        driver.tell("shards-located", [shard.file.nodes for shard in shards])
+
+    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
+        """The one step that makes a result exist. The schedule has confirmed each file on two live hosts."""
+        files = [
+            DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
+            for f in driver.ending["files"]
+        ]
+        report = json.loads(driver.schedule.report(driver.now()))
+        report["timeline"] = _longest(report["timeline"])
+        del report["faults"][_FAULTS_MAX:]
+        report |= {
+            "job": job.id,
+            "dataset": job.dataset,
+            "batches": [batch.name for batch in snapshot.batches],
+            "coordinator": self._context.node.name,
+        }
+        result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
+        writes = [job.put(state=records.COMMITTED, summary={name: report[name] for name in _SUMMARY})]
+        writes += catalog.commit_result(result, files, report)
+        _native.failpoint("commit.before")
+        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder), writes)
+        _native.failpoint("commit.after")
+        log.info("job %s: %s", job.id, "committed" if outcome.succeeded else "the commit was refused")
+
+    def fail(self, job: Job, reason: str) -> None:
+        log.warning("job %s failed: %s", job.id, reason)
+        writes = [job.put(state=records.FAILED, error=reason), *catalog.abandon_folder(job.folder)]
+        self._etcd.txn(self._guards(job), writes, idempotent=True)
+
+    def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
+        """The job's spec and plan, or None if `is_over` first."""
+        snapshot, draining = catalog.snapshot(self._etcd, request.value["dataset"]), catalog.draining(self._etcd)
+        spec = self._spec(snapshot, request.value["options"], draining)
+        # A folder for this turn alone, since an earlier one may have seen other batches.
+        folder = catalog.new_folder("plan")
+        self._etcd.txn(then=catalog.open_folder(folder, request.lease), idempotent=True)
+        setup = self._setup(folder, spec, snapshot, 0) | {"plan_only": True}
+        driver = Driver(self._roster, setup, 0.0, draining)
+        with contextlib.closing(driver.steps()) as steps:
+            for _ in steps:
+                if plan := driver.schedule.plan():
+                    return {"spec": spec, "plan": json.loads(plan)}
+                if is_over():
+                    return None
+        raise JobFailedError(_explain(driver.ending["failure"], snapshot))
+
+    def answer(self, request: Entry, answer: dict) -> None:
+        put = Put(request.key, request.value | answer, request.lease)
+        self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
+
+
+def _longest(timeline: list[dict]) -> list[dict]:
+    if len(timeline) > _SPANS_MAX:
+        timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:_SPANS_MAX]
+    return [span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline]
+
+
+def _explain(failure: dict, snapshot: Snapshot) -> str:
+    """The schedule knows shards by number, and the user knows batches."""
+    dataset = snapshot.dataset
+    match failure:
+        case {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}:
+            first, second = (snapshot.shards[index].batch for index in shards)
+            where = f"twice in batch {first}" if first == second else f"in both batch {first} and batch {second}"
+            return (
+                f"id {repeated} appears {where} of dataset {dataset}: remove one batch with "
+                f"`kestrel drop {dataset} {second}`, ingest it again without that id, and run under a new job id"
+            )
+        case {"shard-lost": {"index": index}}:
+            shard = snapshot.shards[index]
+            return (
+                f"no copy of {shard.folder}/{shard.file.name}, part of batch {shard.batch} of dataset {dataset}, "
+                f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back and run the "
+                "job again, or drop the batch, ingest it again, and run under a new job id"
+            )
+        case {"task": {"Malformed": what}}:
+            return f"a task met a malformed {what}; this is a bug"
+        case {"task": {"BadInput": reason}} | {"stuck": reason}:
+            return reason
+    return json.dumps(failure)

@@ -1,0 +1,113 @@
+"""What etcd holds of jobs.
+
+    jobs/ID         the job: queued -> running -> committed, failed or cancelled
+    progress/ID     how far it has got, for people to watch; nothing is decided by it
+    forecasts/NAME  a request for a plan and then the answer, for as long as its client's lease lasts
+    coordinator     the node that runs jobs, under its lease
+
+A job changes only in a transaction that checks the revision at which it was read. A failed or
+cancelled job keeps its pin, and is queued again with a new folder.
+"""
+
+from __future__ import annotations
+
+import re
+from dataclasses import asdict, dataclass, replace
+
+from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Modified, Put
+from kestrel.errors import InputError, NotFoundError
+
+JOBS = "jobs/"
+PROGRESS = "progress/"
+FORECASTS = "forecasts/"
+COORDINATOR = "coordinator"
+
+QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED = "queued", "running", "committed", "failed", "cancelled"
+LAST_ROUND = 4
+
+
+@dataclass(frozen=True)
+class Job:
+    id: str
+    dataset: str
+    #: The fields of `JobOptions`.
+    options: dict
+    #: Where its files go, in every store.
+    folder: str
+    state: str = QUEUED
+    #: By the clocks of the client and of the first coordinator. Nothing is decided by them.
+    submitted: float = 0.0
+    started: float | None = None
+    #: What every task is told. Its first coordinator fixes it, so that all attempts write the same bytes.
+    spec: dict | None = None
+    error: str | None = None
+    #: The main figures of its report, once it has committed.
+    summary: dict | None = None
+    #: The revisions at which the record was first and last written; 0 if never. Not themselves stored.
+    pinned: int = 0
+    revision: int = 0
+
+    @classmethod
+    def decode(cls, entry: Entry) -> Job:
+        return cls(**entry.value, pinned=entry.created, revision=entry.modified)
+
+    @property
+    def is_active(self) -> bool:
+        return self.state in (QUEUED, RUNNING)
+
+    @property
+    def is_unchanged(self) -> Clause:
+        return Modified(JOBS + self.id, self.revision)
+
+    def put(self, **changes: object) -> Clause:
+        fields = asdict(replace(self, **changes))
+        del fields["pinned"], fields["revision"]
+        return Put(JOBS + self.id, fields)
+
+
+def check_id(job_id: str) -> None:
+    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}", job_id):
+        raise InputError(f"{job_id!r} cannot name a job: use up to 128 letters, digits and . _ : + -")
+
+
+def find(etcd: Etcd, job_id: str) -> Job:
+    entry = etcd.get(JOBS + job_id)
+    if entry is None:
+        raise NotFoundError(f"there is no job {job_id}; `kestrel jobs` lists them")
+    return Job.decode(entry)
+
+
+def overview(etcd: Etcd) -> list[dict]:
+    """Every job, oldest first, as `status` and `jobs` show it."""
+    reads = [Get(JOBS, prefix=True), Get(PROGRESS, prefix=True), Get(COORDINATOR)]
+    jobs, progress, coordinator = etcd.txn(then=reads, fast=True).reads
+    progress_of = {entry.key.removeprefix(PROGRESS): entry.value for entry in progress}
+    leader = coordinator[0].value if coordinator else {}
+    ordered = [Job.decode(entry) for entry in sorted(jobs, key=lambda entry: entry.created)]
+    return [_describe(job, progress_of.get(job.id, {}), leader) for job in ordered]
+
+
+def _describe(job: Job, progress: dict, leader: dict) -> dict:
+    summary, is_running = job.summary or {}, job.state == RUNNING
+    live = progress if is_running else {}
+    last_coordinator = summary.get("coordinator") or progress.get("coordinator")
+    return {
+        "id": job.id,
+        "dataset": job.dataset,
+        "options": job.options,
+        "state": job.state,
+        "submitted": job.submitted,
+        "round": LAST_ROUND if summary else progress.get("round", 0),
+        "coordinator": leader.get("node", last_coordinator) if job.is_active else last_coordinator,
+        "coordinator_pid": leader.get("pid") if job.is_active else None,
+        "progress": 1.0 if summary else progress.get("progress", 0.0),
+        "rounds": live.get("rounds"),
+        "seconds": summary.get("seconds", progress.get("seconds")),
+        "seconds_left": live.get("seconds_left"),
+        "replication": summary.get("replication", progress.get("replication")),
+        "slowest_nodes": live.get("slowest_nodes", []),
+        "stalled": live.get("stalled"),
+        "warning": progress.get("warning"),
+        "digest": summary.get("digest"),
+        "error": job.error,
+    }

@@ -1,0 +1,149 @@
+"""The nodes that answer the coordinator, and their actors.
+
+A lease takes seconds to expire, and a job would stand still for all of them. So the coordinator pings
+every store itself. A wrong verdict costs only repeated work: the files of a node that answers again
+are used again.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from ray.actor import ActorHandle
+
+from kestrel.cluster.context import Context
+from kestrel.cluster.membership import Member, Membership
+from kestrel.cluster.workers import Workers
+
+log = logging.getLogger(__name__)
+
+#: A store that takes this long to answer counts as down.
+_SILENCE_SECONDS = 1.0
+_PING_INTERVAL_SECONDS = 0.1
+_PINGS_PER_SECOND_MAX = 1500
+#: Between jobs, pings only keep the connections open.
+_IDLE_INTERVAL_SECONDS = 2.0
+
+
+class Post(NamedTuple):
+    member: Member
+    #: None while it has no worker.
+    actor: ActorHandle | None
+
+
+class Roster:
+    def __init__(self, context: Context) -> None:
+        self.store = context.config.store_client()
+        self._lock = threading.Lock()
+        self._members_changed, self._ping_now = threading.Event(), threading.Event()
+        self._closed = False
+        self._listeners: list[Callable[[], None]] = []
+        self._actors: dict[str, ActorHandle] = {}
+        #: As (name, incarnation), so that a node that has come back starts with a clean record.
+        self._silent: set[tuple[str, int]] = set()
+        self._posts: dict[str, Post] = {}
+        self._in_majority_at = time.monotonic()
+        self._membership: Membership | None = None
+        self._membership = Membership(context.etcd, self._on_members)
+        self._on_members()
+        for loop in (self._find_actors, self._ping_the_answering, self._ping_the_silent):
+            threading.Thread(target=loop, name=loop.__name__, daemon=True).start()
+
+    def posts(self) -> dict[str, Post]:
+        """By name. The dictionary is replaced at each change, never altered."""
+        return self._posts
+
+    def seconds_cut_off(self) -> float:
+        """How long most members have not answered, which suggests that the fault is here."""
+        return time.monotonic() - self._in_majority_at
+
+    def ping_now(self) -> None:
+        self._ping_now.set()
+
+    @contextlib.contextmanager
+    def listening(self, on_change: Callable[[], None]) -> Iterator[None]:
+        self._listeners.append(on_change)
+        self.ping_now()
+        try:
+            yield
+        finally:
+            self._listeners.remove(on_change)
+
+    def close(self) -> None:
+        self._closed = True
+        self._membership.close()
+        self._members_changed.set()
+
+    def _on_members(self) -> None:
+        if self._membership:
+            self._members_changed.set()
+            self._publish()
+
+    def _publish(self) -> None:
+        with self._lock:
+            posts = {
+                name: Post(member, self._actors.get(member.worker))
+                for name, member in self._membership.members().items()
+                if (name, member.incarnation) not in self._silent
+            }
+            if posts == self._posts:
+                return
+            self._posts = posts
+        for listener in list(self._listeners):
+            listener()
+
+    def _find_actors(self) -> None:
+        """On a thread of its own, since Ray blocks while its head is away."""
+        workers = Workers(self._membership)
+        while not self._closed:
+            self._members_changed.wait(_IDLE_INTERVAL_SECONDS)
+            self._members_changed.clear()
+            try:
+                actors = {member.worker: actor for member, actor in workers.current().values()}
+                for name in actors.keys() - self._actors.keys():
+                    actors[name].cancel.remote("warm-up", None)  # Opens the connection ahead of any job.
+            except Exception:
+                log.exception("cannot find the workers")
+                continue
+            self._actors = actors
+            self._publish()
+
+    def _ping(self, members: list[Member]) -> set[tuple[str, int]]:
+        """Those that did not answer."""
+        answers = self.store.ping([member.peer for member in members], _SILENCE_SECONDS)
+        return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
+
+    def _ping_the_answering(self) -> None:
+        while not self._closed:
+            members = [post.member for post in self._posts.values()]
+            started = time.monotonic()
+            silent = self._ping(members)
+            # If this process was paused, or is starved, the silence says nothing about the others.
+            if time.monotonic() - started > 1.5 * _SILENCE_SECONDS or 2 * len(silent) > len(members):
+                silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
+            if silent:
+                with self._lock:
+                    self._silent |= silent
+                self._publish()
+            if 2 * len(self._posts) >= len(self._membership.members()):
+                self._in_majority_at = time.monotonic()
+            time.sleep(len(members) / _PINGS_PER_SECOND_MAX)
+            self._ping_now.wait(_PING_INTERVAL_SECONDS if self._listeners else _IDLE_INTERVAL_SECONDS)
+            self._ping_now.clear()
+
+    def _ping_the_silent(self) -> None:
+        """Apart from the others, whose next ping would otherwise wait for these to time out."""
+        while not self._closed:
+            time.sleep(3 * _PING_INTERVAL_SECONDS)
+            asked = set(self._silent)
+            if asked:
+                members = [m for m in self._membership.members().values() if (m.name, m.incarnation) in asked]
+                cleared = asked - self._ping(members)
+                with self._lock:
+                    self._silent -= cleared
+                self._publish()
