@@ -26,7 +26,7 @@ impl Failure {
         Self { class, message: message.to_string() }
     }
 
-    fn from_panic(panic: &(dyn Any + Send)) -> Self {
+    pub fn from_panic(panic: &(dyn Any + Send)) -> Self {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Self::new("KestrelError", format!("a bug in Kestrel: {}", text.unwrap_or("panic")))
     }

@@ -7,6 +7,7 @@ mod input;
 mod local;
 mod store;
 mod worker;
+mod schedule;
 
 use pyo3::prelude::*;
 
@@ -23,5 +24,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     local::register(module)?;
     store::register(module)?;
     worker::register(module)?;
+    schedule::register(module)?;
     Ok(())
 }

@@ -33,18 +33,22 @@ impl Schedule {
 
     /// Returns the tasks to start, and a JSON list of the other actions.
     fn step(&mut self, py: Python<'_>, now: f64, events: Vec<String>) -> PyResult<(Vec<Run>, String)> {
-        let step = || {
-            let events: Result<Vec<Event>, _> = events.iter().map(|event| serde_json::from_str(event)).collect();
+        let step = || -> Result<_, Failure> {
+            let events: Result<Vec<Event>, _> =
+                events.iter().map(|event| serde_json::from_str(event)).collect();
             let (mut runs, mut others) = (Vec::new(), Vec::new());
             for action in self.0.step(now, events.map_err(malformed)?) {
                 match action {
-                    Action::Run { node, assignment } => runs.push((node, assignment.attempt, encode(&assignment))),
+                    Action::Run { node, assignment } => {
+                        runs.push((node, assignment.attempt, encode(&assignment)))
+                    }
                     other => others.push(other),
                 }
             }
             Ok((runs, encode(&others)))
         };
-        let outcome = py.detach(|| catch_unwind(AssertUnwindSafe(step)).map_err(|e| Failure::from_panic(&*e))?);
+        let outcome =
+            py.detach(|| catch_unwind(AssertUnwindSafe(step)).map_err(|e| Failure::from_panic(&*e))?);
         Ok(outcome?)
     }
 

@@ -17,6 +17,7 @@ from kestrel import errors
 COMMANDS = [
     # One module of this package on each line, in the order of the help text.
     "knn",
+    "jobs",
 ]
 
 EXIT_USAGE = 2

@@ -47,3 +47,7 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
     add("--id-column", default="id", metavar="NAME", help="Parquet column of ids (default: %(default)s)")
     add("--vector-column", default="vector", metavar="NAME", help="and of vectors (default: %(default)s)")
     add("--round-float64", action="store_true", help="round float64 input to float32 even if it loses bits")
+
+
+def add_cluster_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--cluster", metavar="FILE", help="the cluster.toml (default: $KESTREL_CLUSTER)")

@@ -18,6 +18,8 @@ from kestrel.data.manifest import (
     Result,
     Shard,
     Snapshot,
+    pack,
+    unpack,
     with_current_copies,
 )
 from kestrel.errors import NotCommittedError, NotFoundError
@@ -69,7 +71,7 @@ def commit_result(result: Result, files: list[DurableFile], report: dict) -> lis
     return [
         *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files)),
         Put(keys.result(result.job), result.encode()),
-        Put(keys.report(result.job), report),
+        Put(keys.report(result.job), pack(report)),
         Delete(keys.pin(result.dataset, result.job)),
     ]
 
@@ -127,7 +129,7 @@ def result(etcd: Etcd, job: str) -> Result:
 
 def report(etcd: Etcd, job: str) -> dict:
     """Raises `NotCommittedError` until the job commits."""
-    return _committed(etcd, keys.report(job), job)
+    return unpack(_committed(etcd, keys.report(job), job))
 
 
 def draining(etcd: Etcd) -> set[str]:

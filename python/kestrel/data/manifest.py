@@ -15,6 +15,15 @@ COPY_COUNT = 2
 FORMAT_VERSION = 1
 
 
+def pack(value: object) -> str:
+    """Compresses JSON that might not otherwise fit in a transaction."""
+    return base64.b64encode(zlib.compress(json.dumps(value, separators=(",", ":")).encode(), 3)).decode()
+
+
+def unpack(text: str):
+    return json.loads(zlib.decompress(base64.b64decode(text)))
+
+
 class DurableFile(NamedTuple):
     """A file that cannot be recomputed, and the nodes that hold it."""
 
@@ -39,14 +48,13 @@ class Manifest:
 
     def encode(self) -> dict:
         # Column by column, the names and nodes compress to little beside the checksums.
-        columns = json.dumps(list(zip(*self.files, strict=True)), separators=(",", ":"))
-        packed = base64.b64encode(zlib.compress(columns.encode(), 3)).decode()
+        packed = pack(list(zip(*self.files, strict=True)))
         return {"version": FORMAT_VERSION, "owner": self.owner, "files": packed}
 
     @classmethod
     def decode(cls, value: dict) -> Self:
         body = _checked(value)
-        columns = json.loads(zlib.decompress(base64.b64decode(body["files"])))
+        columns = unpack(body["files"])
         files = [DurableFile(*head, tuple(nodes)) for *head, nodes in zip(*columns, strict=True)]
         return cls(body["owner"], files)
 

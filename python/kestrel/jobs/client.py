@@ -9,7 +9,7 @@ from dataclasses import asdict
 
 from kestrel import _native
 from kestrel.cluster.etcd import Delete, Etcd, Get, Mirror, Session
-from kestrel.data import catalog, keys
+from kestrel.data import catalog, datasets, keys
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
 from kestrel.jobs import records
 from kestrel.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
@@ -23,7 +23,7 @@ _FORECAST_LEASE_SECONDS = 20
 def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. A job that
     is queued, running or committed is returned as it is."""
-    records.check_id(job_id)
+    datasets.check_name("job", job_id)
     folder = catalog.new_folder("job")
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
     found, batches = etcd.txn(then=reads).reads
@@ -60,27 +60,39 @@ def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
         )
 
 
-def follow(etcd: Etcd, job: Job, patience: float, on_progress: Callable[[dict], None]) -> Job:
-    """Returns the job once it has committed. It goes on whether or not anybody follows it."""
+def follow(
+    etcd: Etcd,
+    job: Job,
+    patience: float,
+    on_progress: Callable[[dict], None],
+    on_queued: Callable[[str], None],
+) -> Job:
+    """Returns the job once it has committed. It goes on whether or not anybody follows it.
+
+    `on_queued` is told which job is running instead.
+    """
     changed = threading.Event()
-    mirrors = [Mirror(etcd, prefix + job.id, changed.set) for prefix in (JOBS, PROGRESS)]
+    jobs, progresses = Mirror(etcd, JOBS, changed.set), Mirror(etcd, PROGRESS + job.id, changed.set)
     vigil, shown = _Vigil(etcd, patience), None
     try:
         while job.is_active:
             if not changed.wait(_QUIET_SECONDS):
                 vigil.check(f"job {job.id} may still commit, and the same command follows it again")
             changed.clear()
-            progress = mirrors[1].entries().get(PROGRESS + job.id)
+            progress = progresses.entries().get(PROGRESS + job.id)
             if progress and progress != shown:
                 on_progress((shown := progress).value)
-            if mirrors[0].revision >= job.revision:
-                entry = mirrors[0].entries().get(JOBS + job.id)
+            if jobs.revision >= job.revision:
+                entries = jobs.entries()
+                entry = entries.get(JOBS + job.id)
                 if entry is None:
                     raise JobFailedError(f"job {job.id} was deleted")
                 job = _same_job(job, Job.decode(entry))
+                if job.state == records.QUEUED and (ahead := records.next_job(entries)).id != job.id:
+                    on_queued(ahead.id)
     finally:
-        for mirror in mirrors:
-            mirror.close()
+        jobs.close()
+        progresses.close()
     if job.state == records.CANCELLED:
         raise JobFailedError(f"job {job.id} was cancelled; the same command starts it again")
     if job.state == records.FAILED:
@@ -131,14 +143,15 @@ def forecast(etcd: Etcd, dataset: str, options: JobOptions, patience: float) -> 
     return entry.value
 
 
-def cancel(etcd: Etcd, job_id: str) -> None:
-    """Once this returns, the job cannot commit unless it is run again."""
+def cancel(etcd: Etcd, job_id: str) -> str:
+    """Once this returns, the job cannot commit unless it is run again. Returns its state."""
     while (job := records.find(etcd, job_id)).is_active:
         writes = [job.put(state=records.CANCELLED), *catalog.abandon_folder(job.folder)]
         if etcd.txn([job.is_unchanged], writes, idempotent=True).succeeded:
-            return
+            return records.CANCELLED
     if job.state == records.COMMITTED:
         raise ConflictError(f"job {job_id} has already committed; `kestrel delete {job_id}` removes it")
+    return job.state
 
 
 def delete(etcd: Etcd, job_id: str) -> None:

@@ -56,10 +56,10 @@ class _Coordinator:
         threading.Thread(target=self._serve_forecasts, name="forecasts", daemon=True).start()
         try:
             while not self._must_leave():
-                if job := self._jobs.wait(_next_job, timeout=0.5):
+                if job := self._jobs.wait(records.next_job, timeout=0.5):
                     self._run(job)
                     # Until the mirror shows what became of it, it would seem to need running again.
-                    self._jobs.wait(lambda entries, job=job: _next_job(entries) != job, timeout=0.5)
+                    self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
         finally:
             self._has_left = True
             for resource in (self._roster, self._seat, self._jobs, self._forecasts):
@@ -113,14 +113,6 @@ class _Coordinator:
                 self._execution.answer(request, answer)
         except UnavailableError:
             self._answering.discard(request.key)
-
-
-def _next_job(entries: dict[str, Entry]) -> Job | None:
-    """One that is running, or else the one that has been queued longest."""
-    for state in (records.RUNNING, records.QUEUED):
-        if waiting := [entry for entry in entries.values() if entry.value["state"] == state]:
-            return Job.decode(min(waiting, key=lambda entry: entry.modified))
-    return None
 
 
 def _reason(error: Exception) -> str:

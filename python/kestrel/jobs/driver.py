@@ -19,6 +19,9 @@ log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.05
 _STORE_CALLS_MAX = 128
+_INHERIT_SECONDS = 5.0
+#: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
+_CHORE_SECONDS = 600.0
 _RECEIPT_PREFIX = "receipt-"
 
 
@@ -27,6 +30,7 @@ class Driver:
 
     def __init__(self, roster: Roster, setup: dict, seconds_before: float, draining: set[str]) -> None:
         self._roster, self._folder, self._draining = roster, setup["folder"], draining
+        self._store = roster.store.impatient(timeout=_CHORE_SECONDS)
         self._zero = time.monotonic() - seconds_before
         self.schedule = _native.Schedule(json.dumps(setup), seconds_before)
         #: Events as JSON. None only wakes the loop.
@@ -106,7 +110,7 @@ class Driver:
             actor.cancel.remote(self._folder, attempt)
 
     def _act(self, action: dict) -> None:
-        store = self._roster.store
+        store = self._store
         match action:
             case {"do": "cancel", "attempt": attempt}:
                 self._cancel(attempt)
@@ -127,7 +131,7 @@ class Driver:
 
     def _copy(self, target: tuple[str, str], source: tuple[str, str], action: dict) -> list[str]:
         try:
-            self._roster.store.copy(target, action["path"], action["checksum"], [source])
+            self._store.copy(target, action["path"], action["checksum"], [source])
         except _native.StoreError as error:
             if error.kind in ("missing", "corrupt"):
                 return [action["path"]]
@@ -144,11 +148,13 @@ class Driver:
     def inherit(self) -> None:
         """Stops what an earlier coordinator started, and learns what it finished. A node that does not
         answer is passed over: what it alone knew is done again."""
-        posts, store = self._roster.posts(), self._roster.store
+        posts, store = self._roster.posts(), self._roster.store.impatient(timeout=_INHERIT_SECONDS)
         for post in posts.values():
             if post.actor:
                 post.actor.cancel.remote(self._folder, None)
-        listings = {name: self._pool.submit(store.list, p.member.peer, self._folder) for name, p in posts.items()}
+        listings = {
+            name: self._pool.submit(store.list, p.member.peer, self._folder) for name, p in posts.items()
+        }
         files, receipt_holders = [], {}
         for name, listing in listings.items():
             stored = [] if listing.exception() else listing.result()

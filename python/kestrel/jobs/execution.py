@@ -18,7 +18,7 @@ from kestrel.data.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError
 from kestrel.jobs import records
 from kestrel.jobs.driver import Driver
-from kestrel.jobs.progress import Publisher
+from kestrel.jobs.progress import Publisher, outline
 from kestrel.jobs.records import Job
 from kestrel.jobs.roster import Roster
 
@@ -35,7 +35,8 @@ _MUSTER_SECONDS = 5.0
 #: The report is part of the commit, and an etcd transaction holds 1.5 MB.
 _SPANS_MAX = 25_000
 _FAULTS_MAX = 1_000
-_SUMMARY = ("points", "regions", "seconds", "replication", "digest", "coordinator")
+#: What the job's record leaves out of the report.
+_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches")
 
 
 class Execution:
@@ -143,7 +144,8 @@ class Execution:
             "coordinator": self._context.node.name,
         }
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
-        writes = [job.put(state=records.COMMITTED, summary={name: report[name] for name in _SUMMARY})]
+        summary = {name: value for name, value in report.items() if name not in _DETAILS}
+        writes = [job.put(state=records.COMMITTED, summary=summary | {"plan": outline(report["plan"])})]
         writes += catalog.commit_result(result, files, report)
         _native.failpoint("commit.before")
         outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder), writes)
@@ -157,7 +159,10 @@ class Execution:
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
         """The job's spec and plan, or None if `is_over` first."""
-        snapshot, draining = catalog.snapshot(self._etcd, request.value["dataset"]), catalog.draining(self._etcd)
+        snapshot, draining = (
+            catalog.snapshot(self._etcd, request.value["dataset"]),
+            catalog.draining(self._etcd),
+        )
         spec = self._spec(snapshot, request.value["options"], draining)
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
@@ -180,7 +185,9 @@ class Execution:
 def _longest(timeline: list[dict]) -> list[dict]:
     if len(timeline) > _SPANS_MAX:
         timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:_SPANS_MAX]
-    return [span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline]
+    return [
+        span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline
+    ]
 
 
 def _explain(failure: dict, snapshot: Snapshot) -> str:
@@ -189,7 +196,9 @@ def _explain(failure: dict, snapshot: Snapshot) -> str:
     match failure:
         case {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}:
             first, second = (snapshot.shards[index].batch for index in shards)
-            where = f"twice in batch {first}" if first == second else f"in both batch {first} and batch {second}"
+            where = (
+                f"twice in batch {first}" if first == second else f"in both batch {first} and batch {second}"
+            )
             return (
                 f"id {repeated} appears {where} of dataset {dataset}: remove one batch with "
                 f"`kestrel drop {dataset} {second}`, ingest it again without that id, and run under a new job id"

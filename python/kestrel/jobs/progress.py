@@ -14,12 +14,19 @@ from kestrel.jobs.records import PROGRESS
 _INTERVAL_SECONDS = 0.5
 
 
+def outline(plan: dict) -> dict:
+    """What a client shows of a plan."""
+    return {"chosen": plan["chosen"], "warning": plan["warning"]}
+
+
 class Publisher:
     """`earlier` is what an earlier coordinator published. The round and the share done never go back."""
 
-    def __init__(self, etcd: Etcd, job_id: str, guards: list[Clause], coordinator: str, earlier: dict) -> None:
+    def __init__(
+        self, etcd: Etcd, job_id: str, guards: list[Clause], coordinator: str, earlier: dict
+    ) -> None:
         self._etcd, self._key, self._guards = etcd, PROGRESS + job_id, guards
-        self._latest = {"round": 0, "progress": 0.0, **earlier, "coordinator": coordinator}
+        self._latest = {"round": 0, "progress": 0.0, "plan": None, **earlier, "coordinator": coordinator}
         self._next_at = 0.0
         self._changed = threading.Event()
         self._closed = False
@@ -36,6 +43,8 @@ class Publisher:
             return
         self._next_at = now + _INTERVAL_SECONDS
         new = json.loads(driver.schedule.progress())
+        if not old["plan"] and (plan := driver.schedule.plan()):
+            new["plan"] = outline(json.loads(plan))
         done = 0.0 if new["seconds_left"] is None else min(0.99, now / (now + new["seconds_left"]))
         monotonic = {"round": max(old["round"], new["round"]), "progress": max(old["progress"], done)}
         self._latest = old | new | monotonic | {"seconds": now}

@@ -11,11 +11,10 @@ cancelled job keeps its pin, and is queued again with a new folder.
 
 from __future__ import annotations
 
-import re
 from dataclasses import asdict, dataclass, replace
 
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Modified, Put
-from kestrel.errors import InputError, NotFoundError
+from kestrel.errors import NotFoundError
 
 JOBS = "jobs/"
 PROGRESS = "progress/"
@@ -65,16 +64,19 @@ class Job:
         return Put(JOBS + self.id, fields)
 
 
-def check_id(job_id: str) -> None:
-    if not re.fullmatch(r"[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}", job_id):
-        raise InputError(f"{job_id!r} cannot name a job: use up to 128 letters, digits and . _ : + -")
-
-
 def find(etcd: Etcd, job_id: str) -> Job:
     entry = etcd.get(JOBS + job_id)
     if entry is None:
         raise NotFoundError(f"there is no job {job_id}; `kestrel jobs` lists them")
     return Job.decode(entry)
+
+
+def next_job(entries: dict[str, Entry]) -> Job | None:
+    """One that is running, or else the one that has been queued longest."""
+    for state in (RUNNING, QUEUED):
+        if waiting := [entry for entry in entries.values() if entry.value["state"] == state]:
+            return Job.decode(min(waiting, key=lambda entry: entry.modified))
+    return None
 
 
 def overview(etcd: Etcd) -> list[dict]:
@@ -107,7 +109,7 @@ def _describe(job: Job, progress: dict, leader: dict) -> dict:
         "replication": summary.get("replication", progress.get("replication")),
         "slowest_nodes": live.get("slowest_nodes", []),
         "stalled": live.get("stalled"),
-        "warning": progress.get("warning"),
+        "warning": (summary.get("plan") or progress.get("plan") or {}).get("warning"),
         "digest": summary.get("digest"),
         "error": job.error,
     }

@@ -21,8 +21,6 @@ pub struct Progress {
     pub slowest_nodes: Vec<String>,
     /// Why nothing is running, if that has lasted.
     pub stalled: Option<String>,
-    /// The planner's.
-    pub warning: Option<String>,
 }
 
 impl Schedule {
@@ -43,7 +41,6 @@ impl Schedule {
             seconds_left: self.seconds_left(),
             replication: self.tally.replication(),
             slowest_nodes: self.slowest_nodes(),
-            warning: self.plan().and_then(|plan| plan.warning.clone()),
             stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
         }
     }

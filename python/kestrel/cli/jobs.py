@@ -1,0 +1,173 @@
+"""`kestrel run`, `plan`, `jobs`, `cancel` and `delete`."""
+
+import json
+
+from kestrel import units
+from kestrel.cli import arguments as shared
+
+
+def register(commands) -> None:
+    def add(name, run, summary, description=None):
+        parser = commands.add_parser(name, help=summary, description=description or summary)
+        shared.add_cluster_option(parser)
+        parser.set_defaults(run=run)
+        return parser
+
+    parser = add("plan", plan, "forecast a job's replication, time, memory and disk, without running it")
+    parser.add_argument("dataset", metavar="DATASET")
+    shared.add_job_options(parser)
+    parser.add_argument("--json", action="store_true")
+
+    parser = add(
+        "run",
+        run,
+        "run a job on the cluster; exit 0 means committed",
+        "Finds the neighbours of every point acknowledged so far. The job goes on if this command is "
+        "stopped, and the same command follows it again, retries it if it failed, or returns at once if it "
+        "has committed.",
+    )
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("--job", required=True, metavar="ID", help="names the job and its result")
+    shared.add_job_options(parser)
+    parser.add_argument("--detach", action="store_true", help="only submit it; exit 0 then means accepted")
+    parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
+
+    add("jobs", jobs, "list the jobs").add_argument("--json", action="store_true")
+    add("cancel", cancel, "stop a job; `run` retries it on the same points").add_argument("job", metavar="ID")
+    add("delete", delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")
+
+
+def _connect(arguments):
+    from kestrel.cluster import etcd
+    from kestrel.cluster.config import Config
+
+    config = Config.load(arguments.cluster)
+    return etcd.connect(config), config.settings.stall_seconds
+
+
+def run(arguments) -> None:
+    from kestrel.cli.progress import Progress, summary
+    from kestrel.jobs import client, records
+
+    etcd, patience = _connect(arguments)
+    job = client.submit(etcd, arguments.job, arguments.dataset, shared.job_options(arguments))
+    was_committed = job.state == records.COMMITTED
+    if arguments.detach:
+        if not arguments.quiet:
+            print(f"job {job.id} is {job.state}")
+        return
+    with Progress(arguments.quiet) as progress:
+        display = _Display(progress)
+        try:
+            job = client.follow(etcd, job, patience, display.show, display.wait_behind)
+        except KeyboardInterrupt:
+            progress.note(f"job {job.id} goes on; the same command follows it, `kestrel cancel` stops it")
+            raise
+        display.show_plan(job.summary["plan"])
+    if not arguments.quiet:
+        print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
+
+
+class _Display:
+    def __init__(self, progress) -> None:
+        self._progress = progress
+        self._has_plan = False
+        self._ahead = None
+
+    def show_plan(self, plan: dict | None) -> None:
+        if plan and not self._has_plan:
+            self._has_plan = True
+            self._progress.planned(plan)
+
+    def show(self, state: dict) -> None:
+        self.show_plan(state["plan"])
+        done, tasks = state["rounds"][str(state["round"])]
+        parts = [f"{done}/{tasks} tasks"]
+        if state["seconds_left"] is not None:
+            parts += [f"about {state['seconds_left']:.0f} s left", f"replication {state['replication']:.2f}"]
+        if state["slowest_nodes"]:
+            parts.append(f"slow: {' '.join(state['slowest_nodes'])}")
+        if state["stalled"]:
+            parts.append(f"waiting: {state['stalled']}")
+        self._progress.update(state["round"], done / max(tasks, 1), ", ".join(parts))
+
+    def wait_behind(self, ahead: str) -> None:
+        if ahead != self._ahead:
+            self._ahead = ahead
+            self._progress.note(f"queued behind job {ahead}")
+
+
+def plan(arguments) -> None:
+    from kestrel.cli.progress import Progress
+    from kestrel.jobs import client
+
+    etcd, patience = _connect(arguments)
+    answer = client.forecast(etcd, arguments.dataset, shared.job_options(arguments), patience)
+    spec, forecast = answer["spec"], answer["plan"]
+    if arguments.json:
+        print(json.dumps({"dataset": arguments.dataset, **spec, **forecast}, indent=2))
+        return
+    print(
+        f"{arguments.dataset}: {spec['points']:,} points of dimension {spec['dim']}, k = {spec['k']}, "
+        f"on {spec['workers']} nodes\n"
+        f"intrinsic dimension about {forecast['intrinsic_dimension']:.1f}; "
+        f"{forecast['repeat_share']:.1%} of the points are exact repeats\n"
+    )
+    rows = [
+        {
+            "regions": f"{option['regions']:,}",
+            "replication": f"{option['replication']:.2f}",
+            "time": f"{option['seconds']:.1f} s",
+            "task memory": units.format_bytes(option["task_memory_bytes"]),
+            "disk": units.format_bytes(option["disk_bytes"]),
+            "": "<- chosen" if option == forecast["chosen"] else "",
+        }
+        for option in forecast["alternatives"]
+    ]
+    _print_table(rows)
+    if forecast["warning"]:
+        Progress().warn(forecast["warning"])
+
+
+def jobs(arguments) -> None:
+    from kestrel.jobs import records
+
+    found = records.overview(_connect(arguments)[0])
+    if arguments.json:
+        print(json.dumps(found, indent=2))
+    elif not found:
+        print("no jobs; `kestrel run DATASET --job ID` starts one")
+    else:
+        _print_table([_row(job) for job in found])
+
+
+def _row(job: dict) -> dict:
+    return {
+        "job": job["id"],
+        "dataset": job["dataset"],
+        "state": job["state"],
+        "round": str(job["round"]),
+        "done": f"{job['progress']:.0%}",
+        "time": "" if job["seconds"] is None else f"{job['seconds']:.1f} s",
+        "replication": "" if job["replication"] is None else f"{job['replication']:.2f}",
+        "": job["error"] or job["stalled"] or "",
+    }
+
+
+def _print_table(rows: list[dict]) -> None:
+    widths = {name: max(len(name), *(len(row[name]) for row in rows)) for name in rows[0]}
+    for row in [{name: name for name in widths}, *rows]:
+        print("  ".join(row[name].ljust(width) for name, width in widths.items()).rstrip())
+
+
+def cancel(arguments) -> None:
+    from kestrel.jobs import client
+
+    print(f"job {arguments.job} is {client.cancel(_connect(arguments)[0], arguments.job)}")
+
+
+def delete(arguments) -> None:
+    from kestrel.jobs import client
+
+    client.delete(_connect(arguments)[0], arguments.job)
+    print(f"job {arguments.job} is deleted")
