@@ -1,0 +1,176 @@
+"""Every row of a whole job equals brute force, whatever the data and however the work is divided.
+
+KESTREL_EXAMPLES=5000 searches for longer, and with fresh examples.
+"""
+
+import os
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from kestrel import brute_force, cards, inputs, local
+from kestrel.options import JobOptions
+
+F32 = np.finfo(np.float32)
+EXAMPLES = os.environ.get("KESTREL_EXAMPLES")
+
+
+def clusters(random, n, dim):
+    centres = random.normal(size=(8, dim))
+    return random.choice(centres, n) + 0.05 * random.normal(size=(n, dim))
+
+
+def noise(random, n, dim):
+    return random.normal(size=(n, dim))
+
+
+def sheet(random, n, dim):
+    """Connected and of low dimension, so that many balls cross into other regions, and most do not."""
+    return random.random((n, 2)) @ random.normal(size=(2, dim))
+
+
+def lattice(random, n, dim):
+    """Distinct grid points, full of ties, many of them exactly on bisectors."""
+    axes = min(dim, random.integers(1, 4))
+    side = int(np.ceil(n ** (1 / axes))) + 1
+    points = np.zeros((n, dim))
+    points[:, :axes] = np.transpose(np.unravel_index(np.arange(n), (side,) * axes))
+    return points * random.choice([1, 0.1, 3e-20])
+
+
+def slanted_line(random, n, dim):
+    """Ties and near-ties in which every triangle inequality is tight, and nothing rounds kindly."""
+    return np.arange(n)[:, None] * random.integers(1, 8, dim) * random.choice([1, 0.1])
+
+
+def few_values(random, n, dim):
+    return random.integers(3, size=(n, dim))
+
+
+def all_equal(random, n, dim):
+    return np.tile(random.normal(size=dim), (n, 1))
+
+
+def piles(random, n, dim):
+    """Repeats of every multiplicity, among single points."""
+    return sheet(random, n, dim)[np.minimum(random.zipf(1.2, n), random.integers(n, size=n))]
+
+
+def signed_zeros(random, n, dim):
+    return random.choice([0.0, -0.0, 1.0], (n, dim), p=[0.5 - 0.5 / dim / 2, 0.5 - 0.5 / dim / 2, 0.5 / dim])
+
+
+def subnormals(random, n, dim):
+    return np.round(sheet(random, n, dim) * random.choice([3, 1000])) * float(F32.smallest_subnormal)
+
+
+def near_maximum(random, n, dim):
+    """Differences, squares and distances all overflow float32."""
+    values = random.choice([-1, 1], (n, dim)) * (1 - random.random((n, dim)) * random.choice([1e-6, 1]))
+    return values * float(F32.max)
+
+
+def huge_offset(random, n, dim):
+    """The spread is a few units in the last place."""
+    return 1e7 * random.normal(size=dim) + sheet(random, n, dim) * random.choice([2, 50])
+
+
+def mixed_point_scales(random, n, dim):
+    return clusters(random, n, dim) * 10.0 ** random.choice([-42, -20, 0, 0, 20, 37], (n, 1))
+
+
+def mixed_axis_scales(random, n, dim):
+    return np.round(3 * sheet(random, n, dim)) * 10.0 ** random.integers(-30, 30, dim)
+
+
+def bot_and_outliers(random, n, dim):
+    points, luck = clusters(random, n, dim), random.random(n)
+    points[luck < 0.6] = points[0] + 1e-5 * noise(random, (luck < 0.6).sum(), dim)
+    points[luck > 0.99] *= 1e4
+    return points
+
+
+SHAPES = [
+    *(clusters, noise, sheet, lattice, slanted_line, few_values, all_equal, piles, signed_zeros),
+    *(subnormals, near_maximum, huge_offset, mixed_point_scales, mixed_axis_scales, bot_and_outliers),
+]
+
+
+def distinct_ids(random, n):
+    """Small and dense, or astride 2^63, or anywhere; and with both ends of the range."""
+    step = np.uint64(random.choice([1, 1, 0x1234_5678_9ABC_DEF1]))
+    ids = np.arange(n, dtype=np.uint64) * step + np.uint64(random.choice([0, 1]) * (1 << 62)) * np.uint64(2)
+    return random.permutation(ids - np.uint64(n // 2))
+
+
+def assert_exact(ids, vectors, k, regions=None, **resources) -> dict:
+    with tempfile.TemporaryDirectory() as folder:
+        points = inputs.from_memory(vectors, ids)
+        report = local.run_job(points, Path(folder), JobOptions(k, regions), **resources)
+        result = pq.read_table(folder).sort_by("id")
+    assert np.array_equal(result["id"], np.sort(ids))
+    truth = brute_force.neighbors(ids, vectors, k, np.argsort(ids))
+    for column, expected in zip(("neighbors", "distances"), truth, strict=True):
+        found = result[column].combine_chunks().flatten().to_numpy().reshape(expected.shape)
+        np.testing.assert_array_equal(found, expected, strict=True)
+    return report
+
+
+@pytest.mark.parametrize("shape", SHAPES, ids=lambda shape: shape.__name__)
+@settings(
+    max_examples=int(EXAMPLES or 25),
+    derandomize=not EXAMPLES,
+    deadline=None,
+    suppress_health_check=list(HealthCheck),
+)
+@given(
+    seed=st.integers(0, 2**32),
+    n=st.integers(1, 30) | st.integers(200, 1500) | st.integers(200, 1500),
+    dim=st.sampled_from([1, 2, 3, 24]) | st.integers(1, 40) | st.sampled_from([24, 63, 64, 65, 129, 1024]),
+    k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
+    regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
+    shards=st.integers(1, 7),
+    threads=st.integers(1, 4),
+)
+def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, shards, threads):
+    random, n = np.random.default_rng(seed), min(n, int(1500 * (24 / dim) ** 0.5))
+    vectors = random.permutation(shape(random, n, dim).astype(np.float32))
+    assert_exact(distinct_ids(random, n), vectors, k, regions, threads=threads, shard_rows=-(-n // shards))
+
+
+@pytest.mark.parametrize("n", [1, 2, 20, 21, 22])
+@pytest.mark.parametrize("regions", [None, 3, 50])
+def test_lists_are_shorter_when_there_are_too_few_points(n, regions):
+    random = np.random.default_rng(n)
+    assert_exact(distinct_ids(random, n), noise(random, n, 5).astype(np.float32), 20, regions)
+
+
+@pytest.mark.parametrize("shape", [sheet, lattice, slanted_line, piles, huge_offset, bot_and_outliers])
+def test_regions_large_enough_to_be_pruned_inside_are_exact(shape):
+    random, n = np.random.default_rng(5), 12_000
+    vectors = random.permutation(shape(random, n, 6).astype(np.float32))
+    assert_exact(distinct_ids(random, n), vectors, 8, 5, threads=3, shard_rows=5000)
+
+
+def test_only_the_speed_depends_on_threads_and_memory(tmp_path):
+    points = inputs.as_input(cards.write(tmp_path / "cards", 300_000, parts=3))
+    spilled = []
+
+    def run(name, regions, **resources):
+        folder = tmp_path / name
+        folder.mkdir()
+        observe = lambda _: spilled.extend([name] * (folder / "_scratch").exists())  # noqa: E731
+        report = local.run_job(points, folder, JobOptions(regions=regions), observe=observe, **resources)
+        return report, {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".json"}
+
+    roomy, roomy_files = run("roomy", 40, threads=1, memory=4 << 30)
+    tight, tight_files = run("tight", 40, threads=5, memory=64 << 20)
+    assert set(spilled) == {"tight"}
+    assert tight["kinds"] == roomy["kinds"]
+    assert tight_files == roomy_files
+    assert run("whole", 1)[0]["digest"] == roomy["digest"] == tight["digest"]
