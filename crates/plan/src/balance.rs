@@ -1,7 +1,7 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
 use crate::diagram::voronoi_biases;
-use crate::lanes::{Columns, Podium, dot, padded};
+use crate::lanes::{Columns, Podium, dot, padded, vectorized};
 use crate::stats::grouped;
 
 /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
@@ -31,35 +31,50 @@ impl Cloud<'_> {
         (count > 0.0).then(|| mean.iter().map(|sum| sum / count).collect())
     }
 
-    /// Sorts `rows` along their direction of greatest spread, and returns that direction.
-    pub fn sort_lengthwise(&self, rows: &mut [u32]) -> Vec<f32> {
-        let few: Vec<u32> = rows.iter().step_by(rows.len() / 512 + 1).copied().collect();
+    /// The direction of these rows' greatest spread, and their standard deviation along it.
+    fn long_axis(&self, rows: impl ExactSizeIterator<Item = u32>) -> (Vec<f32>, f64) {
+        let step = rows.len() / 512 + 1;
+        let few: Vec<u32> = rows.step_by(step).collect();
         let mean = self.mean(&few).unwrap_or_else(|| vec![0.0; self.dim]);
         let few = few.iter().map(|&row| self.row(row)).filter(|row| !is_stray(row));
         let offsets: Vec<f32> = few.flat_map(|row| row.iter().zip(&mean).map(|(a, b)| a - b)).collect();
-        let longest = offsets.chunks_exact(self.dim).max_by(|a, b| dot(a, a).total_cmp(&dot(b, b)));
-        let mut axis = longest.map_or(mean, <[f32]>::to_vec);
-        crate::lanes::vectorized(
+        let (mut axis, mut length) = (offsets.get(..self.dim).map_or(mean, <[f32]>::to_vec), 0.0);
+        vectorized(
             #[inline(always)]
             || {
-                for _ in 0..6 {
+                for _ in 0..8 {
                     let mut sum = vec![0.0f32; self.dim];
                     for offset in offsets.chunks_exact(self.dim) {
                         let along = dot(offset, &axis);
                         sum.iter_mut().zip(offset).for_each(|(sum, value)| *sum += along * value);
                     }
-                    let length = dot(&sum, &sum).sqrt().max(1e-18);
+                    length = dot(&sum, &sum).sqrt().max(1e-18);
                     axis = sum.iter().map(|value| value / length).collect();
                 }
-                let mut keyed = Vec::with_capacity(rows.len());
+            },
+        );
+        (axis, (f64::from(length) / (offsets.len() / self.dim).max(1) as f64).sqrt())
+    }
+
+    /// The greatest standard deviation in any direction.
+    pub fn spread(&self) -> f64 {
+        self.long_axis(0..self.loads.len() as u32).1
+    }
+
+    /// Sorts `rows` along their direction of greatest spread.
+    pub fn sort_lengthwise(&self, rows: &mut [u32]) {
+        let (axis, _) = self.long_axis(rows.iter().copied());
+        let mut keyed = Vec::with_capacity(rows.len());
+        vectorized(
+            #[inline(always)]
+            || {
                 for &row in rows.iter() {
                     keyed.push((dot(self.row(row), &axis), row));
                 }
-                keyed.sort_by(|a, b| a.0.total_cmp(&b.0));
-                rows.iter_mut().zip(keyed).for_each(|(row, keyed)| *row = keyed.1);
             },
         );
-        axis
+        keyed.sort_by(|a, b| a.0.total_cmp(&b.0));
+        rows.iter_mut().zip(keyed).for_each(|(row, keyed)| *row = keyed.1);
     }
 
     /// Gives each row its part, by halving lengthwise again and again.

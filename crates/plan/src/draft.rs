@@ -1,18 +1,20 @@
 //! Grows a plan for one number of regions: along gaps first, then with balanced pivots.
 
-use kestrel_search::Points;
-
 use crate::balance::Cloud;
 use crate::diagram::{Diagram, voronoi_biases};
 use crate::frame::Frame;
 use crate::gaps::find_clusters;
 use crate::plan::{Child, Node, Plan};
-use crate::stats::grouped;
+use crate::stats::{deal_longest_first, grouped, median};
+use crate::terrain::Terrain;
 
 /// Loads are in regions' worth. A cell up to this heavy is left whole.
 const LOAD_MAX: f64 = 1.15;
 const PARTS_MAX: usize = 512;
 const DEPTH_MAX: usize = 24;
+/// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
+const BLOB_RADIUS: f64 = 1.9;
+const BLOB_SITES_MIN: usize = 32;
 
 /// Cells that are to share a region.
 #[derive(Clone, Debug)]
@@ -21,34 +23,99 @@ struct Bundle {
     load: f64,
 }
 
-struct Grower<'a> {
-    sample: &'a Points,
-    loads: Vec<f64>,
-    nodes: Vec<Node>,
-    cells: u32,
+pub struct Request {
+    pub regions: u32,
+    /// The most tiles for one blob, unless memory needs more.
+    pub tiles_max: u32,
+    /// How many points a region should hold at most.
+    pub region_points: f64,
 }
 
-/// A plan whose regions carry equal shares of the sample's `weights`, as nearly as its shape allows.
-pub fn draft(sample: &Points, weights: &[f64], regions: u32) -> Plan {
-    let unit = weights.iter().sum::<f64>() / f64::from(regions);
-    let loads = weights.iter().map(|weight| weight / unit).collect();
-    let mut grower = Grower { sample, loads, nodes: Vec::new(), cells: 0 };
-    let (root, mut bundles) = grower.grow((0..sample.len() as u32).collect(), 0);
+/// Sites that no bound can tell apart, and the node that will deal them to tiles.
+struct Blob {
+    node: usize,
+    rows: Vec<u32>,
+}
+
+/// A plan whose regions carry equal work, as nearly as the data's shape allows.
+pub fn draft(terrain: &Terrain, request: &Request) -> Plan {
+    let all = || (0..terrain.sites.len() as u32).collect();
+    let mut seconds: Vec<f64> = terrain.sites.iter().map(|site| site.seconds).collect();
+    let mut grower = Grower::new(terrain, request, &seconds);
+    let (mut root, mut bundles) = grower.grow(all(), 0);
+    // A blob that may not have all the tiles that its work deserves leaves more regions for the rest.
+    let wanted = |blob: &Blob| grower.load(&blob.rows);
+    let allowed = |blob: &Blob| grower.tiles(blob, request) as f64;
+    let spare = f64::from(request.regions) - grower.blobs.iter().map(allowed).sum::<f64>();
+    let rest = f64::from(request.regions) - grower.blobs.iter().map(wanted).sum::<f64>();
+    if spare > 1.2 * rest && rest > 0.5 {
+        for blob in &grower.blobs {
+            let discount = allowed(blob) / wanted(blob) * rest / spare;
+            blob.rows.iter().for_each(|&row| seconds[row as usize] *= discount);
+        }
+        grower = Grower::new(terrain, request, &seconds);
+        (root, bundles) = grower.grow(all(), 0);
+    }
     if grower.nodes.is_empty() {
         grower.nodes.push(Node { diagram: None, children: vec![root] });
     }
-    bundles.sort_by(|a, b| b.load.total_cmp(&a.load));
-    let mut filled = vec![0.0f64; bundles.len().min(regions as usize)];
-    let mut cell_regions = vec![0; grower.cells as usize];
-    for bundle in bundles {
-        let emptiest = (0..filled.len()).min_by(|&a, &b| filled[a].total_cmp(&filled[b])).unwrap_or(0);
-        filled[emptiest] += bundle.load;
-        bundle.cells.iter().for_each(|&cell| cell_regions[cell as usize] = emptiest as u32);
-    }
-    Plan { nodes: grower.nodes, cell_regions, regions }
+    grower.finish(&bundles, request)
 }
 
-impl Grower<'_> {
+struct Grower<'a> {
+    terrain: &'a Terrain,
+    /// Each site's share of a region.
+    loads: Vec<f64>,
+    nodes: Vec<Node>,
+    cells: u32,
+    blobs: Vec<Blob>,
+}
+
+impl<'a> Grower<'a> {
+    /// A site's load is its share of a region's work or of a region's memory, whichever is larger.
+    /// The work of a region is then what makes the loads add up to the number of regions.
+    fn new(terrain: &'a Terrain, request: &Request, seconds: &[f64]) -> Self {
+        let regions = f64::from(request.regions);
+        let points: f64 = terrain.sites.iter().map(|site| site.points).sum();
+        let room = request.region_points.max(points / regions);
+        let loads = |rate: f64| terrain.sites.iter().zip(seconds).map(move |(site, seconds)| (seconds * rate).max(site.points / room));
+        let (mut low, mut high) = (0.0, regions / seconds.iter().sum::<f64>());
+        for _ in 0..10 {
+            let rate = 0.5 * (low + high);
+            *(if loads(rate).sum::<f64>() > regions { &mut high } else { &mut low }) = rate;
+        }
+        Self { terrain, loads: loads(low).collect(), nodes: Vec::new(), cells: 0, blobs: Vec::new() }
+    }
+
+    fn load(&self, rows: &[u32]) -> f64 {
+        rows.iter().map(|&row| self.loads[row as usize]).sum()
+    }
+
+    fn tiles(&self, blob: &Blob, request: &Request) -> u32 {
+        let points: f64 = blob.rows.iter().map(|&row| self.terrain.sites[row as usize].points).sum();
+        let needed = (points / request.region_points).ceil() as u32;
+        (self.load(&blob.rows).round() as u32).min(request.tiles_max).max(needed).max(1)
+    }
+
+    /// Gives the first regions to tiles, and deals the bundles to the others.
+    fn finish(mut self, bundles: &[Bundle], request: &Request) -> Plan {
+        let mut cell_regions = vec![0; self.cells as usize];
+        let mut taken = 0;
+        for (at, blob) in self.blobs.iter().enumerate() {
+            let reserved = (self.blobs.len() - at - 1) as u32 + u32::from(!bundles.is_empty());
+            let tiles = self.tiles(blob, request).min(request.regions - taken - reserved);
+            let first = cell_regions.len() as u32;
+            self.nodes[blob.node].children = (first..first + tiles).map(Child::Cell).collect();
+            cell_regions.extend(taken..taken + tiles);
+            taken += tiles;
+        }
+        let loads: Vec<f64> = bundles.iter().map(|bundle| bundle.load).collect();
+        for (bundle, bin) in bundles.iter().zip(deal_longest_first(&loads, (request.regions - taken) as usize).0) {
+            bundle.cells.iter().for_each(|&cell| cell_regions[cell as usize] = taken + bin);
+        }
+        Plan { nodes: self.nodes, cell_regions, regions: request.regions }
+    }
+
     fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
         self.cells += 1;
         (Child::Cell(self.cells - 1), vec![Bundle { cells: vec![self.cells - 1], load }])
@@ -60,23 +127,29 @@ impl Grower<'_> {
         if load <= LOAD_MAX || rows.len() < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
-        let dim = self.sample.dim;
-        let frame = Frame::around(self.sample, &rows);
-        let local = frame.place_rows(self.sample, &rows);
+        let dim = self.terrain.vectors.dim;
+        let frame = Frame::around(&self.terrain.vectors, &rows);
+        let local = frame.place_rows(&self.terrain.vectors, &rows);
         let (pivots, biases, clean) = match find_clusters(dim, &local) {
             Some(clusters) => {
                 let biases = voronoi_biases(dim, &clusters.pivots);
                 (clusters.pivots, biases, clusters.clean)
             }
             None => {
-                let (pivots, biases) =
-                    Cloud { dim, local: &local, loads: &loads }.split(&targets(load, rows.len()));
+                let cloud = Cloud { dim, local: &local, loads: &loads };
+                let radius = median(rows.iter().map(|&row| self.terrain.sites[row as usize].radius)).unwrap_or(0.0);
+                if radius * frame.scale > BLOB_RADIUS * cloud.spread() && rows.len() >= BLOB_SITES_MIN {
+                    self.blobs.push(Blob { node: self.nodes.len(), rows });
+                    self.nodes.push(Node { diagram: None, children: Vec::new() });
+                    return (Child::Node(self.nodes.len() as u32 - 1), Vec::new());
+                }
+                let (pivots, biases) = cloud.split(&targets(load, rows.len()));
                 (pivots, biases, false)
             }
         };
         let diagram = Diagram::new(frame, pivots, &biases);
         let count = rows.len();
-        let parts = grouped(diagram.len(), diagram.choose(self.sample, &rows).into_iter().zip(rows));
+        let parts = grouped(diagram.len(), diagram.choose(&self.terrain.vectors, &rows).into_iter().zip(rows));
         if parts.iter().any(|part| part.len() == count) {
             return self.leaf(load);
         }

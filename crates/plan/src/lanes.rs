@@ -179,3 +179,22 @@ pub fn dot(a: &[f32], b: &[f32]) -> f32 {
     let total = (halves[0] + halves[2]) + (halves[1] + halves[3]);
     a_rest.iter().zip(b_rest).fold(total, |total, (a, &b)| a.mul_add(b, total))
 }
+
+/// A bit for each lane that passes.
+#[inline(always)]
+pub fn mask(passes: impl Fn(usize) -> bool) -> u16 {
+    let mut mask = 0;
+    for lane in 0..LANES {
+        mask |= u16::from(passes(lane)) << lane;
+    }
+    mask
+}
+
+#[inline(always)]
+pub fn set_bits(mut mask: u16) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        lane
+    })
+}

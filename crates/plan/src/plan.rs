@@ -49,14 +49,14 @@ impl Plan {
     /// The regions, this one included, that share a blob which no bound can prune.
     /// Each of them must search all the others' points.
     pub fn tile_group(&self, region: u32) -> Range<u32> {
-        let groups = self.nodes.iter().filter(|node| node.diagram.is_none());
-        let mut groups = groups.filter_map(|node| match node.children[0] {
-            Child::Cell(cell) => {
-                Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
-            }
+        self.tile_groups().find(|group| group.contains(&region)).unwrap_or(region..region + 1)
+    }
+
+    pub(crate) fn tile_groups(&self) -> impl Iterator<Item = Range<u32>> {
+        self.nodes.iter().filter(|node| node.diagram.is_none()).filter_map(|node| match node.children[0] {
+            Child::Cell(cell) => Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32),
             Child::Node(_) => None,
-        });
-        groups.find(|group| group.contains(&region)).unwrap_or(region..region + 1)
+        })
     }
 
     /// The cell of each point: a function of its vector alone, the same on every processor.

@@ -27,7 +27,7 @@ use rayon::prelude::*;
 
 use crate::diagram::{Diagram, TINY, length_above, slack};
 use crate::frame::COORDINATE_MAX;
-use crate::lanes::{LANES, Lanes, largest, vectorized};
+use crate::lanes::{LANES, Lanes, largest, mask, set_bits, vectorized};
 use crate::plan::{Child, Plan};
 use crate::wall::{Face, Wall};
 
@@ -193,14 +193,9 @@ impl View {
         self.survivors.clear();
         let blocks = self.highs.iter().zip(diagram.spans(self.leader)).zip(&diagram.lengths);
         for (block, ((highs, spans), lengths)) in blocks.enumerate() {
-            let mut mask = 0u32;
-            for at in 0..LANES {
-                let steepness = slack.mul_add(leader_length + lengths[at], spans[at]);
-                mask |= u32::from(floor - highs[at] <= radius * steepness) << at;
-            }
-            while mask != 0 {
-                self.survivors.push(block * LANES + mask.trailing_zeros() as usize);
-                mask &= mask - 1;
+            let steepness: Lanes = from_fn(|at| slack.mul_add(leader_length + lengths[at], spans[at]));
+            for at in set_bits(mask(|at| floor - highs[at] <= radius * steepness[at])) {
+                self.survivors.push(block * LANES + at);
             }
         }
 

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 pub enum Stage {
     /// Draws a shard's share of the sample.
     Sample,
+    /// Joins the sample, and picks the probes: points whose neighbourhoods stand for everyone's.
+    Survey,
+    /// Looks for the probes' nearest neighbours in a larger share of a shard.
+    Probe,
     /// Chooses pivots and regions, and forecasts.
     Plan,
     /// Sends each point of a shard to its region, and each id to its bucket.
@@ -37,6 +41,10 @@ pub enum Kind {
     /// A piece of the job's input. No task writes it.
     Shard,
     Sample,
+    Reserve,
+    Survey,
+    Probes,
+    Hits,
     Plan,
     Points,
     Ids,
@@ -107,6 +115,8 @@ pub struct StageSpec {
 impl Stage {
     pub const ALL: &[Stage] = &[
         Stage::Sample,
+        Stage::Survey,
+        Stage::Probe,
         Stage::Plan,
         Stage::Route,
         Stage::CheckIds,
@@ -124,8 +134,10 @@ impl Stage {
         use Kind as K;
         use Width::{Fixed, IdBuckets, Regions, Shards};
         let (round, width, inputs, outputs, idle_without): (_, _, &[Input], &[Kind], _) = match self {
-            Stage::Sample   => (0, Shards,    &[Own(K::Shard)],                       &[K::Sample],     None),
-            Stage::Plan     => (0, Fixed(1),  &[Every(K::Sample)],                    &[K::Plan],       None),
+            Stage::Sample   => (0, Shards,    &[Own(K::Shard)],                       &[K::Sample, K::Reserve], None),
+            Stage::Survey   => (0, Fixed(1),  &[Every(K::Sample)],                    &[K::Survey, K::Probes], None),
+            Stage::Probe    => (0, Shards,    &[Own(K::Reserve), Every(K::Probes)],   &[K::Hits],       Some(K::Reserve)),
+            Stage::Plan     => (0, Fixed(1),  &[Own(K::Survey), Every(K::Hits)],      &[K::Plan],       None),
             Stage::Route    => (1, Shards,    &[Own(K::Shard), Every(K::Plan)],       &[K::Points, K::Ids, K::Surplus], None),
             Stage::CheckIds => (1, IdBuckets, &[Every(K::Ids)],                       &[],              None),
             Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
@@ -146,7 +158,7 @@ impl Kind {
         use Kind as K;
         match self {
             K::Shard => Class::Input,
-            K::Sample | K::Plan | K::Settled => Class::Control,
+            K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
             K::Points | K::Ids | K::Piles | K::Sketches | K::Support | K::Queries | K::Answers => {
                 Class::Exchange
             }

@@ -4,6 +4,7 @@
 //! (`store`, `job`). A task is a pure function from the files that its [`Stage`] lists to more files:
 //! run twice, or on another processor, it writes the same bytes.
 
+pub mod columns;
 mod error;
 mod files;
 mod graph;

@@ -22,6 +22,9 @@ pub struct JobSpec {
     /// Shared by the tasks that a worker runs at once.
     pub worker_memory_bytes: u64,
     pub worker_disk_bytes: Option<u64>,
+    /// Forecast other region counts even when the choice is clear. It never changes the choice.
+    #[serde(default)]
+    pub explain: bool,
 }
 
 impl JobSpec {

@@ -1,0 +1,162 @@
+//! What a plan will cost, found by playing the rounds for each probe.
+
+use kestrel_search::Points;
+use kestrel_task::{Forecast, JobSpec};
+use libm::pow;
+use rayon::prelude::*;
+
+use crate::costs;
+use crate::plan::Plan;
+use crate::stats::grouped;
+use crate::terrain::Terrain;
+use crate::visits::Walk;
+
+/// A sketch reaches this much farther than its point's radius.
+const SKETCH_REACH: f64 = 1.04;
+const PLAYED_PROBES_MAX: usize = 2048;
+
+pub struct Outlook {
+    pub forecast: Forecast,
+    pub region_seconds: Vec<f64>,
+    /// The part of replication that tiles cause by reading each other.
+    pub tiling: f64,
+    /// The share of all work that exists only because there are several regions.
+    pub boundary_share: f64,
+}
+
+/// One probe's traffic, as counts of other regions.
+struct Traffic {
+    home: u32,
+    visits: f64,
+    /// Regions that borrow the probe.
+    loans: f64,
+    seconds: f64,
+}
+
+pub fn forecast(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Outlook {
+    let regions = plan.regions() as usize;
+    let cells = plan.assign(&terrain.vectors);
+    let (mut points, mut seconds) = (vec![0.0; regions], vec![0.0; regions]);
+    for (&cell, site) in cells.iter().zip(&terrain.sites) {
+        points[plan.region_of(cell) as usize] += site.points;
+        seconds[plan.region_of(cell) as usize] += site.seconds;
+    }
+    let mut tiled = 0.0;
+    for group in plan.tile_groups().map(|group| group.start as usize..group.end as usize) {
+        tiled += points[group.clone()].iter().sum::<f64>() * (group.len() - 1) as f64;
+        // A hash deals more evenly than the sample shows.
+        for totals in [&mut points[group.clone()], &mut seconds[group]] {
+            totals.fill(totals.iter().sum::<f64>() / totals.len() as f64);
+        }
+    }
+
+    let traffic = if regions > 1 { play(spec, terrain, plan) } else { Vec::new() };
+    let mass = spec.points as f64 / traffic.len().max(1) as f64;
+    let total = |count: fn(&Traffic) -> f64| mass * traffic.iter().map(count).sum::<f64>();
+    let (visits, loans, boundary) = (total(|t| t.visits), total(|t| t.loans), total(|t| t.seconds));
+    traffic.iter().for_each(|traffic| seconds[traffic.home as usize] += mass * traffic.seconds);
+
+    let (moved, packed) = (points.iter().sum::<f64>(), packed_bytes(spec, terrain, plan, &cells));
+    let sections = (f64::from(spec.shards) * points.iter().filter(|&&points| points > 0.0).count() as f64).min(moved);
+    let exchanged = (moved + tiled + loans) * packed
+        + visits * costs::sketch_bytes(spec)
+        + spec.points as f64 * costs::ID_BYTES
+        + sections * costs::SECTION_BYTES;
+    let state = if regions > 1 { moved * costs::point_bytes(spec) } else { 0.0 }
+        + visits.min(moved) * (costs::point_bytes(spec) + costs::row_bytes(spec));
+    let results = spec.points as f64 * costs::row_bytes(spec) * if spec.workers > 1 { 2.0 } else { 1.0 };
+
+    let routing = spec.points as f64 * costs::route_seconds(spec) + sections * costs::SECTION_SECONDS;
+    let span = routing / f64::from(spec.workers.min(spec.shards).max(1)) + makespan(&seconds, spec.workers);
+    let fullest = points.iter().copied().fold(0.0, f64::max);
+    Outlook {
+        forecast: Forecast {
+            regions: plan.regions(),
+            replication: exchanged / spec.input_bytes().max(1) as f64,
+            seconds: costs::fixed_seconds(spec) + span / f64::from(spec.worker_threads.max(1)),
+            task_memory_bytes: (fullest * costs::resident_bytes(spec)) as u64,
+            disk_bytes: (exchanged - tiled * packed + state + results) as u64,
+        },
+        tiling: tiled * packed / spec.input_bytes().max(1) as f64,
+        boundary_share: boundary / seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE),
+        region_seconds: seconds,
+    }
+}
+
+/// The time until the last region is done, when each worker takes the longest that is left.
+fn makespan(seconds: &[f64], workers: u32) -> f64 {
+    let (_, totals) = crate::stats::deal_longest_first(seconds, workers as usize);
+    totals.into_iter().fold(0.0, f64::max)
+}
+
+/// The bytes of one packed point with its id, from packing sampled points as a shard would.
+fn packed_bytes(spec: &JobSpec, terrain: &Terrain, plan: &Plan, cells: &[u32]) -> f64 {
+    let message = (spec.points / u64::from(spec.shards.max(1)) / u64::from(plan.regions())).clamp(1, 1024);
+    let rows = grouped(plan.regions() as usize, cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
+    let (mut bytes, mut weight) = (0.0, 0.0);
+    for mut rows in rows.into_iter().step_by(plan.regions() as usize / 32 + 1).filter(|rows| !rows.is_empty()) {
+        let share = rows.len() as f64;
+        rows.truncate(message as usize);
+        rows.sort_by_key(|&row| cells[row]);
+        let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| terrain.vectors.vector(row)));
+        bytes += share * packed.len() as f64 / rows.len() as f64;
+        weight += share;
+    }
+    if weight > 0.0 { 8.0 + bytes / weight } else { costs::point_bytes(spec) }
+}
+
+fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
+    let probes: Vec<usize> = (0..terrain.probes.len().min(PLAYED_PROBES_MAX)).collect();
+    let chunks = probes.par_chunks(256).map(|probes| {
+        let mut points = Points::with_capacity(spec.dim, 0);
+        let ranks: Vec<Vec<f64>> = probes.iter().map(|&probe| surround(spec, terrain, probe, &mut points)).collect();
+        let regions: Vec<u32> = plan.assign(&points).iter().map(|&cell| plan.region_of(cell)).collect();
+        let (mut walk, mut regions) = (Walk::new(plan, spec.dim), &regions[..]);
+        let mut traffic = Vec::new();
+        for (&at, ranks) in probes.iter().zip(ranks) {
+            let (home, around) = regions.split_off(..=ranks.len()).and_then(<[u32]>::split_first).expect("one region for each point");
+            let (probe, group) = (&terrain.probes[at], plan.tile_group(*home));
+            // At home the probe finds only the share of its neighbours that lie there.
+            let inside = around.iter().filter(|region| group.contains(region)).count();
+            let thinning = (around.len() + 1) as f64 / (inside + 1) as f64;
+            let radius = probe.radius * pow(thinning, 1.0 / probe.dimension);
+            let reached = spec.list_length() as f64 * thinning * pow(SKETCH_REACH, probe.dimension);
+            let near = around.iter().zip(ranks).filter(|(region, rank)| *rank <= reached && !group.contains(region));
+            let mut borrowers: Vec<u32> = near.map(|(&region, _)| region).collect();
+            borrowers.sort_unstable();
+            borrowers.dedup();
+            let visits = if radius > 0.0 { walk.reach(terrain.survey.sample.vector(at), radius, &group).len() } else { 0 };
+            let (visits, loans) = (visits as f64 * probe.moved, borrowers.len() as f64 * probe.moved);
+            let seconds = visits * costs::visit_seconds(spec, probe.search_seconds);
+            traffic.push(Traffic { home: *home, visits, loans, seconds });
+        }
+        traffic
+    });
+    chunks.flatten_iter().collect()
+}
+
+/// Appends the probe and a made-up full-scale neighbourhood, and returns the ranks of those neighbours.
+/// The sample's neighbours give the directions, both ways, and the probe's radius and dimension the distances.
+fn surround(spec: &JobSpec, terrain: &Terrain, at: usize, points: &mut Points) -> Vec<f64> {
+    let (sample, probe) = (&terrain.survey.sample, &terrain.probes[at]);
+    let (centre, neighbours) = (sample.vector(at), &terrain.survey.neighbours[at]);
+    points.push(0, centre);
+    let count = if probe.radius > 0.0 { 2 * neighbours.len() } else { 0 };
+    let step = (2.4 * spec.list_length() as f64 / count as f64).max(1.0);
+    let mut ranks = Vec::new();
+    for index in 0..count {
+        let toward = sample.vector(neighbours[index / 2] as usize);
+        let length = kestrel_search::squared_distance(centre, toward).sqrt();
+        // A stride coprime to the count keeps a direction and its mirror from having the same rank.
+        let rank = step * ((index * 29 % count) as f64 + 0.5);
+        if length > 0.0 {
+            let distance = probe.radius * pow(rank / spec.list_length() as f64, 1.0 / probe.dimension);
+            let stretch = if index % 2 == 0 { distance / length } else { -distance / length };
+            let moved = centre.iter().zip(toward).map(|(&from, &to)| f64::from(from) + stretch * (f64::from(to) - f64::from(from)));
+            points.coords.extend(moved.map(|value| (value as f32).clamp(f32::MIN, f32::MAX)));
+            points.ids.push(0);
+            ranks.push(rank);
+        }
+    }
+    ranks
+}

@@ -1,0 +1,209 @@
+//! The planner's rule.
+//!
+//! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast is under the
+//! limit on replication. If none is, take the one that copies least, and warn.
+
+use kestrel_task::{Forecast, JobSpec, PlanSummary};
+
+use crate::costs;
+use crate::draft::{Request, draft};
+use crate::forecast::{Outlook, forecast};
+use crate::plan::Plan;
+use crate::terrain::Terrain;
+
+/// Several regions for each worker even out the forecast's errors, and spread a lost worker's share.
+const REGIONS_PER_WORKER: u32 = 3;
+/// A region smaller than this costs more in messages and tasks than it saves.
+const REGION_POINTS_MIN: u64 = 8192;
+/// Plans aim this far under the limit, which leaves room for the forecast's error and for a retry.
+const LIMIT_SHARE: f64 = 0.95;
+/// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
+const FILL: f64 = 0.8;
+
+struct Candidate {
+    plan: Plan,
+    outlook: Outlook,
+}
+
+/// The memory that one task may use. A worker runs two at once, unless there are workers to spare.
+fn task_memory(spec: &JobSpec, regions: u32) -> f64 {
+    spec.worker_memory_bytes as f64 * if spec.workers == 1 || 2 * regions <= spec.workers { 0.85 } else { 0.45 }
+}
+
+fn region_points_max(spec: &JobSpec, regions: u32) -> f64 {
+    (task_memory(spec, regions) / costs::resident_bytes(spec)).max(1.0)
+}
+
+/// The fewest regions that can hold this many points.
+fn regions_min(spec: &JobSpec, points: f64) -> u32 {
+    if points <= region_points_max(spec, 1) {
+        return 1;
+    }
+    let needed = |regions| (points / (FILL * region_points_max(spec, regions))).ceil() as u32;
+    needed(needed(1))
+}
+
+/// The most regions worth trying.
+pub fn regions_max(spec: &JobSpec) -> u32 {
+    let wanted = if spec.workers == 1 { 1 } else { REGIONS_PER_WORKER * spec.workers };
+    let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
+    spec.regions.unwrap_or(wanted.max(regions_min(spec, spec.points as f64))).max(1)
+}
+
+/// Region counts worth telling apart, ascending. Above the number of workers, only its multiples are.
+fn ladder(spec: &JobSpec, fewest: u32, most: u32) -> Vec<u32> {
+    let next = |&regions: &u32| {
+        let step = if regions < spec.workers { (regions + 1 + regions / 8).min(spec.workers) } else { (regions / spec.workers + 1) * spec.workers };
+        (regions < most).then_some(step.min(most))
+    };
+    std::iter::successors(Some(fewest.min(most)), next).collect()
+}
+
+struct Planner<'a> {
+    spec: &'a JobSpec,
+    terrain: &'a Terrain,
+    /// What forecasts must stay under.
+    aim: f64,
+    tried: Vec<Candidate>,
+}
+
+pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
+    let limit = spec.max_replication.filter(|_| spec.regions.is_none()).unwrap_or(f64::INFINITY);
+    let mut planner = Planner { spec, terrain, aim: LIMIT_SHARE * limit, tried: Vec::new() };
+    if let Some(regions) = spec.regions {
+        planner.attempt(regions.max(1));
+    } else {
+        planner.search();
+    }
+    let chosen = planner.best(limit);
+    if spec.explain {
+        let regions = planner.tried[chosen].plan.regions();
+        let others = [regions / 16, regions / 4, regions / 2, 2 * regions, 4 * regions, spec.workers];
+        others.into_iter().filter(|&other| other > 0 && other as usize <= terrain.sites.len() / 16).for_each(|other| {
+            planner.attempt(other);
+        });
+    }
+    let mut alternatives: Vec<Forecast> = planner.tried.iter().map(|tried| tried.outlook.forecast.clone()).collect();
+    alternatives.sort_by_key(|forecast| forecast.regions);
+    let Candidate { plan, outlook } = planner.tried.swap_remove(chosen);
+    let summary = PlanSummary {
+        warning: warning(spec, &outlook.forecast, limit),
+        chosen: outlook.forecast,
+        alternatives,
+        region_seconds: outlook.region_seconds.iter().map(|&seconds| seconds as f32).collect(),
+        intrinsic_dimension: terrain.dimension,
+        repeat_share: terrain.repeat_share,
+    };
+    (plan, summary)
+}
+
+impl Planner<'_> {
+    /// Tries the most regions first, which on clustered data settles it. Otherwise replication rises
+    /// with the count and time falls, so it bisects for the limit, or failing that for the deadline.
+    fn search(&mut self) {
+        let spec = self.spec;
+        let fewest = regions_min(spec, self.terrain.sites.iter().map(|site| site.points).sum());
+        let most = if spec.workers == 1 { fewest } else { regions_max(spec).max(fewest) };
+        let (ladder, aim) = (ladder(spec, fewest, most), self.aim);
+        let is_lean = |forecast: &Forecast| forecast.replication <= aim && fits_disk(spec, forecast);
+        let first = self.attempt(most);
+        if is_lean(&first.forecast) {
+            if first.boundary_share > 0.25 {
+                for &regions in ladder.iter().rev().skip(1).take_while(|&&regions| regions >= spec.workers) {
+                    self.attempt(regions);
+                }
+            }
+        } else {
+            ladder.partition_point(|&regions| is_lean(&self.attempt(regions).forecast));
+            if !self.tried.iter().any(|tried| is_lean(&tried.outlook.forecast) && is_timely(spec, &tried.outlook.forecast)) {
+                ladder.partition_point(|&regions| !is_timely(spec, &self.attempt(regions).forecast));
+            }
+        }
+        // Uneven regions can overflow although their mean fits.
+        let mut regions = most;
+        for _ in 0..4 {
+            if self.tried.iter().all(|tried| !fits_memory(spec, &tried.outlook.forecast)) {
+                regions += 1 + regions / 4;
+                self.attempt(regions);
+            }
+        }
+    }
+
+    fn attempt(&mut self, regions: u32) -> &Outlook {
+        let known = self.tried.iter().position(|tried| tried.plan.regions() == regions);
+        let at = known.unwrap_or_else(|| {
+            self.tried.push(self.candidate(regions));
+            self.tried.len() - 1
+        });
+        &self.tried[at].outlook
+    }
+
+    /// Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
+    fn candidate(&self, regions: u32) -> Candidate {
+        let make = |tiles_max| {
+            let request = Request { regions, tiles_max, region_points: FILL * region_points_max(self.spec, regions) };
+            let plan = draft(self.terrain, &request);
+            Candidate { outlook: forecast(self.spec, self.terrain, &plan), plan }
+        };
+        let first = make(self.spec.regions.unwrap_or(self.spec.workers));
+        let (excess, tiling) = (first.outlook.forecast.replication - self.aim, first.outlook.tiling);
+        let tiles = first.plan.tile_groups().map(|group| group.len() as u32).max().unwrap_or(1);
+        if excess <= 0.0 || tiling <= excess || 2 * tiles > regions {
+            return first;
+        }
+        make(1 + (0.98 * f64::from(tiles - 1) * (1.0 - excess / tiling)) as u32)
+    }
+
+    fn best(&self, limit: f64) -> usize {
+        let rank = |at: usize| {
+            let forecast = &self.tried[at].outlook.forecast;
+            let (roomy, timely) = (fits_memory(self.spec, forecast), is_timely(self.spec, forecast));
+            let lean = forecast.replication <= self.aim.min(limit);
+            let measure = match (roomy, timely, lean) {
+                (false, ..) => forecast.task_memory_bytes as f64,
+                (true, true, false) => forecast.replication,
+                _ => forecast.seconds,
+            };
+            (!roomy, !fits_disk(self.spec, forecast), !timely, timely && !lean, measure.to_bits())
+        };
+        (0..self.tried.len()).min_by_key(|&at| rank(at)).expect("a plan was tried")
+    }
+}
+
+fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
+    forecast.task_memory_bytes as f64 <= task_memory(spec, forecast.regions)
+}
+
+fn fits_disk(spec: &JobSpec, forecast: &Forecast) -> bool {
+    spec.worker_disk_bytes.is_none_or(|bytes| forecast.disk_bytes <= bytes.saturating_mul(spec.workers.into()))
+}
+
+fn is_timely(spec: &JobSpec, forecast: &Forecast) -> bool {
+    spec.deadline_seconds.is_none_or(|deadline| forecast.seconds <= deadline)
+}
+
+fn warning(spec: &JobSpec, chosen: &Forecast, limit: f64) -> Option<String> {
+    let gib = |bytes: f64| bytes / f64::from(1 << 30);
+    let mut problems = Vec::new();
+    if chosen.replication > limit {
+        let fitting = if spec.deadline_seconds.is_some() { "memory and the deadline" } else { "memory" };
+        problems.push(format!(
+            "no plan that fits {fitting} stays under a replication of {limit}; {} regions should give {:.2}",
+            chosen.regions, chosen.replication
+        ));
+    }
+    if !fits_memory(spec, chosen) {
+        problems.push(format!(
+            "the largest task may need {:.2} GiB of memory, but has {:.2}; use more regions or more memory",
+            gib(chosen.task_memory_bytes as f64),
+            gib(task_memory(spec, chosen.regions))
+        ));
+    }
+    if !fits_disk(spec, chosen) {
+        problems.push(format!("the job may need {:.1} GiB of disk, more than is free", gib(chosen.disk_bytes as f64)));
+    }
+    if !is_timely(spec, chosen) {
+        problems.push(format!("no plan meets the deadline; this one should take {:.0} s", chosen.seconds));
+    }
+    (!problems.is_empty()).then(|| problems.join("; and ") + ". The answer will be exact all the same.")
+}

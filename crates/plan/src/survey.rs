@@ -1,0 +1,161 @@
+//! The three stages that look at the data before the plan is made.
+//!
+//! A sample of one point in a thousand shows where the clusters are, but not how far a point's k-th
+//! neighbour is: a small cluster seen once looks just like noise. So a few sampled points become
+//! *probes*, and every shard looks for their neighbours in a *reserve* some thirty times larger.
+
+use kestrel_search::Points;
+use kestrel_task::columns::{F32, F64, U32, joined, list, malformed, spread};
+use kestrel_task::{Files, JobSpec, Kind, Result};
+
+use crate::frame::Frame;
+use crate::planner::regions_max;
+use crate::scan::nearest;
+use crate::stats::uniform;
+
+/// Each probe keeps this many neighbours from the sample.
+const NEIGHBOURS: usize = 24;
+/// ... and about this many from the reserve, all shards together.
+pub const HITS: usize = 12;
+/// Neighbours are sought among this many sampled points at most.
+const POOL_MAX: usize = 1 << 17;
+/// With one region only the report needs the sample, and this many shards are enough for that.
+const GLANCED_SHARDS: u32 = 2;
+
+/// How many points to sample, all shards together.
+fn sample_size(spec: &JobSpec) -> f64 {
+    let (regions, points) = (f64::from(regions_max(spec)), spec.points as f64);
+    let ample = if regions == 1.0 { 4096.0 } else { 16384.0 + 192.0 * regions };
+    let affordable = (ample * 32.0 / spec.dim as f64).min(points / 32.0);
+    ample.min(affordable.max(1024.0 + 48.0 * regions)).min((1 << 24) as f64 / spec.dim as f64).min(points)
+}
+
+/// One point in this many joins the reserve. `None` if the sample is about as good.
+pub fn reserve_stride(spec: &JobSpec) -> Option<f64> {
+    let stride = 32.0 * (spec.dim as f64 / 32.0).max(1.0);
+    (regions_max(spec) > 1 && spec.points as f64 / sample_size(spec) > 2.0 * stride).then_some(stride)
+}
+
+/// One row at random from each `stride` rows. Every row is equally likely, whatever the order or size of shards.
+fn draw(rows: usize, stride: f64, stream: u64) -> Vec<u32> {
+    let drawn = (0..).map(|at| ((at as f64 + uniform(stream, at)) * stride) as usize);
+    let mut drawn: Vec<u32> = drawn.take_while(|&row| row < rows).map(|row| row as u32).collect();
+    drawn.dedup();
+    drawn
+}
+
+/// The `Sample` stage.
+pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    let skip = if regions_max(spec) == 1 { spec.shards.div_ceil(GLANCED_SHARDS) } else { 1 };
+    if shard % skip != skip / 2 {
+        return Ok(());
+    }
+    let points = files.shard()?;
+    let stride = (spec.points as f64 / sample_size(spec) / f64::from(skip)).max(1.0);
+    let sampled = draw(points.len(), stride, 2 * u64::from(shard));
+    let write = |kind, rows: &[u32]| files.write(kind, spread(0, [("vectors", list::<F32>(points.select(rows).coords))]));
+    write(Kind::Sample, &sampled)?;
+    if let Some(stride) = reserve_stride(spec) {
+        let mut reserve = draw(points.len(), stride, 2 * u64::from(shard) + 1);
+        reserve.retain(|row| sampled.binary_search(row).is_err());
+        write(Kind::Reserve, &reserve)?;
+    }
+    Ok(())
+}
+
+/// The sample in random order. Its first rows are the probes; the rest shape the plan, so that a
+/// probe meets the plan as a stranger, like any unsampled point.
+pub struct Survey {
+    pub sample: Points,
+    pub frame: Frame,
+    pub probes: usize,
+    /// For each probe, its nearest rows among the `pool()`, nearest first.
+    pub neighbours: Vec<Vec<u32>>,
+}
+
+impl Survey {
+    pub fn pool(&self) -> std::ops::Range<usize> {
+        self.probes..self.sample.len().min(self.probes + POOL_MAX)
+    }
+
+    /// How many of the job's points each row of the pool stands for.
+    pub fn pool_mass(&self, spec: &JobSpec) -> f64 {
+        spec.points as f64 / self.pool().len().max(1) as f64
+    }
+
+    /// The reserve is searched out to a probe's neighbour of this index in the sample.
+    pub fn handover(&self, spec: &JobSpec) -> Option<usize> {
+        reserve_stride(spec).map(|stride| ((2 * HITS) as f64 * stride / self.pool_mass(spec)).ceil() as usize)
+    }
+
+    pub fn local(&self, rows: std::ops::Range<usize>) -> Vec<f32> {
+        self.frame.place_rows(&self.sample, &rows.map(|row| row as u32).collect::<Vec<_>>())
+    }
+
+    fn of(dim: usize, coords: Vec<f32>) -> Self {
+        let sample = Points { dim, ids: vec![0; coords.len() / dim], coords };
+        let frame = Frame::around(&sample, &(0..sample.len().min(128) as u32).collect::<Vec<_>>());
+        let probes = (sample.len() / 16).clamp(256, 4096).min(sample.len() / 4);
+        Self { sample, frame, probes, neighbours: Vec::new() }
+    }
+
+    pub fn read(spec: &JobSpec, files: &dyn Files) -> Result<Self> {
+        let sections = files.read(Kind::Survey, 0)?;
+        let mut survey = Self::of(spec.dim, joined::<F32>(&sections, "vectors")?);
+        let each = NEIGHBOURS.min(survey.pool().len()).max(1);
+        survey.neighbours = joined::<U32>(&sections, "neighbours")?.chunks(each).map(<[u32]>::to_vec).collect();
+        if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(malformed("survey")) }
+    }
+}
+
+/// The `Survey` stage.
+pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    let coords = joined::<F32>(&files.read(Kind::Sample, 0)?, "vectors")?;
+    let mut vectors: Vec<&[f32]> = coords.chunks_exact(spec.dim).collect();
+    for last in 1..vectors.len() {
+        vectors.swap(last, (uniform(u64::MAX, last as u64) * (last + 1) as f64) as usize);
+    }
+    let survey = Survey::of(spec.dim, vectors.concat());
+    let probes = survey.local(0..survey.probes);
+    let unlimited = vec![f32::INFINITY; survey.probes];
+    let found = nearest(spec.dim, &probes, &unlimited, &survey.local(survey.pool()), NEIGHBOURS);
+
+    if let Some(handover) = survey.handover(spec) {
+        let limits = found.iter().map(|found| found[handover.min(found.len() - 1)].0);
+        let columns = [
+            ("centre", list::<F32>(survey.frame.centre)),
+            ("scale", list::<F64>(vec![survey.frame.scale])),
+            ("probes", list::<F32>(probes)),
+            ("limits", list::<F32>(limits.collect())),
+        ];
+        files.write(Kind::Probes, spread(0, columns))?;
+    }
+    let neighbours = found.iter().flatten().map(|found| found.1 + survey.probes as u32).collect();
+    let columns = [("vectors", list::<F32>(survey.sample.coords)), ("neighbours", list::<U32>(neighbours))];
+    files.write(Kind::Survey, spread(0, columns))
+}
+
+/// The `Probe` stage.
+pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    let sections = files.read(Kind::Probes, 0)?;
+    let floats = |name| joined::<F32>(&sections, name);
+    let scale = *joined::<F64>(&sections, "scale")?.first().ok_or_else(|| malformed("probes"))?;
+    let frame = Frame { centre: floats("centre")?, scale };
+    let coords = joined::<F32>(&files.read(Kind::Reserve, 0)?, "vectors")?;
+    let reserve = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
+    let local = frame.place_rows(&reserve, &(0..reserve.len() as u32).collect::<Vec<_>>());
+
+    let found = nearest(spec.dim, &floats("probes")?, &floats("limits")?, &local, 4 * HITS);
+    let hits = (0u32..).zip(&found).flat_map(|(probe, found)| found.iter().map(move |found| (probe, found.0)));
+    let (probes, squares): (Vec<u32>, Vec<f32>) = hits.unzip();
+    files.write(Kind::Hits, spread(0, [("probes", list::<U32>(probes)), ("squares", list::<F32>(squares))]))
+}
+
+/// For each probe, its distances to the reserve's points nearer than its handover, ascending.
+pub fn read_hits(survey: &Survey, files: &dyn Files) -> Result<Vec<Vec<f64>>> {
+    let sections = files.read(Kind::Hits, 0)?;
+    let distances = joined::<F32>(&sections, "squares")?.into_iter().map(|square| f64::from(square).sqrt() / survey.frame.scale);
+    let mut hits = crate::stats::grouped(survey.probes, joined::<U32>(&sections, "probes")?.into_iter().zip(distances));
+    hits.iter_mut().for_each(|hits| hits.sort_by(f64::total_cmp));
+    Ok(hits)
+}
