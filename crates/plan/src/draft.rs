@@ -78,7 +78,13 @@ impl<'a> Grower<'a> {
         let regions = f64::from(request.regions);
         let points: f64 = terrain.sites.iter().map(|site| site.points).sum();
         let room = request.region_points.max(points / regions);
-        let loads = |rate: f64| terrain.sites.iter().zip(seconds).map(move |(site, seconds)| (seconds * rate).max(site.points / room));
+        let loads = |rate: f64| {
+            terrain
+                .sites
+                .iter()
+                .zip(seconds)
+                .map(move |(site, seconds)| (seconds * rate).max(site.points / room))
+        };
         let (mut low, mut high) = (0.0, regions / seconds.iter().sum::<f64>());
         for _ in 0..10 {
             let rate = 0.5 * (low + high);
@@ -110,7 +116,9 @@ impl<'a> Grower<'a> {
             taken += tiles;
         }
         let loads: Vec<f64> = bundles.iter().map(|bundle| bundle.load).collect();
-        for (bundle, bin) in bundles.iter().zip(deal_longest_first(&loads, (request.regions - taken) as usize).0) {
+        for (bundle, bin) in
+            bundles.iter().zip(deal_longest_first(&loads, (request.regions - taken) as usize).0)
+        {
             bundle.cells.iter().for_each(|&cell| cell_regions[cell as usize] = taken + bin);
         }
         Plan { nodes: self.nodes, cell_regions, regions: request.regions }
@@ -137,7 +145,8 @@ impl<'a> Grower<'a> {
             }
             None => {
                 let cloud = Cloud { dim, local: &local, loads: &loads };
-                let radius = median(rows.iter().map(|&row| self.terrain.sites[row as usize].radius)).unwrap_or(0.0);
+                let radius =
+                    median(rows.iter().map(|&row| self.terrain.sites[row as usize].radius)).unwrap_or(0.0);
                 if radius * frame.scale > BLOB_RADIUS * cloud.spread() && rows.len() >= BLOB_SITES_MIN {
                     self.blobs.push(Blob { node: self.nodes.len(), rows });
                     self.nodes.push(Node { diagram: None, children: Vec::new() });
@@ -149,7 +158,8 @@ impl<'a> Grower<'a> {
         };
         let diagram = Diagram::new(frame, pivots, &biases);
         let count = rows.len();
-        let parts = grouped(diagram.len(), diagram.choose(&self.terrain.vectors, &rows).into_iter().zip(rows));
+        let parts =
+            grouped(diagram.len(), diagram.choose(&self.terrain.vectors, &rows).into_iter().zip(rows));
         if parts.iter().any(|part| part.len() == count) {
             return self.leaf(load);
         }

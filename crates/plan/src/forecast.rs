@@ -57,7 +57,8 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Outlook {
     traffic.iter().for_each(|traffic| seconds[traffic.home as usize] += mass * traffic.seconds);
 
     let (moved, packed) = (points.iter().sum::<f64>(), packed_bytes(spec, terrain, plan, &cells));
-    let sections = (f64::from(spec.shards) * points.iter().filter(|&&points| points > 0.0).count() as f64).min(moved);
+    let sections =
+        (f64::from(spec.shards) * points.iter().filter(|&&points| points > 0.0).count() as f64).min(moved);
     let exchanged = (moved + tiled + loans) * packed
         + visits * costs::sketch_bytes(spec)
         + spec.points as f64 * costs::ID_BYTES
@@ -94,7 +95,8 @@ fn packed_bytes(spec: &JobSpec, terrain: &Terrain, plan: &Plan, cells: &[u32]) -
     let message = (spec.points / u64::from(spec.shards.max(1)) / u64::from(plan.regions())).clamp(1, 1024);
     let rows = grouped(plan.regions() as usize, cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     let (mut bytes, mut weight) = (0.0, 0.0);
-    for mut rows in rows.into_iter().step_by(plan.regions() as usize / 32 + 1).filter(|rows| !rows.is_empty()) {
+    for mut rows in rows.into_iter().step_by(plan.regions() as usize / 32 + 1).filter(|rows| !rows.is_empty())
+    {
         let share = rows.len() as f64;
         rows.truncate(message as usize);
         rows.sort_by_key(|&row| cells[row]);
@@ -109,23 +111,32 @@ fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
     let probes: Vec<usize> = (0..terrain.probes.len().min(PLAYED_PROBES_MAX)).collect();
     let chunks = probes.par_chunks(256).map(|probes| {
         let mut points = Points::with_capacity(spec.dim, 0);
-        let ranks: Vec<Vec<f64>> = probes.iter().map(|&probe| surround(spec, terrain, probe, &mut points)).collect();
+        let ranks: Vec<Vec<f64>> =
+            probes.iter().map(|&probe| surround(spec, terrain, probe, &mut points)).collect();
         let regions: Vec<u32> = plan.assign(&points).iter().map(|&cell| plan.region_of(cell)).collect();
         let (mut walk, mut regions) = (Walk::new(plan, spec.dim), &regions[..]);
         let mut traffic = Vec::new();
         for (&at, ranks) in probes.iter().zip(ranks) {
-            let (home, around) = regions.split_off(..=ranks.len()).and_then(<[u32]>::split_first).expect("one region for each point");
+            let (home, around) = regions
+                .split_off(..=ranks.len())
+                .and_then(<[u32]>::split_first)
+                .expect("one region for each point");
             let (probe, group) = (&terrain.probes[at], plan.tile_group(*home));
             // At home the probe finds only the share of its neighbours that lie there.
             let inside = around.iter().filter(|region| group.contains(region)).count();
             let thinning = (around.len() + 1) as f64 / (inside + 1) as f64;
             let radius = probe.radius * pow(thinning, 1.0 / probe.dimension);
             let reached = spec.list_length() as f64 * thinning * pow(SKETCH_REACH, probe.dimension);
-            let near = around.iter().zip(ranks).filter(|(region, rank)| *rank <= reached && !group.contains(region));
+            let near =
+                around.iter().zip(ranks).filter(|(region, rank)| *rank <= reached && !group.contains(region));
             let mut borrowers: Vec<u32> = near.map(|(&region, _)| region).collect();
             borrowers.sort_unstable();
             borrowers.dedup();
-            let visits = if radius > 0.0 { walk.reach(terrain.survey.sample.vector(at), radius, &group).len() } else { 0 };
+            let visits = if radius > 0.0 {
+                walk.reach(terrain.survey.sample.vector(at), radius, &group).len()
+            } else {
+                0
+            };
             let (visits, loans) = (visits as f64 * probe.moved, borrowers.len() as f64 * probe.moved);
             let seconds = visits * costs::visit_seconds(spec, probe.search_seconds);
             traffic.push(Traffic { home: *home, visits, loans, seconds });
@@ -152,7 +163,10 @@ fn surround(spec: &JobSpec, terrain: &Terrain, at: usize, points: &mut Points) -
         if length > 0.0 {
             let distance = probe.radius * pow(rank / spec.list_length() as f64, 1.0 / probe.dimension);
             let stretch = if index % 2 == 0 { distance / length } else { -distance / length };
-            let moved = centre.iter().zip(toward).map(|(&from, &to)| f64::from(from) + stretch * (f64::from(to) - f64::from(from)));
+            let moved = centre
+                .iter()
+                .zip(toward)
+                .map(|(&from, &to)| f64::from(from) + stretch * (f64::from(to) - f64::from(from)));
             points.coords.extend(moved.map(|value| (value as f32).clamp(f32::MIN, f32::MAX)));
             points.ids.push(0);
             ranks.push(rank);

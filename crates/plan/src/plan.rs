@@ -54,7 +54,9 @@ impl Plan {
 
     pub(crate) fn tile_groups(&self) -> impl Iterator<Item = Range<u32>> {
         self.nodes.iter().filter(|node| node.diagram.is_none()).filter_map(|node| match node.children[0] {
-            Child::Cell(cell) => Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32),
+            Child::Cell(cell) => {
+                Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
+            }
             Child::Node(_) => None,
         })
     }

@@ -21,13 +21,16 @@ const LIMIT_SHARE: f64 = 0.95;
 const FILL: f64 = 0.8;
 
 struct Candidate {
+    /// The plan has fewer regions than this if the data offered no use for them all.
+    asked: u32,
     plan: Plan,
     outlook: Outlook,
 }
 
 /// The memory that one task may use. A worker runs two at once, unless there are workers to spare.
 fn task_memory(spec: &JobSpec, regions: u32) -> f64 {
-    spec.worker_memory_bytes as f64 * if spec.workers == 1 || 2 * regions <= spec.workers { 0.85 } else { 0.45 }
+    spec.worker_memory_bytes as f64
+        * if spec.workers == 1 || 2 * regions <= spec.workers { 0.85 } else { 0.45 }
 }
 
 fn region_points_max(spec: &JobSpec, regions: u32) -> f64 {
@@ -53,7 +56,11 @@ pub fn regions_max(spec: &JobSpec) -> u32 {
 /// Region counts worth telling apart, ascending. Above the number of workers, only its multiples are.
 fn ladder(spec: &JobSpec, fewest: u32, most: u32) -> Vec<u32> {
     let next = |&regions: &u32| {
-        let step = if regions < spec.workers { (regions + 1 + regions / 8).min(spec.workers) } else { (regions / spec.workers + 1) * spec.workers };
+        let step = if regions < spec.workers {
+            (regions + 1 + regions / 8).min(spec.workers)
+        } else {
+            (regions / spec.workers + 1) * spec.workers
+        };
         (regions < most).then_some(step.min(most))
     };
     std::iter::successors(Some(fewest.min(most)), next).collect()
@@ -79,13 +86,17 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
     if spec.explain {
         let regions = planner.tried[chosen].plan.regions();
         let others = [regions / 16, regions / 4, regions / 2, 2 * regions, 4 * regions, spec.workers];
-        others.into_iter().filter(|&other| other > 0 && other as usize <= terrain.sites.len() / 16).for_each(|other| {
-            planner.attempt(other);
-        });
+        others.into_iter().filter(|&other| other > 0 && other as usize <= terrain.sites.len() / 16).for_each(
+            |other| {
+                planner.attempt(other);
+            },
+        );
     }
-    let mut alternatives: Vec<Forecast> = planner.tried.iter().map(|tried| tried.outlook.forecast.clone()).collect();
+    let Candidate { plan, outlook, .. } = planner.tried.swap_remove(chosen);
+    let mut alternatives = vec![outlook.forecast.clone()];
+    alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.regions);
-    let Candidate { plan, outlook } = planner.tried.swap_remove(chosen);
+    alternatives.dedup_by_key(|forecast| forecast.regions);
     let summary = PlanSummary {
         warning: warning(spec, &outlook.forecast, limit),
         chosen: outlook.forecast,
@@ -114,9 +125,13 @@ impl Planner<'_> {
                 }
             }
         } else {
-            ladder.partition_point(|&regions| is_lean(&self.attempt(regions).forecast));
-            if !self.tried.iter().any(|tried| is_lean(&tried.outlook.forecast) && is_timely(spec, &tried.outlook.forecast)) {
-                ladder.partition_point(|&regions| !is_timely(spec, &self.attempt(regions).forecast));
+            self.bisect(&ladder, is_lean);
+            if !self
+                .tried
+                .iter()
+                .any(|tried| is_lean(&tried.outlook.forecast) && is_timely(spec, &tried.outlook.forecast))
+            {
+                self.bisect(&ladder, |forecast| !is_timely(spec, forecast));
             }
         }
         // Uneven regions can overflow although their mean fits.
@@ -129,8 +144,13 @@ impl Planner<'_> {
         }
     }
 
+    /// Tries enough rungs to find the last that is `low` and the first that is not.
+    fn bisect(&mut self, ladder: &[u32], low: impl Fn(&Forecast) -> bool) -> usize {
+        ladder.partition_point(|&regions| low(&self.attempt(regions).forecast))
+    }
+
     fn attempt(&mut self, regions: u32) -> &Outlook {
-        let known = self.tried.iter().position(|tried| tried.plan.regions() == regions);
+        let known = self.tried.iter().position(|tried| tried.asked == regions);
         let at = known.unwrap_or_else(|| {
             self.tried.push(self.candidate(regions));
             self.tried.len() - 1
@@ -141,14 +161,18 @@ impl Planner<'_> {
     /// Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
     fn candidate(&self, regions: u32) -> Candidate {
         let make = |tiles_max| {
-            let request = Request { regions, tiles_max, region_points: FILL * region_points_max(self.spec, regions) };
-            let plan = draft(self.terrain, &request);
-            Candidate { outlook: forecast(self.spec, self.terrain, &plan), plan }
+            let request =
+                Request { regions, tiles_max, region_points: FILL * region_points_max(self.spec, regions) };
+            let mut plan = draft(self.terrain, &request);
+            if self.spec.regions.is_none() {
+                plan.regions = plan.cell_regions.iter().max().map_or(1, |last| last + 1);
+            }
+            Candidate { asked: regions, outlook: forecast(self.spec, self.terrain, &plan), plan }
         };
         let first = make(self.spec.regions.unwrap_or(self.spec.workers));
         let (excess, tiling) = (first.outlook.forecast.replication - self.aim, first.outlook.tiling);
         let tiles = first.plan.tile_groups().map(|group| group.len() as u32).max().unwrap_or(1);
-        if excess <= 0.0 || tiling <= excess || 2 * tiles > regions {
+        if excess <= 0.0 || tiling <= excess {
             return first;
         }
         make(1 + (0.98 * f64::from(tiles - 1) * (1.0 - excess / tiling)) as u32)
@@ -175,7 +199,8 @@ fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
 }
 
 fn fits_disk(spec: &JobSpec, forecast: &Forecast) -> bool {
-    spec.worker_disk_bytes.is_none_or(|bytes| forecast.disk_bytes <= bytes.saturating_mul(spec.workers.into()))
+    spec.worker_disk_bytes
+        .is_none_or(|bytes| forecast.disk_bytes <= bytes.saturating_mul(spec.workers.into()))
 }
 
 fn is_timely(spec: &JobSpec, forecast: &Forecast) -> bool {
@@ -200,7 +225,10 @@ fn warning(spec: &JobSpec, chosen: &Forecast, limit: f64) -> Option<String> {
         ));
     }
     if !fits_disk(spec, chosen) {
-        problems.push(format!("the job may need {:.1} GiB of disk, more than is free", gib(chosen.disk_bytes as f64)));
+        problems.push(format!(
+            "the job may need {:.1} GiB of disk, more than is free",
+            gib(chosen.disk_bytes as f64)
+        ));
     }
     if !is_timely(spec, chosen) {
         problems.push(format!("no plan meets the deadline; this one should take {:.0} s", chosen.seconds));

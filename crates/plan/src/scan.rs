@@ -16,33 +16,41 @@ pub fn scan<State: Default + Send>(
     // As many probes as stay in the first-level cache.
     let batch = (256 / dim).max(1) * LANES;
     let half = dim.div_ceil(2);
-    let batches = probes.par_chunks(batch * dim).zip(limits.par_chunks(batch)).flat_map_iter(|(probes, limits)| {
-        let mut states: Vec<State> = limits.iter().map(|_| State::default()).collect();
-        let (probes, mut limits) = (Columns::from_rows(dim, probes), padded(limits.iter().copied(), 0.0));
-        vectorized(
-            #[inline(always)]
-            || {
-                for (row, vector) in (0..).zip(rows.chunks_exact(dim)) {
-                    for (index, (block, limits)) in probes.blocks().zip(&mut limits).enumerate() {
-                        let squares = add_squares(&block[..half], &vector[..half], [0.0; LANES]);
-                        if mask(|at| squares[at] < limits[at]) == 0 {
-                            continue;
-                        }
-                        let squares = add_squares(&block[half..], &vector[half..], squares);
-                        for at in set_bits(mask(|at| squares[at] < limits[at])) {
-                            limits[at] = hit(&mut states[index * LANES + at], row, squares[at], limits[at]);
+    let batches =
+        probes.par_chunks(batch * dim).zip(limits.par_chunks(batch)).flat_map_iter(|(probes, limits)| {
+            let mut states: Vec<State> = limits.iter().map(|_| State::default()).collect();
+            let (probes, mut limits) = (Columns::from_rows(dim, probes), padded(limits.iter().copied(), 0.0));
+            vectorized(
+                #[inline(always)]
+                || {
+                    for (row, vector) in (0..).zip(rows.chunks_exact(dim)) {
+                        for (index, (block, limits)) in probes.blocks().zip(&mut limits).enumerate() {
+                            let squares = add_squares(&block[..half], &vector[..half], [0.0; LANES]);
+                            if mask(|at| squares[at] < limits[at]) == 0 {
+                                continue;
+                            }
+                            let squares = add_squares(&block[half..], &vector[half..], squares);
+                            for at in set_bits(mask(|at| squares[at] < limits[at])) {
+                                limits[at] =
+                                    hit(&mut states[index * LANES + at], row, squares[at], limits[at]);
+                            }
                         }
                     }
-                }
-            },
-        );
-        states
-    });
+                },
+            );
+            states
+        });
     batches.collect()
 }
 
 /// Each probe's `count` nearest rows under its limit, as `(squared distance, row)`, nearest first.
-pub fn nearest(dim: usize, probes: &[f32], limits: &[f32], rows: &[f32], count: usize) -> Vec<Vec<(f32, u32)>> {
+pub fn nearest(
+    dim: usize,
+    probes: &[f32],
+    limits: &[f32],
+    rows: &[f32],
+    count: usize,
+) -> Vec<Vec<(f32, u32)>> {
     // Squares are not negative, so their bits sort as they do.
     let lists = scan(dim, probes, limits, rows, |found: &mut Vec<u64>, row, square, limit| {
         found.push(u64::from(square.to_bits()) << 32 | u64::from(row));

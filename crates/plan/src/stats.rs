@@ -28,7 +28,8 @@ pub fn deal_longest_first(loads: &[f64], bins: usize) -> (Vec<u32>, Vec<f64>) {
     order.sort_by(|&a, &b| loads[b].total_cmp(&loads[a]));
     let (mut dealt, mut totals) = (vec![0; loads.len()], vec![0.0f64; bins.max(1)]);
     // Totals are not negative, so their bits sort as they do.
-    let mut emptiest: std::collections::BinaryHeap<_> = (0..totals.len()).map(|bin| std::cmp::Reverse((0, bin))).collect();
+    let mut emptiest: std::collections::BinaryHeap<_> =
+        (0..totals.len()).map(|bin| std::cmp::Reverse((0, bin))).collect();
     for item in order {
         let mut top = emptiest.peek_mut().expect("there is a bin");
         let bin = top.0.1;

@@ -19,7 +19,8 @@ impl Plan {
             Child::Cell(cell) => cell,
         });
         // A node that deals by hash has a scale of zero.
-        let scales = self.nodes.iter().map(|node| node.diagram.as_ref().map_or(0.0, |diagram| diagram.frame.scale));
+        let scales =
+            self.nodes.iter().map(|node| node.diagram.as_ref().map_or(0.0, |diagram| diagram.frame.scale));
         let columns = [
             ("regions", list::<U32>(vec![self.regions])),
             ("cell_regions", list::<U32>(self.cell_regions.clone())),
@@ -37,19 +38,27 @@ impl Plan {
     pub fn read(files: &dyn Files) -> Result<Plan> {
         let sections = files.read(Kind::Plan, 0)?;
         let (words, floats) = (|name| joined::<U32>(&sections, name), |name| joined::<F32>(&sections, name));
-        let (children, centres, pivots, biases) = (words("children")?, floats("centres")?, floats("pivots")?, floats("biases")?);
+        let (children, centres, pivots, biases) =
+            (words("children")?, floats("centres")?, floats("pivots")?, floats("biases")?);
         let dim = pivots.len() / biases.len().max(1);
-        let (mut children, mut centres, mut pivots, mut biases) = (&children[..], &centres[..], &pivots[..], &biases[..]);
-        let child = |&code: &u32| if code & NODE_BIT == 0 { Child::Cell(code) } else { Child::Node(code ^ NODE_BIT) };
+        let (mut children, mut centres, mut pivots, mut biases) =
+            (&children[..], &centres[..], &pivots[..], &biases[..]);
+        let child =
+            |&code: &u32| if code & NODE_BIT == 0 { Child::Cell(code) } else { Child::Node(code ^ NODE_BIT) };
         let node = |(count, scale): (u32, f64)| {
             let (count, mut diagram) = (count as usize, None);
             if scale > 0.0 {
                 let frame = Frame { centre: centres.split_off(..dim)?.to_vec(), scale };
-                diagram = Some(Diagram::new(frame, pivots.split_off(..count * dim)?.to_vec(), biases.split_off(..count)?));
+                diagram = Some(Diagram::new(
+                    frame,
+                    pivots.split_off(..count * dim)?.to_vec(),
+                    biases.split_off(..count)?,
+                ));
             }
             Some(Node { diagram, children: children.split_off(..count)?.iter().map(child).collect() })
         };
-        let nodes = words("child_counts")?.into_iter().zip(joined::<F64>(&sections, "scales")?).map(node).collect();
+        let nodes =
+            words("child_counts")?.into_iter().zip(joined::<F64>(&sections, "scales")?).map(node).collect();
         match (nodes, &words("regions")?[..]) {
             (Some(nodes), &[regions]) => Ok(Plan { nodes, cell_regions: words("cell_regions")?, regions }),
             _ => Err(malformed("plan")),

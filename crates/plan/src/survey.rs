@@ -53,7 +53,9 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let points = files.shard()?;
     let stride = (spec.points as f64 / sample_size(spec) / f64::from(skip)).max(1.0);
     let sampled = draw(points.len(), stride, 2 * u64::from(shard));
-    let write = |kind, rows: &[u32]| files.write(kind, spread(0, [("vectors", list::<F32>(points.select(rows).coords))]));
+    let write = |kind, rows: &[u32]| {
+        files.write(kind, spread(0, [("vectors", list::<F32>(points.select(rows).coords))]))
+    };
     write(Kind::Sample, &sampled)?;
     if let Some(stride) = reserve_stride(spec) {
         let mut reserve = draw(points.len(), stride, 2 * u64::from(shard) + 1);
@@ -103,7 +105,8 @@ impl Survey {
         let sections = files.read(Kind::Survey, 0)?;
         let mut survey = Self::of(spec.dim, joined::<F32>(&sections, "vectors")?);
         let each = NEIGHBOURS.min(survey.pool().len()).max(1);
-        survey.neighbours = joined::<U32>(&sections, "neighbours")?.chunks(each).map(<[u32]>::to_vec).collect();
+        survey.neighbours =
+            joined::<U32>(&sections, "neighbours")?.chunks(each).map(<[u32]>::to_vec).collect();
         if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(malformed("survey")) }
     }
 }
@@ -146,7 +149,8 @@ pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let local = frame.place_rows(&reserve, &(0..reserve.len() as u32).collect::<Vec<_>>());
 
     let found = nearest(spec.dim, &floats("probes")?, &floats("limits")?, &local, 4 * HITS);
-    let hits = (0u32..).zip(&found).flat_map(|(probe, found)| found.iter().map(move |found| (probe, found.0)));
+    let hits =
+        (0u32..).zip(&found).flat_map(|(probe, found)| found.iter().map(move |found| (probe, found.0)));
     let (probes, squares): (Vec<u32>, Vec<f32>) = hits.unzip();
     files.write(Kind::Hits, spread(0, [("probes", list::<U32>(probes)), ("squares", list::<F32>(squares))]))
 }
@@ -154,8 +158,11 @@ pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
 /// For each probe, its distances to the reserve's points nearer than its handover, ascending.
 pub fn read_hits(survey: &Survey, files: &dyn Files) -> Result<Vec<Vec<f64>>> {
     let sections = files.read(Kind::Hits, 0)?;
-    let distances = joined::<F32>(&sections, "squares")?.into_iter().map(|square| f64::from(square).sqrt() / survey.frame.scale);
-    let mut hits = crate::stats::grouped(survey.probes, joined::<U32>(&sections, "probes")?.into_iter().zip(distances));
+    let distances = joined::<F32>(&sections, "squares")?
+        .into_iter()
+        .map(|square| f64::from(square).sqrt() / survey.frame.scale);
+    let mut hits =
+        crate::stats::grouped(survey.probes, joined::<U32>(&sections, "probes")?.into_iter().zip(distances));
     hits.iter_mut().for_each(|hits| hits.sort_by(f64::total_cmp));
     Ok(hits)
 }

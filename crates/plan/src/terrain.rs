@@ -55,13 +55,16 @@ impl Terrain {
             firsts.entry(vector_hash(sample.vector(row))).or_insert((row as u32, 0.0)).1 += 1.0;
         }
         let mass = spec.points as f64 / (sample.len() - survey.probes).max(1) as f64;
-        let moved = |others: f64| (f64::from(spec.shards) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0);
+        let moved =
+            |others: f64| (f64::from(spec.shards) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0);
 
-        let profiles: Vec<Profile> = (0..survey.probes).map(|at| profile(spec, &survey, at, &hits[at])).collect();
+        let profiles: Vec<Profile> =
+            (0..survey.probes).map(|at| profile(spec, &survey, at, &hits[at])).collect();
         let slopes: Vec<Option<f64>> = profiles.iter().map(|profile| slope(profile)).collect();
         let typical = median(slopes.iter().flatten().copied()).unwrap_or(1.0).max(1.0 / (spec.dim as f64));
         let mut probes: Vec<Probe> = Vec::from_iter((0..survey.probes).map(|at| {
-            let slope = slopes[at].map_or(typical, |slope| 0.6 * slope + 0.4 * typical).max(1.0 / spec.dim as f64);
+            let slope =
+                slopes[at].map_or(typical, |slope| 0.6 * slope + 0.4 * typical).max(1.0 / spec.dim as f64);
             Probe {
                 radius: radius(&profiles[at], spec.list_length() as f64, slope),
                 dimension: 1.0 / slope,
@@ -75,16 +78,19 @@ impl Terrain {
         let mut distinct: Vec<(u32, f64)> = firsts.into_values().collect();
         distinct.sort_unstable_by_key(|first| first.0);
         let rows: Vec<u32> = distinct.iter().map(|first| first.0).collect();
-        let sites = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(|(&(_, copies), (radius, search))| {
-            let points = copies * mass * moved(copies - 1.0);
-            let searched = if copies > 1.0 { 1.0 } else { mass };
-            Site { points, seconds: points * costs::home_seconds(spec) + searched * search, radius }
-        });
+        let sites = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
+            |(&(_, copies), (radius, search))| {
+                let points = copies * mass * moved(copies - 1.0);
+                let searched = if copies > 1.0 { 1.0 } else { mass };
+                Site { points, seconds: points * costs::home_seconds(spec) + searched * search, radius }
+            },
+        );
         Self {
             vectors: sample.select(&rows),
             sites: sites.collect(),
             dimension: if slopes.iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
-            repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64 / probes.len().max(1) as f64,
+            repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64
+                / probes.len().max(1) as f64,
             survey,
             probes,
         }
@@ -92,14 +98,16 @@ impl Terrain {
 }
 
 fn profile(spec: &JobSpec, survey: &Survey, probe: usize, hits: &[f64]) -> Profile {
-    let distance = |&row: &u32| squared_distance(survey.sample.vector(probe), survey.sample.vector(row as usize)).sqrt();
+    let distance =
+        |&row: &u32| squared_distance(survey.sample.vector(probe), survey.sample.vector(row as usize)).sqrt();
     let (sampled, mass) = (survey.neighbours[probe].iter().map(distance), survey.pool_mass(spec));
     let (Some(stride), Some(handover)) = (reserve_stride(spec), survey.handover(spec)) else {
         return sampled.map(|distance| (distance, mass)).collect();
     };
     // Inside the handover the sample and the reserve are one larger sample.
     let inner = 1.0 / (1.0 / stride + 1.0 / mass);
-    let sampled = sampled.enumerate().map(|(at, distance)| (distance, if at <= handover { inner } else { mass }));
+    let sampled =
+        sampled.enumerate().map(|(at, distance)| (distance, if at <= handover { inner } else { mass }));
     let mut profile: Profile = hits.iter().map(|&distance| (distance, inner)).chain(sampled).collect();
     profile.sort_by(|a, b| a.0.total_cmp(&b.0));
     profile
@@ -131,8 +139,10 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
         return 0.0;
     }
     // Each of the four observations nearest that rank gives an estimate.
-    let first = logs.partition_point(|near| near.1 < log(rank)).saturating_sub(2).min(logs.len().saturating_sub(4));
-    let estimates: Vec<f64> = logs[first..].iter().take(4).map(|near| near.0 + slope * (log(rank) - near.1)).collect();
+    let first =
+        logs.partition_point(|near| near.1 < log(rank)).saturating_sub(2).min(logs.len().saturating_sub(4));
+    let estimates: Vec<f64> =
+        logs[first..].iter().take(4).map(|near| near.0 + slope * (log(rank) - near.1)).collect();
     exp(estimates.iter().sum::<f64>() / estimates.len() as f64)
 }
 
@@ -143,28 +153,46 @@ fn cost_probes(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &m
         .filter(|&at| profiles[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
         .collect();
     let pool = survey.pool().start..survey.pool().end.min(survey.probes + 4096);
-    let limits: Vec<f32> = wide.iter().map(|&at| (reaches[at as usize] * survey.frame.scale) as f32).map(|reach| reach * reach).collect();
-    let counts = scan::count(spec.dim, &survey.frame.place_rows(&survey.sample, &wide), &limits, &survey.local(pool.clone()));
+    let limits: Vec<f32> = wide
+        .iter()
+        .map(|&at| (reaches[at as usize] * survey.frame.scale) as f32)
+        .map(|reach| reach * reach)
+        .collect();
+    let counts = scan::count(
+        spec.dim,
+        &survey.frame.place_rows(&survey.sample, &wide),
+        &limits,
+        &survey.local(pool.clone()),
+    );
     let mut crowds: Vec<f64> = (profiles.iter().zip(&reaches))
         .map(|(profile, &reach)| profile.iter().take_while(|near| near.0 < reach).map(|near| near.1).sum())
         .collect();
     for (&at, count) in wide.iter().zip(counts) {
-        crowds[at as usize] = crowds[at as usize].max(f64::from(count) * spec.points as f64 / pool.len() as f64);
+        crowds[at as usize] =
+            crowds[at as usize].max(f64::from(count) * spec.points as f64 / pool.len() as f64);
     }
-    probes.iter_mut().zip(crowds).for_each(|(probe, crowd)| probe.search_seconds = costs::search_seconds(spec, crowd));
+    probes
+        .iter_mut()
+        .zip(crowds)
+        .for_each(|(probe, crowd)| probe.search_seconds = costs::search_seconds(spec, crowd));
 }
 
 /// The radius and search time at each of these rows: those of its two nearest probes, if they are near.
 fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64)> {
     let (sample, dim) = (&survey.sample, survey.sample.dim);
-    let searching: Vec<u32> = (0..probes.len() as u32).filter(|&at| probes[at as usize].radius > 0.0).collect();
-    let typical = |value: fn(&Probe) -> f64| median(searching.iter().map(|&at| value(&probes[at as usize]))).unwrap_or(0.0);
+    let searching: Vec<u32> =
+        (0..probes.len() as u32).filter(|&at| probes[at as usize].radius > 0.0).collect();
+    let typical = |value: fn(&Probe) -> f64| {
+        median(searching.iter().map(|&at| value(&probes[at as usize]))).unwrap_or(0.0)
+    };
     let typical = (typical(|probe| probe.radius), typical(|probe| probe.search_seconds));
     if searching.is_empty() {
         return vec![typical; rows.len()];
     }
-    let square = |probe: u32, row: u32| squared_distance(sample.vector(probe as usize), sample.vector(row as usize));
-    let ranges: Vec<f64> = (0..).zip(&survey.neighbours).map(|(at, near)| 3.0 * square(at, near[near.len() - 1])).collect();
+    let square =
+        |probe: u32, row: u32| squared_distance(sample.vector(probe as usize), sample.vector(row as usize));
+    let ranges: Vec<f64> =
+        (0..).zip(&survey.neighbours).map(|(at, near)| 3.0 * square(at, near[near.len() - 1])).collect();
     let pivots = survey.frame.place_rows(sample, &searching);
     let biases = padded(voronoi_biases(dim, &pivots), f32::NEG_INFINITY);
     let local = Columns::from_rows(dim, &survey.frame.place_rows(sample, rows));
@@ -173,7 +201,9 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
         let near = [podium.first, podium.second].map(|at| searching[at as usize]);
         let near = near.map(|at| (square(at, row) <= ranges[at as usize]).then(|| &probes[at as usize]));
         match near {
-            [Some(a), Some(b)] => ((a.radius * b.radius).sqrt(), (a.search_seconds * b.search_seconds).sqrt()),
+            [Some(a), Some(b)] => {
+                ((a.radius * b.radius).sqrt(), (a.search_seconds * b.search_seconds).sqrt())
+            }
             [Some(only), None] | [None, Some(only)] => (only.radius, only.search_seconds),
             [None, None] => typical,
         }

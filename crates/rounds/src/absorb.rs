@@ -4,10 +4,10 @@ use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::Context;
-use crate::columns::malformed;
 use crate::messages::{address, read_notes, read_points, write_queries};
 use crate::rows::settle;
 use crate::state::{Open, Question, open_and_settled};
+use kestrel_task::columns::malformed;
 
 /// Round 3.
 pub fn absorb(context: Context) -> Result<Facts> {

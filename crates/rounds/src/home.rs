@@ -6,12 +6,12 @@ use kestrel_search::{Index, Points};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
-use crate::columns::{U8, joined, list, malformed, spread};
 use crate::lists::Neighbourhoods;
 use crate::messages::{address, read_notes, read_points, write_sketches};
 use crate::rows::settle;
 use crate::state::{Open, Question, open_and_settled, save_index};
 use crate::{Context, repeats};
+use kestrel_task::columns::{U8, joined, list, malformed, spread};
 
 pub fn home(context: Context) -> Result<Facts> {
     let Context { index: region, spec, files } = context;

@@ -4,7 +4,7 @@ use kestrel_task::{Facts, Kind, Result, TaskError};
 use rayon::prelude::*;
 
 use crate::Context;
-use crate::columns::{U64, column, list, spread};
+use kestrel_task::columns::{U64, column, list, spread};
 
 pub fn send(context: Context, ids: &[u64]) -> Result<()> {
     let count = context.spec.id_buckets() as usize;

@@ -15,7 +15,6 @@
 //! Lists are only ever ranked by the contract's distance, computed from points that travelled losslessly.
 
 mod absorb;
-mod columns;
 mod home;
 mod ids;
 mod lists;

@@ -6,7 +6,7 @@ use kestrel_search::Points;
 use kestrel_task::{Result, Section};
 use rayon::prelude::*;
 
-use crate::columns::{F64, U8, U64, batch, batch_items, column, list, malformed};
+use kestrel_task::columns::{F64, U8, U64, batch, batch_items, column, list, malformed};
 
 /// Whole points, and some numbers about them whose meaning depends on the kind of file.
 /// There is always at least one batch, so that notes can travel without points.

@@ -10,8 +10,8 @@ use kestrel_search::Points;
 use kestrel_task::{Facts, Kind, Result};
 
 use crate::Context;
-use crate::columns::{U64, batch, batch_items, column, list, malformed, spread};
 use crate::rows::{Group, group_rows, write_groups};
+use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
 
 pub struct Pile {
     /// The row with the lowest id. That id names the pile in messages.

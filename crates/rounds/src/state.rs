@@ -4,8 +4,8 @@ use kestrel_search::{Index, Lists, Points};
 use kestrel_task::{Kind, Result, Section};
 
 use crate::Context;
-use crate::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread};
 use crate::lists::Neighbourhoods;
+use kestrel_task::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread};
 
 pub fn save_index(context: Context, points: Points, skeleton: Vec<u8>) -> Result<()> {
     let Points { ids, coords, .. } = points;

@@ -1,0 +1,165 @@
+//! Whatever the data, `visits` names every region that holds a point within the radius.
+
+mod support;
+
+use kestrel_plan::Plan;
+use kestrel_search::{Points, squared_distance};
+use proptest::prelude::*;
+use support::{Dice, plan_of};
+
+#[derive(Clone, Copy, Debug)]
+enum Shape {
+    Cloud,
+    Clusters,
+    Lattice,
+    AnyBits,
+    MixedScales,
+}
+
+#[derive(Clone, Debug)]
+struct Data {
+    shape: Shape,
+    dim: usize,
+    count: usize,
+    offset: f64,
+    scale: f64,
+    seed: u64,
+}
+
+fn any_data() -> impl Strategy<Value = Data> {
+    use Shape::*;
+    let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, Lattice, AnyBits, MixedScales]);
+    let dims = prop::sample::select(vec![1, 1, 2, 2, 3, 5, 17, 24, 24, 100, 1024]);
+    let offsets = prop::sample::select(vec![0.0, 0.0, 0.0, 3.0, 1e5, -4e6]);
+    let scales = prop::sample::select(vec![1.0, 1.0, 0.1, 1e-44, 1e-39, 1e-22, 1e19, 1e31, 3e38]);
+    (shapes, dims, 1..300usize, offsets, scales, any::<u64>()).prop_map(
+        |(shape, dim, count, offset, scale, seed)| Data {
+            shape,
+            dim,
+            count: count.min(40_000 / dim),
+            offset,
+            scale,
+            seed,
+        },
+    )
+}
+
+fn generate(data: &Data) -> Points {
+    let mut dice = Dice::new(data.seed);
+    let mut points = Points::with_capacity(data.dim, data.count);
+    for id in 0..data.count as u64 {
+        let mut cluster = Dice::new(data.seed ^ (id % 7 + 1));
+        let size = 10f64.powf(30.0 * cluster.signed());
+        let mut value = |axis: usize| match data.shape {
+            // Few axes matter, so that even in 1,024 dimensions there is something to prune.
+            Shape::Cloud => dice.signed() * if axis < 4 { 1.0 } else { 0.001 },
+            Shape::Clusters => cluster.signed() + 0.02 * dice.signed(),
+            Shape::Lattice => (3.0 * dice.signed()).round(),
+            Shape::AnyBits => dice.signed() * 10f64.powf(45.0 * dice.signed()),
+            Shape::MixedScales => size * dice.signed(),
+        };
+        let finite = |axis| (((data.offset + value(axis)) * data.scale) as f32).clamp(f32::MIN, f32::MAX);
+        points.push(id, &(0..data.dim).map(finite).collect::<Vec<_>>());
+    }
+    points
+}
+
+fn regions_of(plan: &Plan, points: &Points) -> Vec<u32> {
+    plan.assign(points).iter().map(|&cell| plan.region_of(cell)).collect()
+}
+
+/// Adds pairs of points that lie as close together as float32 allows, on either side of a boundary.
+/// There, rounding decides which is where.
+fn straddle(plan: &Plan, points: &mut Points) {
+    let region = |vector: &[f32]| {
+        regions_of(plan, &Points { dim: vector.len(), ids: vec![0], coords: vector.to_vec() })
+    };
+    for row in 1..points.len().min(25) {
+        let (mut near, mut far) = (points.vector(row - 1).to_vec(), points.vector(row).to_vec());
+        let home = region(&near);
+        for _ in 0..40 {
+            let middle: Vec<f32> = near.iter().zip(&far).map(|(&a, &b)| a.midpoint(b)).collect();
+            let side = if region(&middle) == home { &mut near } else { &mut far };
+            *side = middle;
+        }
+        points.push(0, &near);
+        points.push(0, &far);
+    }
+}
+
+/// Asks with a radius that just touches each other region, and with no limit at all.
+fn check_visits(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
+    let homes = regions_of(plan, points);
+    for (row, &home) in homes.iter().enumerate() {
+        let mut nearest = vec![f64::INFINITY; plan.regions() as usize];
+        for (other, &region) in
+            homes.iter().enumerate().filter(|(_, region)| !plan.tile_group(home).contains(region))
+        {
+            let square = squared_distance(points.vector(row), points.vector(other));
+            nearest[region as usize] = nearest[region as usize].min(square);
+        }
+        let visits = plan.visits(home, &points.select(&vec![row as u32; nearest.len()]), &nearest);
+        for (ask, &limit) in (0..).zip(&nearest) {
+            for (region, &square) in
+                (0..).zip(&nearest).filter(|(_, square)| square.is_finite() && **square <= limit)
+            {
+                let visit = visits.iter().find(|visit| (visit.row, visit.region) == (ask, region));
+                prop_assert!(visit.is_some(), "row {row} misses region {region} at {square:e} of {limit:e}");
+                let bound = f64::from(visit.unwrap().bound);
+                prop_assert!(
+                    bound * bound <= square,
+                    "row {row}: {bound:e} is no bound on {:e}",
+                    square.sqrt()
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { max_shrink_iters: 0, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn no_region_within_the_radius_is_missed(data in any_data(), regions in 1..40u32) {
+        let mut points = generate(&data);
+        let plan = plan_of(&points, 3, regions).plan;
+        prop_assert_eq!(plan.regions(), regions);
+        straddle(&plan, &mut points);
+        check_visits(&plan, &points)?;
+    }
+
+    #[test]
+    fn bounds_hold_for_points_unlike_the_sample(planned in any_data(), actual in any_data(), regions in 2..20u32) {
+        let mut points = generate(&planned);
+        let plan = plan_of(&points, 3, regions).plan;
+        let strangers = generate(&Data { dim: planned.dim, count: planned.count.min(60), ..actual });
+        points = Points { dim: planned.dim, ids: [strangers.ids, points.ids].concat(), coords: [strangers.coords, points.coords].concat() };
+        straddle(&plan, &mut points);
+        check_visits(&plan, &points)?;
+    }
+
+    #[test]
+    fn a_cell_depends_on_the_vector_alone(data in any_data(), regions in 2..40u32) {
+        let mut points = generate(&data);
+        let plan = plan_of(&points, 3, regions).plan;
+        straddle(&plan, &mut points);
+        let mut cells = plan.assign(&points);
+        cells.reverse();
+        let mut mirrored = points.select(&(0..points.len() as u32).rev().collect::<Vec<_>>());
+        mirrored.coords.iter_mut().filter(|value| **value == 0.0).for_each(|zero| *zero = -*zero);
+        prop_assert_eq!(plan.assign(&mirrored), cells);
+    }
+}
+
+#[test]
+fn a_negative_radius_skips_its_row_and_an_infinite_one_visits_everything() {
+    let points =
+        generate(&Data { shape: Shape::Cloud, dim: 3, count: 2000, offset: 0.0, scale: 1.0, seed: 1 });
+    let plan = plan_of(&points, 3, 8).plan;
+    let home = regions_of(&plan, &points)[0];
+    let visits = plan.visits(home, &points.select(&[0, 0, 0]), &[-1.0, 0.0, f64::INFINITY]);
+    let expected: Vec<(u32, u32)> =
+        (0..8).filter(|&region| region != home).map(|region| (2, region)).collect();
+    assert_eq!(visits.iter().map(|visit| (visit.row, visit.region)).collect::<Vec<_>>(), expected);
+}

@@ -1,0 +1,136 @@
+//! Round 0 on files in memory.
+
+// Each test and example uses a part of this.
+#![allow(dead_code)]
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use arrow_array::RecordBatch;
+use kestrel_plan::Plan;
+use kestrel_search::Points;
+use kestrel_task::{Files, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, TaskId, Width};
+use rayon::prelude::*;
+
+pub type Shelf = BTreeMap<(Kind, u32), Vec<(u32, RecordBatch)>>;
+
+struct Task<'a> {
+    id: TaskId,
+    shelf: &'a Mutex<Shelf>,
+    shard: &'a (dyn Fn(u32) -> Points + Sync),
+}
+
+impl Files for Task<'_> {
+    fn shard(&self) -> Result<Points> {
+        Ok((self.shard)(self.id.index))
+    }
+
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        let own = self.id.stage.spec().inputs.contains(&Input::Own(kind));
+        let (first, last) = if own { (self.id.index, self.id.index) } else { (0, u32::MAX) };
+        let shelf = self.shelf.lock().unwrap();
+        let sections = shelf.range((kind, first)..=(kind, last)).flat_map(|(&(_, from), sections)| {
+            let wanted = sections.iter().filter(|section| section.0 == key);
+            wanted.map(move |section| Section { from, batch: section.1.clone() })
+        });
+        Ok(sections.collect())
+    }
+
+    fn wants(&self, _: Kind) -> bool {
+        true
+    }
+
+    fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()> {
+        self.shelf.lock().unwrap().insert((kind, self.id.index), sections);
+        Ok(())
+    }
+
+    fn create(&self, _: Kind) -> Result<Box<dyn Write + Send + '_>> {
+        unreachable!("round 0 writes no results")
+    }
+
+    fn cancelled(&self) -> bool {
+        false
+    }
+}
+
+pub struct Planned {
+    pub plan: Plan,
+    pub summary: PlanSummary,
+    pub files: Shelf,
+    /// The wall time of each stage.
+    pub seconds: Vec<(Stage, f64)>,
+}
+
+pub fn run_round_zero(spec: &JobSpec, shard: &(dyn Fn(u32) -> Points + Sync)) -> Planned {
+    let shelf = Mutex::new(Shelf::new());
+    let task = |stage, index| Task { id: TaskId { stage, index }, shelf: &shelf, shard };
+    let (mut summary, mut seconds) = (None, Vec::new());
+    for &stage in Stage::ALL.iter().filter(|stage| stage.spec().round == 0) {
+        let has = |kind, index| shelf.lock().unwrap().contains_key(&(kind, index));
+        let width = if stage.spec().width == Width::Shards { spec.shards } else { 1 };
+        let busy: Vec<u32> =
+            (0..width).filter(|&at| stage.spec().idle_without.is_none_or(|kind| has(kind, at))).collect();
+        let start = Instant::now();
+        let run = |&index: &u32| {
+            kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index)).unwrap().plan
+        };
+        summary = busy.par_iter().filter_map(run).collect::<Vec<_>>().pop();
+        seconds.push((stage, start.elapsed().as_secs_f64()));
+    }
+    let plan = Plan::read(&task(Stage::Route, 0)).unwrap();
+    Planned { plan, summary: summary.unwrap(), files: shelf.into_inner().unwrap(), seconds }
+}
+
+/// A job on a cluster of one-core nodes of 4 GiB, with default options.
+pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpec {
+    JobSpec {
+        k: 20,
+        dim,
+        points,
+        shards,
+        regions: None,
+        max_replication: Some(2.0),
+        deadline_seconds: None,
+        workers,
+        worker_threads: 1,
+        worker_memory_bytes: 4 << 30,
+        worker_disk_bytes: None,
+        explain: false,
+    }
+}
+
+/// Plans these points, cut into `spec.shards` equal shards.
+pub fn plan_job(spec: &JobSpec, points: &Points) -> Planned {
+    let edge = |shard: u32| (points.len() as u64 * u64::from(shard) / u64::from(spec.shards)) as u32;
+    run_round_zero(spec, &|shard| points.select(&(edge(shard)..edge(shard + 1)).collect::<Vec<_>>()))
+}
+
+pub fn plan_of(points: &Points, k: usize, regions: u32) -> Planned {
+    plan_job(
+        &JobSpec { k, regions: Some(regions), ..cluster_job(points.dim, points.len() as u64, 3, 4) },
+        points,
+    )
+}
+
+/// Seeded random numbers.
+pub struct Dice(u64);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(seed)
+    }
+
+    /// Uniform in [-1, 1).
+    pub fn signed(&mut self) -> f64 {
+        self.0 = xxhash_rust::xxh3::xxh3_64(&self.0.to_le_bytes());
+        (self.0 as i64 >> 11) as f64 / (1u64 << 52) as f64
+    }
+
+    /// Nearly normal, with a standard deviation of 1.
+    pub fn normal(&mut self) -> f64 {
+        self.signed() + self.signed() + self.signed()
+    }
+}
