@@ -81,6 +81,7 @@ impl Job {
             worker_threads: 1,
             worker_memory_bytes: 1 << 32,
             worker_disk_bytes: None,
+            explain: false,
         };
         let mut job = Self { points, spec, disk: Disk::new(), facts: BTreeMap::new() };
         for &stage in Stage::ALL {

@@ -69,6 +69,7 @@ pub fn run(
         worker_threads: options.threads as u32,
         worker_memory_bytes: budget.task_bytes,
         worker_disk_bytes: options.disk_bytes,
+        explain: false,
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).stack_size(STACK_BYTES).build();
     let pool = pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))?;
