@@ -18,6 +18,8 @@ COMMANDS = [
     # One module of this package on each line, in the order of the help text.
     "knn",
     "jobs",
+    "cluster",
+    "status",
 ]
 
 EXIT_USAGE = 2

@@ -75,6 +75,8 @@ class Settings:
     id: str
     #: The folder of credentials. Like every path, it may be relative to the file.
     secrets: str = "secrets"
+    #: Where each host keeps its pids and sockets. Its path must be short.
+    run_dir: str = "/tmp"
     #: Encrypts Ray, which only a cluster on loopback should go without. Flight and etcd always do.
     ray_tls: bool = True
     #: Pins each node to its cores, and kills a worker that outgrows its node's memory.

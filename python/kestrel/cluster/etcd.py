@@ -12,7 +12,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from kestrel import _native
 from kestrel.cluster.config import Config
@@ -190,9 +190,9 @@ def connect(config: Config, patience: float = 10.0) -> Etcd:
     """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts."""
     secrets = config.secrets
     if secrets.read_only:
-        from kestrel.cluster.gateway import GatewayClient
+        from kestrel.cluster.gateway import Gateway
 
-        return Etcd(GatewayClient(config), config.settings.id, patience)
+        return Gateway(config, patience)
     if urls := config.settings.etcd_endpoints:
         secure = urls[0].startswith("https:")
         tls = tuple(secrets.read(f"etcd-{part}.pem") for part in ("ca", "cert", "key")) if secure else None
@@ -286,7 +286,7 @@ class Session:
         with contextlib.suppress(Unavailable):  # It will expire by itself.
             self.etcd.revoke(self.id)
 
-    def __enter__(self) -> Session:
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

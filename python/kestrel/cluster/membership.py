@@ -10,6 +10,8 @@ from kestrel.cluster.etcd import Entry, Etcd, Mirror
 PREFIX = "members/"
 NODES = PREFIX + "nodes/"
 WORKERS = PREFIX + "workers/"
+#: Held by the host that runs the head of Ray.
+HEAD_KEY = "ray/head"
 
 
 class Member(NamedTuple):
@@ -21,6 +23,8 @@ class Member(NamedTuple):
     dir: str
     cores: int
     memory: int
+    #: The path of the cluster file on its host.
+    config: str
     #: The revision at which it joined, which changes each time that it comes back.
     incarnation: int
     #: The name of its warm actor in Ray, never used twice. Empty while it has none.
@@ -68,6 +72,10 @@ class Membership:
         if assembled[0] is not entries:
             assembled = self._assembled = entries, assemble(entries.values())
         return assembled[1]
+
+    @property
+    def revision(self) -> int:
+        return self._mirror.revision
 
     def wait(self, ready: Callable[[dict[str, Member]], object], timeout: float | None = None):
         return self._mirror.wait(lambda _: ready(self.members()), timeout)

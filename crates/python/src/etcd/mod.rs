@@ -150,12 +150,12 @@ impl EtcdClient {
         Ok(Watch { members: self.0.clone(), route, stream: Mutex::new(stream) })
     }
 
-    /// Id, peer address, whether it has ever started, and whether it is a learner, for each member.
-    fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool, bool)>> {
+    /// Id, peer address, and whether it is a learner, for each member.
+    fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool)>> {
         let list = self.send(py, |mut client| async move { client.member_list().await })?;
         let members = list.members().iter();
         Ok(members
-            .map(|m| (m.id(), m.peer_urls().concat(), !m.client_urls().is_empty(), m.is_learner()))
+            .map(|m| (m.id(), m.peer_urls().concat(), m.is_learner()))
             .collect())
     }
 

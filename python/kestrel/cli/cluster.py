@@ -1,0 +1,146 @@
+"""Starting and stopping machines: `up`, `down`, `init`, `host` and `node`."""
+
+import argparse
+import os
+from pathlib import Path
+
+from kestrel.cli.arguments import add_cluster_option, size
+from kestrel.errors import ConflictError, InputError
+
+DEFAULT_NODES = 3
+DEFAULT_MEMORY = 4 << 30
+
+
+def register(commands) -> None:
+    up = commands.add_parser("up", help="start a cluster on this machine, or whatever of it has stopped")
+    up.add_argument("dir", metavar="DIR", type=Path, help="holds its settings, data and logs")
+    up.add_argument("--nodes", type=_count, metavar="N", help=f"(default: as before, or {DEFAULT_NODES})")
+    up.add_argument("--hosts", type=_count, metavar="H", help="simulated hosts (default: one for each node)")
+    up.add_argument("--only", action="append", default=[], metavar="NODE", help="restart just this node")
+    _add_layout_options(up, "an equal share, not enforced")
+    up.set_defaults(run=_up)
+
+    down = commands.add_parser("down", help="stop what `up` started, and keep its data")
+    down.add_argument("dir", metavar="DIR", type=Path)
+    down.set_defaults(run=_down)
+
+    init = commands.add_parser(
+        "init", help="write the settings and secrets of a cluster of separate machines"
+    )
+    add = init.add_argument
+    add("dir", metavar="DIR", type=Path, help="where to write them; copy it to every machine")
+    add("--host", nargs="+", action="extend", required=True, metavar="[NAME=]ADDRESS", help="the machines")
+    add("--nodes-per-host", type=_count, default=1, metavar="N", help="(default: %(default)s)")
+    add("--data-dir", type=Path, default="/var/lib/kestrel", metavar="PATH", help="(default: %(default)s)")
+    add("--port", type=_count, default=7400, help="the first port on each machine (default: %(default)s)")
+    _add_layout_options(init, "1, not enforced")
+    init.set_defaults(run=_init)
+
+    host = commands.add_parser("host", help="run one machine of a cluster, with all of its nodes")
+    host.add_argument("--name", help="(default: the host whose address is this machine's)")
+    host.add_argument("--no-nodes", action="store_true", help="leave the nodes to `kestrel node`")
+    host.add_argument("--linger", action="store_true", help="with --no-nodes: stay after the last one leaves")
+    add_cluster_option(host)
+    host.set_defaults(run=_host)
+
+    node = commands.add_parser("node", help="run one node of a cluster")
+    node.add_argument(
+        "--name", required=True, help="as in the cluster file, which gives its address and folder"
+    )
+    add_cluster_option(node)
+    node.set_defaults(run=_node)
+
+
+def _count(text: str) -> int:
+    if not text.isdecimal() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"{text!r} is not a whole number from 1 up")
+    return int(text)
+
+
+def _add_layout_options(parser: argparse.ArgumentParser, default_cores: str) -> None:
+    add = parser.add_argument_group("a new cluster").add_argument
+    add("--cores", type=_count, metavar="C", help=f"hold each node to this many (default: {default_cores})")
+    add(
+        "--memory",
+        type=size,
+        metavar="SIZE",
+        help="and its worker to this much (default: 4GiB, not enforced)",
+    )
+    add("--etcd", metavar="URL,...", help="use your own etcd instead of starting one")
+    add("--ray", metavar="ADDRESS", help="use your own Ray instead of starting one")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="any setting of cluster.toml")
+
+
+def _layout(arguments: argparse.Namespace, cores: int):
+    """The size of each node, and the settings that differ from their defaults."""
+    from kestrel.cluster.layout import NodeSize, parse_settings
+
+    settings = {
+        "confine": bool(arguments.cores or arguments.memory),
+        "etcd_endpoints": arguments.etcd.split(",") if arguments.etcd else [],
+        "ray_address": arguments.ray or "",
+    }
+    node_size = NodeSize(arguments.cores or cores, arguments.memory or DEFAULT_MEMORY)
+    return node_size, settings | parse_settings(arguments.set)
+
+
+def _up(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import layout, local
+    from kestrel.cluster.config import Config
+
+    if (arguments.dir / "cluster.toml").exists():
+        config = Config.load(arguments.dir)
+        nodes, hosts = len(config.nodes), len(config.hosts)
+        if (arguments.nodes or nodes, arguments.hosts or hosts) != (nodes, hosts):
+            remedy = "leave out --nodes and --hosts, or choose another folder"
+            raise ConflictError(
+                f"{arguments.dir} holds a cluster of {nodes} nodes on {hosts} hosts: {remedy}"
+            )
+    else:
+        nodes = arguments.nodes or arguments.hosts or DEFAULT_NODES
+        node_size, settings = _layout(arguments, max(1, len(os.sched_getaffinity(0)) // nodes))
+        config = layout.for_this_machine(arguments.dir, nodes, arguments.hosts or nodes, node_size, settings)
+    local.up(config, arguments.only)
+    print(f"Up: {len(arguments.only or config.nodes)} of {len(config.nodes)} nodes. To use them:")
+    print(f"  export KESTREL_CLUSTER={config.path}")
+    if len(config.hosts) == 1:
+        print("With one host nothing can be stored twice, so ingest will refuse. Use --hosts 2 or more.")
+
+
+def _down(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import local
+    from kestrel.cluster.config import Config
+
+    local.down(Config.load(arguments.dir))
+
+
+def _init(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import layout
+
+    addresses = {text.partition("=")[0]: text.rpartition("=")[2] for text in arguments.host}
+    if len(addresses) < len(arguments.host):
+        raise InputError("a host is named twice in --host: give each a name of its own")
+    node_size, settings = _layout(arguments, cores=1)
+    machines = layout.Machines(
+        addresses, arguments.nodes_per_host, arguments.port, arguments.data_dir.absolute()
+    )
+    config = layout.for_machines(arguments.dir, machines, node_size, settings)
+    last_port = max(host.worker_ports[1] for host in config.hosts.values())
+    print(f"Wrote {config.path}: {len(config.nodes)} nodes, on ports {arguments.port} to {last_port}.")
+    print(f"Copy {config.path.parent} to every machine, and run there: kestrel host --cluster {config.path}")
+    print(f"Give those who may only read {config.path.parent / 'read-only'} alone.")
+
+
+def _host(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.config import Config
+    from kestrel.cluster.keeper import Keeper, this_host
+
+    config = Config.load(arguments.cluster)
+    Keeper(config, arguments.name or this_host(config), not arguments.no_nodes, arguments.linger).run()
+
+
+def _node(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.config import Config
+    from kestrel.node import NodeProcess
+
+    NodeProcess(Config.load(arguments.cluster), arguments.name).run()

@@ -1,0 +1,88 @@
+"""`kestrel status`: the machines, the jobs, and the files that are short of a copy."""
+
+import argparse
+import json
+
+from kestrel.cli.arguments import add_cluster_option
+
+#: In a larger cluster, the table has only the nodes that need attention.
+NODE_ROWS_MAX = 32
+FINISHED_JOBS_MAX = 5
+
+
+def register(commands) -> None:
+    parser = commands.add_parser("status", help="show the nodes, the jobs, and files short of a copy")
+    parser.add_argument("--json", action="store_true", help="for scripts, with every detail")
+    add_cluster_option(parser)
+    parser.set_defaults(run=_run)
+
+
+def _run(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import etcd, membership, status
+    from kestrel.cluster.config import Config
+    from kestrel.data.health import short_of_copies
+    from kestrel.jobs.records import overview
+
+    config = Config.load(arguments.cluster)
+    client = etcd.connect(config, patience=3)
+    members = membership.members(client)
+    state = status.describe(config, client, members)
+    short = short_of_copies(client, members)
+    state |= {
+        "short_of_copies": len(short),
+        "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
+        "jobs": overview(client),
+    }
+    print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
+
+
+def _lines(state: dict):
+    nodes = state["nodes"]
+    up, workers = (
+        sum(node["state"] == "up" for node in nodes),
+        sum(bool(node["worker_pid"]) for node in nodes),
+    )
+    yield f"nodes   {up} of {len(nodes)} up, {workers} with a worker"
+    if state["etcd"]:
+        roles = {(True, True): " (leader)", (True, False): ""}
+        seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])
+        yield f"etcd    {', '.join(seats)}"
+    yield f"ray     {'head on ' + state['ray']['head'] if state['ray']['head'] else 'electing a head'}"
+    short = state["short_of_copies"]
+    yield f"files   {f'{short:,} short of a copy' if short else 'every one is on two hosts'}"
+    for owner in state["without_a_live_copy"]:
+        yield f"        part of {owner} is on no host that is up"
+
+    if shown := [node for node in nodes if len(nodes) <= NODE_ROWS_MAX or not node["worker_pid"]]:
+        yield ""
+        columns = ("name", "host", "state", "pid", "worker_pid", "address")
+        rows = [
+            [name.upper() for name in columns],
+            *([str(n[name] or "-") for name in columns] for n in shown),
+        ]
+        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+        yield from ("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows)
+
+    active = [job for job in state["jobs"] if job["state"] in ("queued", "running")]
+    finished = [job for job in state["jobs"] if job not in active][-FINISHED_JOBS_MAX:]
+    if state["jobs"]:
+        yield ""
+    for job in finished + active:
+        yield from _job_lines(job)
+
+
+def _job_lines(job: dict):
+    parts = [job["state"]]
+    if job["state"] == "running":
+        parts += [f"round {job['round']} of 4", f"{job['progress']:.0%} done"]
+        if job["seconds_left"] is not None:
+            parts.append(f"about {job['seconds_left']:.0f} s left")
+        parts.append(f"coordinated by {job['coordinator']}")
+    elif job["state"] == "committed":
+        parts[0] += f" in {job['seconds']:.1f} s"
+    if job["replication"] is not None:
+        parts.append(f"replication {job['replication']:.2f}{' so far' * (job['state'] == 'running')}")
+    yield f"job {job['id']} on {job['dataset']}: {', '.join(parts)}"
+    if job["slowest_nodes"]:
+        yield f"    slowest: {', '.join(map(str, job['slowest_nodes']))}"
+    yield from (f"    {job[note]}" for note in ("warning", "stalled", "error") if job[note])

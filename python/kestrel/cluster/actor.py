@@ -1,0 +1,85 @@
+"""A node's worker: the Ray actor that runs its tasks. It lives and dies with the node."""
+
+from __future__ import annotations
+
+import contextlib
+import importlib
+import logging
+import os
+import threading
+
+import ray
+
+from kestrel import _native
+from kestrel.cluster.config import Config
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Created, Modified, Put, Session, connect
+from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
+from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any
+from kestrel.errors import ConflictError
+
+log = logging.getLogger(__name__)
+
+#: Its `serve_in_worker(context)` starts the services above this package. By name, as imports run one way.
+SERVICES_MODULE = "kestrel.node"
+#: The scheduler sends about two tasks at a time. The rest is room for cancelled ones to wind down.
+CALLS_MAX = 4
+
+
+@ray.remote(
+    num_cpus=0, max_concurrency=CALLS_MAX, concurrency_groups={"control": 1}, enable_task_events=False
+)
+class NodeWorker:
+    def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
+        """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
+        config = Config.load(config_path)
+        node, etcd = config.node(node_name), connect(config)
+        site = Site(config, node.host)
+        key = WORKERS + node.name
+        leader, rival = site.find(node.name), etcd.get(key, fast=True)
+        if not leader or (rival and rival.value["incarnation"] == incarnation):
+            raise ConflictError(f"{node.name} has stopped, or has a worker")
+
+        # Only a raylet in the node's own session can do this. In any other, the tether alone ties them.
+        with contextlib.suppress(PermissionError):
+            os.setpgid(0, leader.pid)
+        confine(config, node.name)
+        with site.open_log(f"{node.name}.worker") as file:
+            os.dup2(file.fileno(), 2)
+        log_to_stderr()
+        client = config.store_client()
+        self._worker = _native.Worker(str(node.dir), node=node.name, client=client, threads=node.cores)
+        services = importlib.import_module(SERVICES_MODULE)
+
+        session = Session(etcd, config.settings.lease_seconds)
+        site.kill(f"{node.name}.worker")
+        site.record(f"{node.name}.worker", os.getpid(), lease=session.id)
+        threading.Thread(target=_tether, args=(leader, session), name="tether", daemon=True).start()
+        current = [Created(NODES + node.name, incarnation), Created(HEAD_KEY, epoch)]
+        record = {"actor": actor_name, "pid": os.getpid(), "incarnation": incarnation, "epoch": epoch}
+        joined = etcd.txn(
+            [*current, Modified(key, rival.modified if rival else 0)], [Put(key, record, session.id)]
+        )
+        if not joined.succeeded:
+            raise ConflictError(f"{node.name} or the head of Ray has changed meanwhile")
+        services.serve_in_worker(Context(config, node, etcd, session))
+        return joined.revision
+
+    def run(self, assignment: str) -> str:
+        """Runs one task, from its assignment to its receipt, both in JSON."""
+        return self._worker.run(assignment)
+
+    @ray.method(concurrency_group="control")
+    def cancel(self, folder: str, attempt: int | None = None) -> None:
+        self._worker.cancel(folder, attempt)
+
+
+def _tether(node: Process, session: Session) -> None:
+    """Ends the worker when its node, its raylet or its lease goes. The placer will start a fresh one."""
+    raylet = Process.of(os.getppid())
+    while not wait_for_any([node, raylet], 0.25) and not session.lost:
+        pass
+    log.warning(
+        "ending, because %s", "the lease has expired" if session.lost else "the node or raylet has ended"
+    )
+    os._exit(1)

@@ -1,0 +1,251 @@
+"""Keeps this host's seat in etcd: founds the cluster, rejoins it, or stands by to replace a lost member.
+
+While the others have a quorum, a member never restarts on its own disk, which might be old. It is removed,
+comes back empty as a learner, and votes once it has caught up. `quorum` covers the other case.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from kestrel.cluster import web
+from kestrel.cluster.config import Config, Host, write_durably
+from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
+from kestrel.cluster.etcd import Get, connect_to
+from kestrel.cluster.etcd_seats import Seat, peer_url, seats
+from kestrel.cluster.processes import Process, Site
+from kestrel.cluster.quorum import VOTERS, Mark, Start, decide
+from kestrel.errors import KestrelError
+
+log = logging.getLogger(__name__)
+
+MARK_PATH = "/etcd-mark"
+#: Without a quorum, how long a majority waits for the mark of a voter that does not answer.
+ABSENT_VOTER_SECONDS = 5
+#: How long a seat is left for the member that vacated it, or for a learner that is silent.
+VACANCY_SECONDS = 5
+SERVER_FLAGS = (
+    "--logger=zap",
+    "--log-level=warn",
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    "--enable-grpc-gateway=false",
+    # A member that returns from a partition does not unseat the leader.
+    "--pre-vote",
+    # It would refuse changes for 5 s after any start. Adding a learner cannot cost the quorum.
+    "--strict-reconfig-check=false",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=10m",
+    f"--quota-backend-bytes={8 << 30}",
+    "--snapshot-count=10000",
+)
+
+
+def find_binary(config: Config) -> str:
+    if binary := shutil.which(config.settings.etcd_binary):
+        return binary
+    remedy = f"install Debian's etcd-server, or set etcd_binary in {config.path}"
+    raise ConfigError(f"cannot find {config.settings.etcd_binary}: {remedy}")
+
+
+class EtcdMember:
+    def __init__(self, site: Site, stop: threading.Event) -> None:
+        self._site, self._config, self._me, self._stop = site, site.config, site.host.name, stop
+        self._binary = find_binary(self._config)
+        self._hosts = [host.name for host in self._config.control_hosts]
+        self._folder = site.host.dir / "etcd"
+        self._others = connect_to(self._config, [h for h in self._hosts if h != self._me] or self._hosts, 0)
+        self._each = {host: connect_to(self._config, [host], 0) for host in self._hosts}
+        self._since: dict[object, float] = {}
+        self._witnessed = Mark()
+        self._served = False
+
+    def mark(self) -> Mark:
+        try:
+            revision, voters, has_data = json.loads((self._folder / "mark.json").read_text())
+        except (OSError, ValueError):
+            return Mark()
+        has_data = has_data and (self._folder / "data" / "member" / "wal").is_dir()
+        return Mark(revision, tuple(voters), has_data, self._site.find("etcd") is not None, self._served)
+
+    def _save_mark(self, revision: int, voters: tuple[str, ...], has_data: bool) -> None:
+        if self.mark()[:3] != (revision, voters, has_data):
+            self._folder.mkdir(parents=True, exist_ok=True)
+            write_durably(self._folder / "mark.json", json.dumps([revision, voters, has_data]))
+
+    def update_mark(self, catch_up: bool = False) -> bool:
+        """False if this host's member is not a voter with a leader."""
+        own = self._each[self._me]
+        try:
+            if catch_up:
+                own.get("identity")
+            voters = tuple(sorted(seat.host for seat in seats(self._config, own) if not seat.learner))
+        except Unavailable:
+            return False
+        if (status := own.client.status(1.0)) and self._me in voters:
+            self._served = True
+            self._save_mark(status[2], voters, has_data=True)
+            return True
+        return False
+
+    def step(self) -> None:
+        """Does the next thing. Call it for as long as the host runs."""
+        if process := self._site.find("etcd"):
+            self._since.clear()
+            self._tend(process)
+            return
+        self._served = False
+        marks = self._gather_marks()
+        # A member that is waiting for its first quorum answers nobody, so asking it would only cost time.
+        if len(marks) < len(self._hosts) or any(mark.served for mark in marks.values()):
+            try:
+                # Through the log, so that success proves a quorum and the seats read next are current.
+                revision = self._others.txn(then=[Get("identity")]).revision
+                seated = seats(self._config, self._others)
+            except Unavailable:
+                marks = self._gather_marks()
+            else:
+                self._since.pop("no quorum", None)
+                self._join(seated, revision)
+                return
+        self._start_without_quorum(marks)
+
+    def _lasted(self, condition: object, seconds: float) -> bool:
+        return time.monotonic() - self._since.setdefault(condition, time.monotonic()) >= seconds
+
+    def _gather_marks(self) -> dict[str, Mark]:
+        def ask(host: Host) -> tuple[str, Mark | None]:
+            try:
+                revision, voters, *flags = json.loads(
+                    web.fetch(self._config, (host.ip, host.port), MARK_PATH)
+                )
+            except KestrelError:
+                return host.name, None
+            return host.name, Mark(revision, tuple(voters), *flags)
+
+        with ThreadPoolExecutor(len(self._hosts)) as pool:
+            marks = {
+                name: mark for name, mark in pool.map(ask, self._config.control_hosts) if mark is not None
+            }
+        return marks | {self._me: self.mark()}
+
+    def _decide(self, marks: dict[str, Mark]) -> Start:
+        return decide(self._me, marks, self._hosts, self._lasted("no quorum", ABSENT_VOTER_SECONDS))
+
+    def _start_without_quorum(self, marks: dict[str, Mark]) -> None:
+        self._since = {"no quorum": self._since.get("no quorum", time.monotonic())}
+        start = self._decide(marks)
+        if start is Start.FOUND:
+            self._start(start.value, self._hosts[:VOTERS], "--initial-cluster-state=new")
+        elif start is Start.RESUME:
+            self._start(start.value, [self._me], "--initial-cluster-state=existing")
+        elif start is Start.ALONE:
+            self._start(start.value, [self._me], "--force-new-cluster")
+        elif self._lasted("no quorum", ABSENT_VOTER_SECONDS):
+            log.warning("etcd has no quorum: waiting for the hosts that hold its newest data")
+            self._stop.wait(0.5)
+
+    def _join(self, seated: list[Seat], revision: int) -> None:
+        others = self._others
+        if mine := next((seat for seat in seated if seat.host == self._me), None):
+            # If the quorum is lost halfway, this disk may still vote, but it ranks last.
+            mark = self.mark()
+            self._save_mark(0, mark.voters, mark.has_data)
+            log.info("leaving etcd, to rejoin it empty")
+            others.call(others.client.remove, mine.id)
+            self._since = {"vacancy": -VACANCY_SECONDS}
+            return
+        if (self._folder / "data").exists():
+            self._save_mark(0, (), has_data=False)
+            shutil.rmtree(self._folder / "data")
+        voters = tuple(sorted(seat.host for seat in seated if not seat.learner))
+        if len(seated) >= VOTERS or len(voters) < len(seated):
+            self._stand_by(seated, Mark(revision, voters))
+        elif self._me in self._hosts[:VOTERS] or self._lasted("vacancy", VACANCY_SECONDS):
+            others.call(others.client.add_learner, peer_url(self._site.host))
+            self._start("rejoin", [*voters, self._me], "--initial-cluster-state=existing")
+
+    def _stand_by(self, seated: list[Seat], seen: Mark) -> None:
+        """Unseats a member that has long been silent, but only while all the others are well."""
+        # The mark lags a step, so that it is never ahead of the members' own for want of time.
+        self._save_mark(*self._witnessed[:3])
+        self._witnessed = seen
+        silent = [seat for seat in seated if not self._follows_a_leader(seat.host)]
+        self._since = {key: since for key, since in self._since.items() if key in silent}
+        if len(silent) == 1:
+            (seat,) = silent
+            if self._lasted(
+                seat, VACANCY_SECONDS if seat.learner else self._config.settings.etcd_replace_seconds
+            ):
+                log.warning("replacing the etcd member on %s, which has been silent too long", seat.host)
+                self._others.call(self._others.client.remove, seat.id)
+                self._since = {"vacancy": -VACANCY_SECONDS}
+                return
+        self._stop.wait(1.5)
+
+    def _follows_a_leader(self, host: str) -> bool:
+        status = self._each[host].client.status(1.0) if host in self._each else None
+        return bool(status and status[1])
+
+    def _start(self, why: str, members: list[str], *flags: str) -> None:
+        log.info("starting etcd (%s)", why)
+        host, hosts = self._site.host, self._config.hosts
+        authority, certificate, key = self._site.certificate_files("etcd")
+        client_url = f"https://{host.ip}:{host.etcd_port}"
+        options = {
+            "name": self._me,
+            "data-dir": self._folder / "data",
+            "listen-client-urls": client_url,
+            "advertise-client-urls": client_url,
+            "listen-peer-urls": peer_url(host),
+            "initial-advertise-peer-urls": peer_url(host),
+            "initial-cluster": ",".join(f"{name}={peer_url(hosts[name])}" for name in members),
+            "initial-cluster-token": self._config.settings.id,
+        }
+        for side in ("", "peer-"):
+            options |= {
+                f"{side}trusted-ca-file": authority,
+                f"{side}cert-file": certificate,
+                f"{side}key-file": key,
+            }
+        command = [
+            self._binary,
+            *SERVER_FLAGS,
+            *flags,
+            *(f"--{name}={value}" for name, value in options.items()),
+        ]
+        self._folder.mkdir(parents=True, exist_ok=True)
+        if not self._stop.is_set():
+            self._site.start("etcd", command, {"GOMAXPROCS": "4"})
+
+    def _tend(self, process: Process) -> None:
+        """Keeps the mark up to date while etcd runs, and promotes it if it is a learner."""
+        started, pause = time.monotonic(), 0.05
+        while not self._stop.is_set() and not process.wait(pause):
+            with contextlib.suppress(Unavailable, Rejected, OSError):
+                if self.update_mark():
+                    pause = 0.4
+                else:
+                    self._tend_outside_quorum(process)
+        if not self._stop.is_set():
+            log.warning("etcd has stopped; see %s", self._site.log_path("etcd"))
+            self._stop.wait(max(0.0, started + 1 - time.monotonic()))
+
+    def _tend_outside_quorum(self, process: Process) -> None:
+        if len(self._hosts) == 2 and self.mark().has_data and self._decide(self._gather_marks()) is Start.ALONE:
+            process.kill()
+        elif not self.mark().has_data:
+            seated = seats(self._config, self._others)
+            for seat in seated:
+                if seat.host == self._me and seat.learner:
+                    # etcd refuses to promote a learner that has not caught up.
+                    change = (
+                        self._others.client.promote if len(seated) <= VOTERS else self._others.client.remove
+                    )
+                    self._others.call(change, seat.id)

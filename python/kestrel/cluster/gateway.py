@@ -1,0 +1,65 @@
+"""How the read-only credential reads the catalog: through a host, never from etcd itself.
+
+etcd's own roles cannot hold a reader. In Debian's release any user may compact, raise alarms and, inside a
+nested transaction, write.
+"""
+
+from __future__ import annotations
+
+import json
+import time
+
+from kestrel.cluster import web
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Denied, Unavailable
+from kestrel.cluster.etcd import READ_VERBS, Clause, Entry, Etcd, Outcome
+
+PATH = "/catalog"
+_REFUSAL = "this credential can only read: use the cluster's full secrets"
+
+
+def answer(etcd: Etcd, body: bytes) -> str:
+    """Runs a transaction that only reads, within this cluster's keys."""
+    when, then, otherwise = ([Clause(*clause) for clause in part] for part in json.loads(body))
+    if any(clause.verb not in READ_VERBS for clause in (*then, *otherwise)):
+        raise Denied(_REFUSAL)
+    return json.dumps(etcd.txn(when, then, otherwise))
+
+
+class Gateway(Etcd):
+    """A client for which every write raises `Denied`. It cannot watch, so it polls."""
+
+    def __init__(self, config: Config, patience: float) -> None:
+        super().__init__(_NoClient(), config.settings.id, patience)
+        self._config = config
+        self._hosts = config.control_hosts
+
+    def txn(self, when=(), then=(), otherwise=(), *, idempotent=False, fast=False):
+        body = json.dumps([when, then, otherwise])
+        succeeded, revision, reads = json.loads(self._post(body))
+        return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
+
+    def _post(self, body: str) -> str:
+        deadline = time.monotonic() + self.patience
+        while True:
+            host, *others = self._hosts
+            try:
+                return web.fetch(self._config, (host.address, host.port), PATH, body, timeout=4)
+            except Unavailable as error:
+                if time.monotonic() > deadline:
+                    raise Unavailable(f"no host answers ({error}): check that the cluster is up") from None
+            self._hosts = [*others, host]
+            time.sleep(0.03)
+
+    def wait(self, prefix: str, after_revision: int, timeout: float) -> bool:
+        time.sleep(min(timeout, 0.5))
+        return True
+
+    def changes(self, prefix: str, after_revision: int):
+        time.sleep(0.5)
+        return iter(())
+
+
+class _NoClient:
+    def __getattr__(self, _: str):
+        raise Denied(_REFUSAL)

@@ -1,0 +1,144 @@
+"""`kestrel up` and `kestrel down`: a whole cluster on this machine."""
+
+from __future__ import annotations
+
+import contextlib
+import shutil
+import threading
+import time
+from collections.abc import Sequence
+
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
+from kestrel.cluster.errors import ConfigError, Unavailable
+from kestrel.cluster.etcd import Delete, Etcd, Get, connect
+from kestrel.cluster.etcd_member import EtcdMember, find_binary
+from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.keeper import request_node
+from kestrel.cluster.layout import is_free
+from kestrel.cluster.membership import Member, members
+from kestrel.cluster.processes import Site
+from kestrel.cluster.quorum import VOTERS
+from kestrel.errors import KestrelError
+
+
+def _sites(config: Config) -> dict[str, Site]:
+    if any(not host.address.startswith("127.") for host in config.hosts.values()):
+        raise ConfigError(
+            f"{config.path} names other machines: start and stop `kestrel host` on each of them"
+        )
+    return {name: Site(config, name) for name in config.hosts}
+
+
+def up(config: Config, only: Sequence[str] = ()) -> None:
+    """Starts whatever is not running (of the nodes, `only` those), and returns once a job could start."""
+    sites = _sites(config)
+    nodes = [config.node(name) for name in only or config.nodes]
+    if not config.settings.etcd_endpoints:
+        find_binary(config)
+    was_down = not any(any(site.running()) for site in sites.values())
+    if was_down:
+        _check_ports(config)
+    try:
+        for name, site in sites.items():
+            site.create()
+            for node in nodes:
+                if node.host == name and not site.find(node.name):
+                    (site.folder / f"{node.name}.pid").unlink(missing_ok=True)
+                    request_node(site, node.name)
+            if not site.find("keeper"):
+                site.start_kestrel(
+                    "keeper", "host", "--name", name, "--no-nodes", "--linger", start_new_session=True
+                )
+        _wait_until_ready(config, sites, [node.name for node in nodes])
+    except BaseException:
+        if was_down:
+            down(config)
+        raise
+    finally:
+        for site in sites.values():
+            site.reap()
+
+
+def _check_ports(config: Config) -> None:
+    for records, count in ((config.hosts, HOST_PORTS), (config.nodes, NODE_PORTS)):
+        for record in records.values():
+            for port in range(record.port, record.port + count):
+                if not is_free(port):
+                    raise ConfigError(
+                        f"port {port}, which {record.name} needs, is in use: stop what holds it"
+                    )
+
+
+def _wait_until_ready(config: Config, sites: dict[str, Site], nodes: list[str]) -> None:
+    etcd = connect(config, patience=0)
+    deadline = time.monotonic() + 120 + len(config.nodes)
+    while True:
+        try:
+            problem = _what_is_missing(config, etcd, sites, nodes)
+        except Unavailable:
+            problem = "etcd has no quorum"
+        if not problem:
+            return
+        for name in nodes:
+            site = sites[config.nodes[name].host]
+            if (found := site.recall(name)) and not found[0].alive:
+                last = site.log_path(name).read_text(errors="replace").strip().rpartition("\n")[2]
+                raise KestrelError(f"{name} stopped as it started: {last.removeprefix('kestrel: error: ')}")
+        if time.monotonic() > deadline:
+            raise Unavailable(f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs")
+        time.sleep(0.05 + len(nodes) / 1000)
+
+
+def _what_is_missing(config: Config, etcd: Etcd, sites: dict[str, Site], nodes: list[str]) -> str | None:
+    def ready(member: Member | None) -> bool:
+        # After a crash, a member's key outlives it by a few seconds.
+        worker = member and sites[member.host].find(f"{member.name}.worker")
+        return bool(worker) and worker.pid == member.worker_pid
+
+    alive = members(etcd)
+    if late := next((name for name in nodes if not ready(alive.get(name))), None):
+        return f"{late} has no worker" if late in alive else f"{late} has not joined"
+    if not config.settings.etcd_endpoints:
+        voters = [seat for seat in seats(config, etcd) if not seat.learner and sites[seat.host].find("etcd")]
+        if len(voters) < min(VOTERS, len(config.hosts)):
+            return "etcd is short of a member"
+    return None
+
+
+def down(config: Config) -> None:
+    """Kills every process that the hosts have on record. Whatever was acknowledged is already on disk."""
+    sites = _sites(config)
+    _kill(sites, spare="etcd")
+    if config.settings.etcd_endpoints or any(site.find("etcd") for site in sites.values()):
+        with contextlib.suppress(KestrelError, OSError):
+            _leave_tidy(config, sites)
+    _kill(sites)
+    for site in sites.values():
+        shutil.rmtree(site.folder, ignore_errors=True)
+
+
+def _kill(sites: dict[str, Site], spare: str = "") -> None:
+    """Twice finds nothing before it returns, because keepers and nodes start each other."""
+    quiet = 0
+    while quiet < 2:
+        found = [process for site in sites.values() for name, process in site.running() if name != spare]
+        for process in found:
+            process.signal()
+        for process in found:
+            if not process.wait(30):
+                raise KestrelError(f"process {process.pid} will not die: check its disk")
+        quiet = 0 if found else quiet + 1
+        time.sleep(0.02)
+
+
+def _leave_tidy(config: Config, sites: dict[str, Site]) -> None:
+    """Spares the next `up` from waiting for dead leases to expire, and from rebuilding a member of etcd."""
+    etcd = connect(config, patience=0)
+    found = etcd.txn(then=[Get("", prefix=True, keys_only=True)])
+    leased = [Delete(entry.key) for entry in found.reads[0] if entry.lease]
+    for start in range(0, len(leased), 100):
+        etcd.txn(then=leased[start : start + 100])
+    if not config.settings.etcd_endpoints:
+        for site in sites.values():
+            if site.find("etcd"):
+                EtcdMember(site, threading.Event()).update_mark(catch_up=True)

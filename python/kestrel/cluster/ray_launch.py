@@ -1,0 +1,188 @@
+"""The command lines of Ray's two servers.
+
+`ray start` adds a wrapper and two Python agents to each host, opens ports that take no token, and cannot run
+twice at once on a machine. Kestrel needs none of that, so it starts the two binaries itself. Their flags
+are not a public interface, which is why Ray's version is pinned.
+"""
+
+from __future__ import annotations
+
+import base64
+import importlib.util
+import json
+import os
+import re
+import shlex
+import shutil
+import sys
+from pathlib import Path
+
+from kestrel.cluster.processes import Process, Site
+
+NAMESPACE_PREFIX = "kestrel-"
+#: Points never pass through Ray, and a task's description is small.
+OBJECT_STORE_BYTES = 80 << 20
+#: A raylet insists on two agents that live as long as it does. This one reads the raylet's pipe to its end.
+NO_AGENT = "sh -c 'exec cat'"
+NO_PORT = -1
+
+#: The head hands these to every raylet and worker.
+SYSTEM_CONFIG = {
+    # A worker joins its node's process group, which Ray must not kill when the worker ends.
+    "process_group_cleanup_enabled": False,
+    "worker_niceness": 0,
+    "memory_monitor_refresh_ms": 0,
+    "enable_worker_prestart": False,
+    "prestart_worker_first_driver": False,
+    "idle_worker_killing_time_threshold_ms": 30_000,
+    "worker_register_timeout_seconds": 300,
+    # Leases in etcd find dead nodes. Ray's own verdict is final and costly, so it may be slow.
+    "health_check_initial_delay_ms": 10_000,
+    "health_check_period_ms": 2000,
+    "health_check_timeout_ms": 3000,
+    "health_check_failure_threshold": 5,
+    "raylet_liveness_self_check_interval_ms": 3000,
+    "grpc_client_keepalive_time_ms": 5000,
+    "grpc_client_keepalive_timeout_ms": 10_000,
+    "max_direct_call_object_size": 8 << 20,
+    "task_rpc_inlined_bytes_limit": 32 << 20,
+    "automatic_object_spilling_enabled": False,
+    # No telemetry, and few threads and timers: a machine may run hundreds of these processes.
+    "enable_metrics_collection": False,
+    "enable_open_telemetry": False,
+    "enable_ray_event": False,
+    "enable_timeline": False,
+    "event_stats": False,
+    "event_log_reporter_enabled": False,
+    "task_events_report_interval_ms": 0,
+    "debug_dump_period_milliseconds": 0,
+    "raylet_report_resources_period_milliseconds": 1000,
+    "raylet_check_gc_period_milliseconds": 5000,
+    "gcs_pull_resource_loads_period_milliseconds": 30_000,
+    "ray_syncer_message_refresh_interval_ms": 600_000,
+    "object_manager_timer_freq_ms": 2000,
+    "local_fs_monitor_interval_ms": 10_000,
+    "num_server_call_thread": 1,
+    "core_worker_num_server_call_thread": 1,
+    "object_manager_rpc_threads_num": 1,
+    "gcs_server_rpc_server_thread_num": 2,
+    "gcs_server_rpc_client_thread_num": 2,
+    "worker_num_grpc_internal_threads": 1,
+}
+
+
+def environment(site: Site) -> dict[str, str]:
+    """What every process of Ray on this host needs. It names the token's file, and never holds the token."""
+    settings, secrets = site.config.settings, site.config.secrets
+    common = {
+        "RAY_USAGE_STATS_ENABLED": "0",
+        "OPENBLAS_NUM_THREADS": "1",
+        "RAY_ROTATION_MAX_BYTES": "16000000",
+    }
+    token = secrets.folder / ("ray-token" if settings.ray_address else "token")
+    if token.exists():
+        common |= {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN_PATH": str(token)}
+    if settings.ray_address:
+        return common
+    if site.host.ip == "127.0.0.1":  # Or Ray swaps it for the machine's outward address.
+        common["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
+    if settings.ray_tls:
+        names = ("RAY_TLS_CA_CERT", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY")
+        common |= {"RAY_USE_TLS": "1", **dict(zip(names, site.certificate_files("ray"), strict=True))}
+    threads = {f"RAY_{name}": str(value) for name, value in SYSTEM_CONFIG.items() if "thread" in name}
+    return common | threads | {"RAY_num_grpc_internal_threads": "1"}
+
+
+def host_resource(host: str) -> str:
+    return f"kestrel-host-{host}"
+
+
+def session_name(epoch: int) -> str:
+    return f"session_{epoch}"
+
+
+def _package() -> Path:
+    """Found without importing it, which takes half a second."""
+    return Path(importlib.util.find_spec("ray").origin).parent
+
+
+def _flags(options: dict[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items()]
+
+
+def _fresh_folder(path: Path, epoch: int) -> Path:
+    shutil.rmtree(path, ignore_errors=True)
+    session = path / session_name(epoch)
+    (session / "logs").mkdir(parents=True)
+    return session
+
+
+def start_head(site: Site, epoch: int, env: dict[str, str]) -> Process:
+    session = _fresh_folder(site.folder / "head", epoch)
+    commit = re.search(r'commit = "(\w+)"', (_package() / "_version.py").read_text())[1]
+    options = {
+        "log_dir": session / "logs",
+        "config_list": base64.b64encode(json.dumps(SYSTEM_CONFIG).encode()).decode(),
+        "gcs_server_port": site.host.head_port,
+        "node-ip-address": site.host.ip,
+        "session-name": session.name,
+        "session-dir": session,
+        "ray-commit": commit,
+        "node-id": os.urandom(28).hex(),
+        "stdout_filepath": session / "logs" / "gcs_server.out",
+    }
+    return site.start("head", [str(_package() / "core/src/ray/gcs/gcs_server"), *_flags(options)], env)
+
+
+def start_raylet(site: Site, epoch: int, head: dict, env: dict[str, str]) -> Process:
+    host, nodes = site.host, len(site.config.nodes_on(site.host.name))
+    session = _fresh_folder(site.folder / "ray", epoch)
+    raylet_socket, store_socket = session.parent / "raylet", session.parent / "store"
+    shared = {"gcs-address": head["address"], "session-name": session.name, "cluster-id": head["cluster_id"]}
+    worker_options = {
+        **shared,
+        "node-ip-address": host.ip,
+        "node-manager-port": "RAY_NODE_MANAGER_PORT_PLACEHOLDER",
+        "object-store-name": store_socket,
+        "raylet-name": raylet_socket,
+        "temp-dir": session.parent,
+        "redis-address": "",
+        "metrics-agent-port": NO_PORT,
+        "runtime-env-agent-port": 0,
+        "webui": "",
+    }
+    scripts = [
+        str(_package() / "_private/workers" / name) for name in ("setup_worker.py", "default_worker.py")
+    ]
+    worker = [sys.executable, *scripts, *_flags(worker_options), "RAY_WORKER_DYNAMIC_OPTION_PLACEHOLDER"]
+    options = {
+        **shared,
+        "node_id": os.urandom(28).hex(),
+        "node_ip_address": host.ip,
+        "node-name": host.name,
+        "node_manager_port": host.raylet_port,
+        "object_manager_port": host.object_port,
+        "min_worker_port": host.worker_ports[0],
+        "max_worker_port": host.worker_ports[1],
+        "raylet_socket_name": raylet_socket,
+        "store_socket_name": store_socket,
+        "static_resource_list": f"CPU,{nodes},object_store_memory,{OBJECT_STORE_BYTES},{host_resource(host.name)},1",
+        "maximum_startup_concurrency": max(1, nodes),
+        "num_prestart_python_workers": 0,
+        "python_worker_command": shlex.join(worker),
+        "dashboard_agent_command": NO_AGENT,
+        "runtime_env_agent_command": NO_AGENT,
+        "metrics-agent-port": NO_PORT,
+        "metrics_export_port": NO_PORT,
+        "dashboard_agent_listen_port": NO_PORT,
+        "runtime_env_agent_port": 1,
+        "temp_dir": session.parent,
+        "session_dir": session,
+        "resource_dir": session,
+        "log_dir": session / "logs",
+        "stdout_filepath": session / "logs" / "raylet.out",
+        "object_store_memory": OBJECT_STORE_BYTES,
+        "plasma_directory": "/dev/shm",
+        "fallback_directory": session,
+    }
+    return site.start("raylet", [str(_package() / "core/src/ray/raylet/raylet"), *_flags(options)], env)

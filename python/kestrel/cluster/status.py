@@ -1,0 +1,76 @@
+"""A picture of the machines, for `kestrel status`."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+
+from kestrel.cluster.config import Config, Host
+from kestrel.cluster.etcd import Etcd, connect_to
+from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.membership import HEAD_KEY, Member
+from kestrel.cluster.processes import Site
+
+
+def describe(config: Config, etcd: Etcd, members: dict[str, Member]) -> dict:
+    """The pids of keepers, raylets and etcd are known only for the hosts of this machine."""
+    head = etcd.get(HEAD_KEY, fast=True)
+    return {
+        "nodes": [_node(config, name, members.get(name)) for name in {**config.nodes, **members}],
+        "hosts": [_host(Site(config, name)) for name in config.hosts],
+        "ray": {
+            "head": head and head.value["host"],
+            "address": head and head.value["address"],
+            "pid": head and head.value.get("pid"),
+            "epoch": head and head.created,
+        },
+        "etcd": _etcd_members(config, etcd),
+    }
+
+
+def _node(config: Config, name: str, member: Member | None) -> dict:
+    known = member or config.nodes[name]
+    return {
+        "name": name,
+        "host": known.host,
+        "pid": member and member.pid,
+        "state": "up" if member else "down",
+        "dir": str(known.dir),
+        "address": known.endpoint,
+        "worker_pid": (member and member.worker_pid) or None,
+    }
+
+
+def _pid(site: Site, name: str) -> int | None:
+    process = site.find(name)
+    return process and process.pid
+
+
+def _host(site: Site) -> dict:
+    pids = {"pid": _pid(site, "keeper"), "raylet_pid": _pid(site, "raylet"), "etcd_pid": _pid(site, "etcd")}
+    return {"name": site.host.name, "address": site.host.address, "dir": str(site.host.dir), **pids}
+
+
+def _etcd_members(config: Config, etcd: Etcd) -> list[dict]:
+    if config.settings.etcd_endpoints or config.secrets.read_only:
+        return []
+
+    def examine(host: Host, row: dict) -> None:
+        with contextlib.suppress(TypeError):  # No answer.
+            own_id, leader_id, _ = connect_to(config, [host.name], 0).client.status(0.5)
+            row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
+
+    rows, threads = [], []
+    for seat in sorted(seats(config, etcd), key=lambda seat: seat.host):
+        if host := config.hosts.get(seat.host):
+            place = {
+                "host": host.name,
+                "pid": _pid(Site(config, host.name), "etcd"),
+                "dir": str(host.dir / "etcd"),
+            }
+            rows.append({**place, "voter": not seat.learner, "leader": False, "healthy": False})
+            threads.append(threading.Thread(target=examine, args=(host, rows[-1])))
+            threads[-1].start()
+    for thread in threads:
+        thread.join()
+    return rows

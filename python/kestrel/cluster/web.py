@@ -1,0 +1,124 @@
+"""A small HTTPS server that asks every request for a token, and its client."""
+
+from __future__ import annotations
+
+import hmac
+import http.client
+import socketserver
+import ssl
+import threading
+from collections.abc import Callable
+from functools import cache
+from http.server import BaseHTTPRequestHandler
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import ConfigError, Denied, Unavailable
+from kestrel.cluster.processes import Site
+from kestrel.errors import KestrelError
+
+BODY_BYTES_MAX = 1 << 20
+CONNECTIONS_MAX = 64
+#: From a request's body to the reply's. No route changes anything, so either token may call any.
+Route = Callable[[bytes], str]
+
+
+class _Handler(BaseHTTPRequestHandler):
+    server: _Server
+    disable_nagle_algorithm = True
+
+    def do_GET(self) -> None:
+        status, text = self._answer()
+        body = text.encode()
+        self.send_response(status)
+        self.send_header("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_POST = do_GET
+
+    def _answer(self) -> tuple[int, str]:
+        length = self.headers.get("Content-Length", "0")
+        if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
+            return 413, "the request is too large"
+        body = self.rfile.read(int(length))
+        offered = self.headers.get("Authorization", "").encode()
+        if not any(hmac.compare_digest(offered, f"Bearer {token}".encode()) for token in self.server.tokens):
+            return 401, "the token is missing or wrong"
+        if self.path not in self.server.routes:
+            return 404, "no such page"
+        try:
+            return 200, self.server.routes[self.path](body)
+        except Denied as error:
+            return 403, str(error)
+        except KestrelError as error:
+            return 503, str(error)
+        except (ValueError, TypeError, OverflowError) as error:
+            return 400, str(error)
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class _Server(socketserver.TCPServer):
+    allow_reuse_address = True
+    request_queue_size = 128
+
+    def __init__(
+        self, address: tuple[str, int], tls: ssl.SSLContext, tokens: list[str], routes: dict
+    ) -> None:
+        super().__init__(address, _Handler)
+        self.tls, self.tokens, self.routes = tls, tokens, routes
+        self._slots = threading.Semaphore(CONNECTIONS_MAX)
+
+    def process_request(self, request, client_address) -> None:
+        self._slots.acquire()
+        threading.Thread(target=self._serve, args=(request, client_address), daemon=True).start()
+
+    def _serve(self, request, client_address) -> None:
+        try:
+            request.settimeout(5)
+            with request, self.tls.wrap_socket(request, server_side=True) as secured:
+                self.finish_request(secured, client_address)
+        except OSError:
+            pass  # A stranger, or a client that gave up.
+        finally:
+            self._slots.release()
+
+
+def serve(site: Site, name: str, address: tuple[str, int], routes: dict[str, Route]) -> None:
+    """Serves until the process ends."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(*site.certificate_files(name)[1:])
+    secrets = site.config.secrets
+    try:
+        server = _Server(address, tls, [secrets.token, secrets.read_token], routes)
+    except OSError as error:
+        remedy = f"free the port, or change it in {site.config.path}"
+        raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None
+    threading.Thread(target=server.serve_forever, args=(None,), name="https", daemon=True).start()
+
+
+@cache
+def _trusting(authority: str) -> ssl.SSLContext:
+    return ssl.create_default_context(cadata=authority)
+
+
+def fetch(config: Config, address: tuple[str, int], path: str, body: str = "", timeout: float = 2) -> str:
+    connection = http.client.HTTPSConnection(
+        *address, timeout=timeout, context=_trusting(config.secrets.authority)
+    )
+    place = f"{address[0]}:{address[1]}"
+    try:
+        connection.request("POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"})
+        reply = connection.getresponse()
+        text = reply.read().decode()
+    except ssl.SSLCertVerificationError:
+        raise Denied(f"{place} has another cluster's certificate") from None
+    except (OSError, http.client.HTTPException) as error:
+        raise Unavailable(f"{place}: {error}") from None
+    finally:
+        connection.close()
+    if reply.status != 200:
+        raise (Denied if reply.status in (401, 403) else Unavailable)(f"{place}: {text}")
+    return text
