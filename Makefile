@@ -11,6 +11,7 @@ TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
+	python -m compileall -q python/kestrel
 
 demo: build  ## Make card-like data, run a job in one process, check it against brute force
 	python -m kestrel.demo
@@ -39,7 +40,7 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 
 .venv/installed: requirements.lock | build-tools
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --no-compile --requirement requirements.lock
+	$(BIN)/pip install --quiet --requirement requirements.lock
 	touch $@
 
 build-tools:

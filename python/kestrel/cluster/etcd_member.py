@@ -238,7 +238,11 @@ class EtcdMember:
             self._stop.wait(max(0.0, started + 1 - time.monotonic()))
 
     def _tend_outside_quorum(self, process: Process) -> None:
-        if len(self._hosts) == 2 and self.mark().has_data and self._decide(self._gather_marks()) is Start.ALONE:
+        if (
+            len(self._hosts) == 2
+            and self.mark().has_data
+            and self._decide(self._gather_marks()) is Start.ALONE
+        ):
             process.kill()
         elif not self.mark().has_data:
             seated = seats(self._config, self._others)

@@ -154,9 +154,7 @@ impl EtcdClient {
     fn members(&self, py: Python<'_>) -> PyResult<Vec<(u64, String, bool)>> {
         let list = self.send(py, |mut client| async move { client.member_list().await })?;
         let members = list.members().iter();
-        Ok(members
-            .map(|m| (m.id(), m.peer_urls().concat(), m.is_learner()))
-            .collect())
+        Ok(members.map(|m| (m.id(), m.peer_urls().concat(), m.is_learner())).collect())
     }
 
     fn add_learner(&self, py: Python<'_>, peer_url: String) -> PyResult<()> {

@@ -1,0 +1,119 @@
+"""Real clusters for tests, driven as a user would drive them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.processes import Process
+
+#: Only a hang takes this long, even on two slow cores.
+PATIENCE_SECONDS = 240
+
+
+class Cluster:
+    def __init__(self, folder: Path, env: dict[str, str] | None = None):
+        self.dir = folder
+        self.file = folder / "cluster.toml"
+        self.env = {**os.environ, "KESTREL_CLUSTER": str(self.file), **(env or {})}
+
+    @property
+    def config(self) -> Config:
+        return Config.load(self.file)
+
+    def popen(self, *arguments, **options) -> subprocess.Popen:
+        """Starts `kestrel ARGUMENTS` against this cluster."""
+        command = [sys.executable, "-m", "kestrel", *map(str, arguments)]
+        defaults = {"env": self.env, "text": True, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
+        return subprocess.Popen(command, **defaults | options)
+
+    def kestrel(self, *arguments, check: bool = True) -> subprocess.CompletedProcess:
+        with self.popen(*arguments) as process:
+            try:
+                output, errors = process.communicate(timeout=PATIENCE_SECONDS)
+            finally:
+                process.kill()
+        assert not check or process.returncode == 0, (
+            f"kestrel {arguments}: exit {process.returncode}: {errors}"
+        )
+        return subprocess.CompletedProcess(process.args, process.returncode, output, errors)
+
+    def status(self) -> dict:
+        return json.loads(self.kestrel("status", "--json").stdout)
+
+    def node(self, name: str) -> dict:
+        return next(node for node in self.status()["nodes"] if node["name"] == name)
+
+    def signal(self, node: str, number: int) -> int:
+        """Signals the group that holds the node and its worker, and returns its pid."""
+        pid = self.node(node)["pid"]
+        os.killpg(pid, number)
+        return pid
+
+    def kill(self, node: str) -> None:
+        Process.of(self.signal(node, signal.SIGKILL)).wait(PATIENCE_SECONDS)
+
+    def wipe(self, node: str) -> None:
+        """Empties the disk of a node that is not running."""
+        shutil.rmtree(self.config.nodes[node].dir)
+
+    def up(self, *nodes: str) -> None:
+        """Starts those nodes again, or everything that has stopped."""
+        self.kestrel("up", self.dir, *(f"--only={node}" for node in nodes))
+
+    def down(self) -> None:
+        self.kestrel("down", self.dir)
+
+    def wait_for(self, condition):
+        """Returns `condition(status)` once it is true."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while True:
+            reply = self.kestrel("status", "--json", check=False)
+            if reply.returncode == 0 and (found := condition(json.loads(reply.stdout))):
+                return found
+            assert time.monotonic() < deadline, (
+                f"still waiting, with this status: {reply.stdout}{reply.stderr}"
+            )
+            time.sleep(0.1)
+
+
+def _clusters(tmp_path_factory):
+    clusters = []
+
+    def start(nodes: int = 3, hosts: int | None = None, *options, env=None, **settings) -> Cluster:
+        """`options` go to `kestrel up`, `settings` into cluster.toml, and `env` to every process."""
+        cluster = Cluster(tmp_path_factory.mktemp("cluster"), env)
+        clusters.append(cluster)
+        assignments = [f"--set={name}={json.dumps(value)}" for name, value in settings.items()]
+        cluster.kestrel(
+            "up", cluster.dir, f"--nodes={nodes}", f"--hosts={hosts or nodes}", *options, *assignments
+        )
+        return cluster
+
+    yield start
+    for cluster in clusters:
+        if cluster.file.exists():
+            cluster.down()
+            # pytest keeps its folders, and etcd sets aside 128 MB in each. The logs stay.
+            for folder in cluster.dir.glob("*/etcd"):
+                shutil.rmtree(folder)
+            cluster.file.unlink()  # Gives its ports back.
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """`start_cluster(nodes, hosts, **settings)` gives a `Cluster`, which is stopped after the test."""
+    yield from _clusters(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def start_module_cluster(tmp_path_factory):
+    """The same, for a cluster that a module's tests share."""
+    yield from _clusters(tmp_path_factory)
