@@ -36,6 +36,9 @@ SYSTEM_CONFIG = {
     "prestart_worker_first_driver": False,
     "idle_worker_killing_time_threshold_ms": 30_000,
     "worker_register_timeout_seconds": 300,
+    # A raylet tries its own object store before that listens, and would then sleep for a second.
+    "raylet_client_connect_timeout_milliseconds": 20,
+    "raylet_client_num_connect_attempts": 3000,
     # Leases in etcd find dead nodes. Ray's own verdict is final and costly, so it may be slow.
     "health_check_initial_delay_ms": 10_000,
     "health_check_period_ms": 2000,
@@ -77,7 +80,7 @@ def environment(site: Site) -> dict[str, str]:
     common = {
         "RAY_USAGE_STATS_ENABLED": "0",
         "OPENBLAS_NUM_THREADS": "1",
-        "RAY_ROTATION_MAX_BYTES": "16000000",
+        "RAY_BACKEND_LOG_LEVEL": "warning",
     }
     token = secrets.folder / ("ray-token" if settings.ray_address else "token")
     if token.exists():

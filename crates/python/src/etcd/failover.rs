@@ -13,6 +13,8 @@ use tonic::Code;
 
 /// A member that answered this recently is taken to be well.
 const FRESH: Duration = Duration::from_millis(1100);
+/// A watch may go for this long on the word of other requests, such as renewals of a lease.
+const WATCH_FRESH: Duration = Duration::from_millis(2200);
 /// How often a waiting request looks at its member.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// How long the member in use may stay silent before the others are asked.
@@ -129,7 +131,7 @@ impl Members {
     }
 
     /// Resolves once requests sent by `route` are no longer worth waiting for.
-    pub async fn superseded(&self, route: Route, fresh: Duration) {
+    async fn superseded(&self, route: Route, fresh: Duration) {
         loop {
             sleep(PATIENCE).await;
             if self.route(fresh).await.is_ok_and(|now| now != route) {
@@ -140,7 +142,7 @@ impl Members {
 
     /// Resolves once a stream opened by `route` has gone deaf. Costs nothing while a lease is being renewed.
     pub async fn deaf(&self, route: Route) {
-        self.superseded(route, FRESH).await;
+        self.superseded(route, WATCH_FRESH).await;
     }
 
     /// Sends one request, once.
