@@ -91,7 +91,9 @@ class StoreServer:
 class Worker:
     """Runs tasks against the stores. Call ``run`` from two threads at once."""
 
-    def __init__(self, path: str | PathLike[str], *, node: str, client: StoreClient, threads: int) -> None: ...
+    def __init__(
+        self, path: str | PathLike[str], *, node: str, client: StoreClient, threads: int
+    ) -> None: ...
     def run(self, assignment_json: str) -> str:
         """Return a receipt as JSON, even for a failure."""
     def cancel(self, folder: str, attempt: int | None = None) -> None:

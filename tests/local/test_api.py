@@ -35,7 +35,13 @@ def test_a_matrix_has_row_numbers_for_ids(matrix):
 
 @pytest.mark.parametrize(
     "table",
-    [TABLE, TABLE.to_batches()[0], pa.concat_tables([TABLE[:7], TABLE[7:]]), TABLE.to_pandas(), polars.from_arrow(TABLE)],
+    [
+        TABLE,
+        TABLE.to_batches()[0],
+        pa.concat_tables([TABLE[:7], TABLE[7:]]),
+        TABLE.to_pandas(),
+        polars.from_arrow(TABLE),
+    ],
 )
 def test_a_table_keeps_its_order_and_its_ids(table):
     assert_exact(kestrel.knn(table, k=np.int64(3), regions=4, threads=2, memory="1GiB"), IDS, 3)

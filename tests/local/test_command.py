@@ -22,7 +22,9 @@ KNN = [sys.executable, "-m", "kestrel", "knn"]
 
 
 def knn(*arguments, **settings):
-    return subprocess.run([*KNN, *map(str, arguments)], capture_output=True, text=True, check=False, **settings)
+    return subprocess.run(
+        [*KNN, *map(str, arguments)], capture_output=True, text=True, check=False, **settings
+    )
 
 
 @pytest.fixture(scope="module")
@@ -69,7 +71,11 @@ def test_results_open_in_the_usual_tools(tmp_path, rows, k):
     table = pq.read_table(tmp_path / "out").sort_by("id")
     assert table.schema.types == [pa.uint64(), pa.list_(pa.uint64()), pa.list_(pa.float32())]
     assert len(table) == rows and len(table["neighbors"][0]) == min(k, rows - 1)
-    for other in pandas.read_parquet(tmp_path / "out"), polars.read_parquet(files), duckdb.read_parquet(files):
+    for other in (
+        pandas.read_parquet(tmp_path / "out"),
+        polars.read_parquet(files),
+        duckdb.read_parquet(files),
+    ):
         assert pa.table(other).sort_by("id").to_pydict() == table.to_pydict()
 
 
@@ -105,7 +111,12 @@ def test_out_belongs_to_one_process_and_a_killed_one_does_not_spoil_it(endless, 
 
 
 def test_a_failed_write_is_one_line(data, tmp_path):
-    done = knn(data, tmp_path / "out", "--quiet", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (999, 999)))
+    done = knn(
+        data,
+        tmp_path / "out",
+        "--quiet",
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (999, 999)),
+    )
     assert done.returncode == 9 and "cannot be written" in done.stderr and done.stderr.count("\n") == 1
     assert not any(tmp_path.iterdir())
 
@@ -117,7 +128,19 @@ def test_a_full_disk_is_one_line(data, tmp_path, memory):
     if subprocess.run([*private, "sh", "-c", mount], check=False).returncode:
         pytest.skip("this machine allows no private mounts")
     script = f'{mount} && "$@"; code=$?; ls -A {tmp_path}; exit $code'
-    command = [*private, "sh", "-c", script, "sh", *KNN, data, tmp_path / "out", "--quiet", "--memory", memory]
+    command = [
+        *private,
+        "sh",
+        "-c",
+        script,
+        "sh",
+        *KNN,
+        data,
+        tmp_path / "out",
+        "--quiet",
+        "--memory",
+        memory,
+    ]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     assert (done.returncode, done.stdout) == (9, "")
     assert "the disk is full; free some space" in done.stderr and done.stderr.count("\n") == 1

@@ -160,7 +160,9 @@ def refusal(tmp_path, capfd):
 
 
 @pytest.mark.parametrize("message", BAD_TABLES)
-@pytest.mark.parametrize("layout", [{}, {"row_group_size": 700, "data_page_size": 500, "write_batch_size": 9}])
+@pytest.mark.parametrize(
+    "layout", [{}, {"row_group_size": 700, "data_page_size": 500, "write_batch_size": 9}]
+)
 def test_a_bad_table_is_named_with_its_row(tmp_path, refusal, message, layout):
     pq.write_table(BAD_TABLES[message], tmp_path / "bad.parquet", **layout)
     assert f"bad.parquet: {message}" in refusal(tmp_path / "bad.parquet")

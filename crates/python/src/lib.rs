@@ -5,9 +5,9 @@ mod certificates;
 mod etcd;
 mod input;
 mod local;
+mod schedule;
 mod store;
 mod worker;
-mod schedule;
 
 use pyo3::prelude::*;
 
