@@ -1,9 +1,28 @@
 //! The distance contract, and exact search inside one region.
+//!
+//! ```
+//! use kestrel_search::{Index, Points};
+//!
+//! let index = Index::build(Points { dim: 1, ids: vec![7, 8, 9], coords: vec![0.0, 1.0, 5.0] });
+//! let lists = index.neighbours_of(&[4.0], &[f64::INFINITY], 2, &|| false).unwrap();
+//! let (positions, squared) = lists.row(0);
+//! assert_eq!(index.points().ids[positions[0] as usize], 9);
+//! assert_eq!(squared, [1.0, 9.0]);
+//! ```
+//!
+//! From the bottom up: `simd` is the instruction sets; `layout` puts vectors in order and gives each
+//! cell a frame, with the proof of its margin; `cell` holds them as the kernels read them; `query`
+//! searches; and [`Index`] ties these together.
 
+mod cell;
 mod index;
+mod layout;
 mod lists;
 mod points;
+mod query;
+mod simd;
 
 pub use index::{Cancelled, Index};
 pub use lists::Lists;
 pub use points::{Points, squared_distance};
+pub use simd::Kernel;

@@ -1,16 +1,190 @@
-use kestrel_search::{Index, Points, squared_distance};
+//! Every row of every search, on every kernel, must equal brute force.
+
+mod shapes;
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use kestrel_search::{Index, Kernel, Lists, Points, squared_distance};
+use proptest::prelude::*;
+use rayon::prelude::*;
+use shapes::{Random, SHAPES, Shape};
+
+/// The squared distances and ids of neighbours.
+type Row = Vec<(f64, u64)>;
+
+fn brute_force(points: &Points, query: &[f32], skip: Option<usize>, limit: f64, k: usize) -> Row {
+    let others = (0..points.len()).filter(|&other| Some(other) != skip);
+    let mut row: Row =
+        others.map(|other| (squared_distance(query, points.vector(other)), points.ids[other])).collect();
+    row.retain(|entry| entry.0 <= limit);
+    if row.len() > k {
+        row.select_nth_unstable_by_key(k, |entry| (entry.0.to_bits(), entry.1));
+        row.truncate(k);
+    }
+    row.sort_by_key(|entry| (entry.0.to_bits(), entry.1));
+    row.to_vec()
+}
+
+fn assert_rows(index: &Index, lists: &Lists, expected: &[Row], context: &dyn std::fmt::Debug) {
+    assert_eq!(lists.lengths.len(), expected.len());
+    for (query, expected) in expected.iter().enumerate() {
+        let (positions, squared) = lists.row(query);
+        let ids = positions.iter().map(|&position| index.points().ids[position as usize]);
+        assert_eq!(
+            &squared.iter().copied().zip(ids).collect::<Row>(),
+            expected,
+            "row {query} of {context:?}"
+        );
+    }
+}
+
+/// One index for each kernel. They must agree on the order and the skeleton, whatever the threads.
+fn indexes(points: &Points) -> Vec<(Kernel, Index)> {
+    let build = |(number, kernel): (usize, Kernel)| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(1 + 2 * number).build().unwrap();
+        (kernel, pool.install(|| Index::build_with(points.clone(), kernel)))
+    };
+    let indexes: Vec<_> = Kernel::available().into_iter().enumerate().map(build).collect();
+    for (kernel, index) in &indexes {
+        assert!(index.points().ids == indexes[0].1.points().ids, "{kernel:?} orders points differently");
+        assert!(index.skeleton() == indexes[0].1.skeleton(), "{kernel:?} has another skeleton");
+    }
+    indexes
+}
+
+fn check_own_points(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64, one_in: usize) {
+    let mut random = Random(seed);
+    let indexes = indexes(&shape.points(&mut random, rows, dim));
+    let points = indexes[0].1.points();
+    let wanted: Vec<bool> = (0..rows).map(|_| random.below(one_in) == 0).collect();
+    let answer = |row: usize| brute_force(points, points.vector(row), Some(row), f64::INFINITY, k);
+    let expected: Vec<Row> =
+        (0..rows).into_par_iter().map(|row| if wanted[row] { answer(row) } else { vec![] }).collect();
+    for (kernel, index) in &indexes {
+        let lists = index.self_neighbours(k, (one_in > 1).then_some(&wanted), &|| false).unwrap();
+        assert_rows(index, &lists, &expected, &(shape, kernel));
+    }
+}
+
+/// Queries are points of the index, others of its shape, and others of any shape. Their limits are 0,
+/// infinite, exactly the distance to a neighbour, or just short of that.
+fn check_foreign_queries(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64) {
+    const QUERIES: usize = 150;
+    let mut random = Random(seed);
+    let all = shape.points(&mut random, rows + QUERIES, dim);
+    let strangers = SHAPES[random.below(SHAPES.len())].points(&mut random, QUERIES / 5, dim);
+    let queries = [&all.coords[rows.saturating_sub(QUERIES) * dim..], &strangers.coords].concat();
+    let indexes = indexes(&all.select(&(0..rows as u32).collect::<Vec<_>>()));
+    let ask = |(number, query): (usize, &[f32])| {
+        let mut row = brute_force(indexes[0].1.points(), query, None, f64::INFINITY, k);
+        let exact = row.get(Random(seed ^ number as u64).below(k)).map_or(1.0, |entry| entry.0);
+        let limit = [0.0, f64::INFINITY, exact, exact, exact.next_down().max(0.0)][number % 5];
+        row.retain(|entry| entry.0 <= limit);
+        (limit, row)
+    };
+    let (limits, expected): (Vec<f64>, Vec<Row>) = queries.par_chunks(dim).enumerate().map(ask).unzip();
+    for (kernel, index) in &indexes {
+        assert_rows(
+            index,
+            &index.neighbours_of(&queries, &limits, k, &|| false).unwrap(),
+            &expected,
+            &(shape, kernel),
+        );
+    }
+}
+
+fn dims() -> impl Strategy<Value = usize> {
+    prop_oneof![3 => 1..5usize, 3 => 5..40usize, 2 => Just(24), 1 => 60..100usize]
+}
+
+fn counts() -> impl Strategy<Value = (usize, usize)> {
+    (prop_oneof![1 => 0..70usize, 3 => 70..1500usize], prop_oneof![4 => 1..45usize, 1 => 45..300usize])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 300, failure_persistence: None, max_shrink_iters: 50, ..Default::default() })]
+
+    #[test]
+    fn own_points_get_their_true_neighbours(
+        shape in prop::sample::select(&SHAPES[..]), (rows, k) in counts(), dim in dims(), seed: u64, one_in in 1..3usize,
+    ) {
+        check_own_points(shape, rows, dim, k, seed, one_in * one_in);
+    }
+
+    #[test]
+    fn foreign_queries_get_all_within_their_limits(
+        shape in prop::sample::select(&SHAPES[..]), (rows, k) in counts(), dim in dims(), seed: u64,
+    ) {
+        check_foreign_queries(shape, rows, dim, k, seed);
+    }
+}
 
 #[test]
-fn every_row_equals_brute_force() {
-    for rows in [0, 1, 5, 700] {
-        let coords = (0..rows * 3).map(|i: u64| (i.wrapping_mul(0x9E37_79B9_7F4A_7C15) % 1009 % 7) as f32);
-        let index = Index::build(Points { dim: 3, ids: (0..rows).rev().collect(), coords: coords.collect() });
-        let (points, lists) = (index.points(), index.self_neighbours(9, None, &|| false).unwrap());
-        for row in 0..points.len() {
-            let distance = |other| squared_distance(points.vector(row), points.vector(other));
-            let mut all: Vec<_> = (0..points.len()).filter(|&other| other != row).collect();
-            all.sort_by_key(|&other| (distance(other).to_bits(), points.ids[other]));
-            assert!(lists.row(row).0.iter().map(|&position| position as usize).eq(all.into_iter().take(9)));
+fn searches_across_many_cells_are_exact() {
+    for (seed, shape) in SHAPES.into_iter().enumerate() {
+        check_own_points(shape, 18_000, 3, 20, seed as u64, 1);
+        check_own_points(shape, 70_000, 24, 20, seed as u64, 200);
+        check_foreign_queries(shape, 70_000, 6, 20, seed as u64);
+    }
+}
+
+#[test]
+fn the_largest_dimension_and_k_are_exact() {
+    for (seed, shape) in SHAPES.into_iter().enumerate() {
+        check_own_points(shape, 300, 1024, 20, seed as u64, 1);
+        check_own_points(shape, 2500, 4, 1000, seed as u64, 10);
+        check_foreign_queries(shape, 6000, 4, 2008, seed as u64);
+    }
+}
+
+#[test]
+fn repeats_are_adjacent_and_in_order_of_id() {
+    let original = Shape::Lattice.points(&mut Random(1), 60_000, 7);
+    let points = Index::build(original.clone()).into_points();
+    let key = |points: &Points, row| {
+        points.vector(row).iter().map(|value| (value + 0.0).to_bits()).collect::<Vec<_>>()
+    };
+    let mut seen = std::collections::HashSet::new();
+    for row in 0..points.len() {
+        if row > 0 && points.vector(row) == points.vector(row - 1) {
+            assert!(points.ids[row - 1] < points.ids[row]);
+        } else {
+            assert!(seen.insert(key(&points, row)), "a pile is split at {row}");
         }
     }
+    let by_id = |points: &Points| -> std::collections::BTreeMap<_, _> {
+        (0..points.len()).map(|row| (points.ids[row], key(points, row))).collect()
+    };
+    assert!(by_id(&points) == by_id(&original));
+}
+
+/// Any search that compared the copies with each other would not finish.
+#[test]
+fn a_huge_pile_is_answered_by_its_lowest_ids() {
+    let rows = 3_000_000;
+    let index =
+        Index::build(Points { dim: 2, ids: (0..rows).rev().collect(), coords: vec![1.5; 2 * rows as usize] });
+    let lists = index.self_neighbours(2, None, &|| false).unwrap();
+    assert_eq!([0, 1, 2].map(|row| lists.row(row).0), [[1, 2], [0, 2], [0, 1]]);
+    assert!((3..rows as usize).all(|row| lists.row(row) == (&[0, 1], &[0.0, 0.0])));
+}
+
+#[test]
+fn a_restored_index_answers_alike_and_a_wrong_skeleton_is_refused() {
+    let index = Index::build(Shape::Knots.points(&mut Random(2), 40_000, 9));
+    let (points, skeleton) = (index.points(), index.skeleton());
+    let restored = Index::restore(points.clone(), &skeleton).unwrap();
+    assert!(restored.self_neighbours(5, None, &|| false) == index.self_neighbours(5, None, &|| false));
+
+    assert!(Index::restore(points.clone(), &skeleton[..skeleton.len() - 1]).is_none());
+    assert!(Index::restore(points.select(&[0, 1]), &skeleton).is_none());
+    assert!(Index::restore(Shape::Knots.points(&mut Random(2), 40_000, 8), &skeleton).is_none());
+}
+
+#[test]
+fn a_search_stops_when_cancelled() {
+    let index = Index::build(Shape::Noise.points(&mut Random(3), 50_000, 8));
+    let polls = AtomicUsize::new(0);
+    assert!(index.self_neighbours(5, None, &|| polls.fetch_add(1, Ordering::Relaxed) >= 3).is_none());
+    assert!(index.neighbours_of(&[0.0; 8], &[f64::INFINITY], 5, &|| true).is_none());
 }

@@ -1,0 +1,51 @@
+//! Principal axes, by Jacobi's method.
+//!
+//! The axes are a product of plane rotations in f64, so they are orthonormal to about 10⁻¹² however
+//! few sweeps are made and whatever the covariance holds. The frame's margin rests on that alone.
+
+const SWEEPS: usize = 4;
+/// A correlation below the root of this is not worth a rotation.
+const NEGLIGIBLE: f64 = 0.003;
+
+/// The rows of an orthonormal `size × size` matrix, in descending order of variance.
+#[inline(always)]
+pub(super) fn principal(mut covariance: Vec<f64>, size: usize) -> Vec<Vec<f64>> {
+    let mut axes = vec![0.0; size * size];
+    axes.iter_mut().step_by(size + 1).for_each(|one| *one = 1.0);
+    for _ in 0..SWEEPS {
+        for second in 1..size {
+            for first in 0..second {
+                let at = |row: usize, column: usize| covariance[row * size + column];
+                let (a, b, shared) = (at(first, first), at(second, second), at(first, second));
+                if shared * shared <= NEGLIGIBLE * (a * b).abs() + 1e-6 {
+                    continue;
+                }
+                let ratio = (b - a) / (2.0 * shared);
+                let tangent = ratio.signum() / (ratio.abs() + (ratio * ratio + 1.0).sqrt());
+                let cosine = 1.0 / (tangent * tangent + 1.0).sqrt();
+                for matrix in [&mut axes, &mut covariance] {
+                    let (upper, lower) = matrix.split_at_mut(second * size);
+                    turn(&mut upper[first * size..][..size], &mut lower[..size], cosine, tangent * cosine);
+                }
+                for (row, diagonal) in [(first, a - tangent * shared), (second, b + tangent * shared)] {
+                    covariance[row * size + first + second - row] = 0.0;
+                    covariance[row * size + row] = diagonal;
+                }
+                for other in 0..size {
+                    covariance[other * size + first] = covariance[first * size + other];
+                    covariance[other * size + second] = covariance[second * size + other];
+                }
+            }
+        }
+    }
+    let mut order: Vec<usize> = (0..size).collect();
+    order.sort_by(|&a, &b| covariance[b * size + b].total_cmp(&covariance[a * size + a]));
+    order.iter().map(|&axis| axes[axis * size..][..size].to_vec()).collect()
+}
+
+#[inline(always)]
+fn turn(first: &mut [f64], second: &mut [f64], cosine: f64, sine: f64) {
+    for (a, b) in first.iter_mut().zip(second) {
+        (*a, *b) = (cosine * *a - sine * *b, sine * *a + cosine * *b);
+    }
+}

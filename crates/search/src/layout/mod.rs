@@ -1,0 +1,137 @@
+//! Putting vectors in order.
+//!
+//! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *cells* ([`partition`]).
+//! Each cell gets a [`Frame`] on its own principal axes, and in that frame a k-d tree sorts it into
+//! *groups* of 16 *leaves* of 4 *tiles* of 16 vectors ([`kd`]).
+//!
+//! The order must be the same everywhere, so this module uses only correctly rounded arithmetic, in
+//! an order that depends neither on the kernel nor on the threads. A poor order costs only time.
+
+mod axes;
+mod frame;
+mod kd;
+mod partition;
+mod repeats;
+
+use rayon::prelude::*;
+
+pub(crate) use frame::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
+
+use crate::simd::{LANES, Simd, prefetch_row, vectorised};
+use repeats::Repeats;
+
+pub(crate) const LEAF_TILES: usize = 4;
+pub(crate) const LEAF: usize = LEAF_TILES * LANES;
+pub(crate) const GROUP: usize = LANES * LEAF;
+/// The most distinct vectors in a cell.
+pub(crate) const CELL_MAX: usize = 65536;
+
+/// Row-major vectors.
+#[derive(Clone, Copy)]
+pub(crate) struct Matrix<'a> {
+    pub dim: usize,
+    pub coords: &'a [f32],
+}
+
+impl<'a> Matrix<'a> {
+    #[inline(always)]
+    pub fn len(self) -> usize {
+        self.coords.len() / self.dim
+    }
+
+    #[inline(always)]
+    pub fn row(self, row: u32) -> &'a [f32] {
+        &self.coords[row as usize * self.dim..][..self.dim]
+    }
+
+    /// Copies the given rows to `out`, one after another.
+    #[inline(always)]
+    pub fn copy_rows<S: Simd>(self, simd: S, rows: &[u32], out: &mut [f32]) {
+        for (index, (&row, out)) in rows.iter().zip(out.chunks_exact_mut(self.dim)).enumerate() {
+            if let Some(&ahead) = rows.get(index + LANES) {
+                prefetch_row(simd, self.coords, self.dim, ahead);
+            }
+            out.copy_from_slice(self.row(row));
+        }
+    }
+
+    /// The contract's squared distance from `query` to each of up to 8 rows; the last is repeated.
+    #[inline(always)]
+    pub fn squared_distances<S: Simd>(self, simd: S, query: &[f32], rows: &[u32]) -> [f64; 8] {
+        let mut vectors = [query; 8];
+        for (index, vector) in vectors.iter_mut().enumerate() {
+            *vector = self.row(rows[index.min(rows.len() - 1)]);
+        }
+        simd.squared_distances(&query[..self.dim], vectors)
+    }
+}
+
+/// One cell's frame, and its rows in their final order, repeats included.
+pub(crate) struct Arranged {
+    pub frame: Frame,
+    pub rows: Vec<u32>,
+    pub has_repeats: bool,
+}
+
+/// Orders all rows, cell by cell. Exact repeats are adjacent, in ascending order of `rank`.
+pub(crate) fn arrange<S: Simd>(simd: S, matrix: Matrix, rank: impl Fn(u32) -> u64 + Sync) -> Vec<Arranged> {
+    let (distinct, repeats) = Repeats::find(matrix, rank);
+    arrange_distinct(simd, matrix, &repeats, distinct, 0)
+}
+
+fn arrange_distinct<S: Simd>(
+    simd: S,
+    matrix: Matrix,
+    repeats: &Repeats,
+    rows: Vec<u32>,
+    depth: usize,
+) -> Vec<Arranged> {
+    let parts = if rows.is_empty() {
+        Vec::new()
+    } else if rows.len() > 16384 {
+        partition::by_centres(simd, matrix, &rows, depth)
+    } else {
+        match vectorised!(simd, arrange_cell(simd, matrix, &rows)) {
+            Ok((frame, distinct)) => {
+                let rows = repeats.expand(&distinct);
+                return vec![Arranged { frame, has_repeats: rows.len() > distinct.len(), rows }];
+            }
+            Err(parts) => parts,
+        }
+    };
+    drop(rows);
+    let parts = parts.into_par_iter().with_max_len(1);
+    parts.flat_map_iter(|part| arrange_distinct(simd, matrix, repeats, part, depth + 1)).collect()
+}
+
+/// The frame and order of a cell, or the parts into which it should be cut instead.
+#[inline(always)]
+fn arrange_cell<S: Simd>(simd: S, matrix: Matrix, rows: &[u32]) -> Result<(Frame, Vec<u32>), Vec<Vec<u32>>> {
+    let mut coords = vec![0.0; rows.len() * matrix.dim];
+    matrix.copy_rows(simd, rows, &mut coords);
+    let cell = Matrix { dim: matrix.dim, coords: &coords };
+    let original = |local: &Vec<u32>| local.iter().map(|&row| rows[row as usize]).collect();
+    let mut frame = Frame::around(simd, cell);
+    if let Some(parts) = partition::around_knots(simd, cell, frame.radius) {
+        return Err(parts.iter().map(original).collect());
+    }
+    let leading = frame.fit(simd, cell);
+    Ok((frame, original(&kd::order(simd, &leading))))
+}
+
+/// Up to `count` of `0..len`, ascending, spread evenly but with no period that data could share.
+fn sample(len: usize, count: usize) -> Vec<u32> {
+    let count = count.min(len);
+    let choose = |index: usize| {
+        let (start, end) = (index * len / count, (index + 1) * len / count);
+        start + (scramble(index as u64) >> 32) as usize % (end - start)
+    };
+    (0..count).map(|index| choose(index) as u32).collect()
+}
+
+/// Mixes bits; the high ones come out best.
+#[inline]
+fn scramble(value: u64) -> u64 {
+    let mixed = value.wrapping_add(1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    (mixed ^ mixed >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93)
+}

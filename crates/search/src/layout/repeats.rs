@@ -1,0 +1,67 @@
+//! Finding exact repeats, so that a pile of copies is arranged and searched as one vector.
+
+use rayon::prelude::*;
+
+use super::{Matrix, scramble};
+
+/// The rows whose vectors are equal (`-0.0 == 0.0`) to another row's.
+pub(super) struct Repeats {
+    /// For each row, 0 unless it is the first of a pile: then one more than the pile's number.
+    pile_of: Vec<u32>,
+    piles: Vec<Vec<u32>>,
+}
+
+impl Repeats {
+    /// One row for each distinct vector, ascending, and the piles, each in ascending order of `rank`.
+    pub fn find(matrix: Matrix, rank: impl Fn(u32) -> u64 + Sync) -> (Vec<u32>, Self) {
+        const COPY: u32 = u32::MAX;
+        let rows = || (0..matrix.len() as u32).into_par_iter().with_min_len(4096);
+        let mut keys: Vec<u64> =
+            rows().map(|row| hash(matrix.row(row)) & !0xFFFF_FFFF | u64::from(row)).collect();
+        keys.par_sort_unstable();
+        let runs = keys.par_chunk_by(|a, b| a >> 32 == b >> 32).filter(|run| run.len() > 1);
+        let piles: Vec<_> = runs.flat_map_iter(|run| piles_among(matrix, run, &rank)).collect();
+        let mut pile_of = vec![0; matrix.len()];
+        for (number, pile) in piles.iter().enumerate() {
+            pile.iter().for_each(|&row| pile_of[row as usize] = COPY);
+            pile_of[pile[0] as usize] = number as u32 + 1;
+        }
+        (rows().filter(|&row| pile_of[row as usize] != COPY).collect(), Self { pile_of, piles })
+    }
+
+    /// The given distinct rows, each followed by its copies.
+    pub fn expand(&self, distinct: &[u32]) -> Vec<u32> {
+        let mut rows = Vec::with_capacity(distinct.len());
+        for &row in distinct {
+            match self.pile_of[row as usize] {
+                0 => rows.push(row),
+                pile => rows.extend_from_slice(&self.piles[pile as usize - 1]),
+            }
+        }
+        rows
+    }
+}
+
+fn hash(vector: &[f32]) -> u64 {
+    // Adding zero turns -0.0 into 0.0.
+    let bits = |value: f32| u64::from((value + 0.0).to_bits());
+    let mix = |state: u64, word: u64| (state.rotate_left(29) ^ word).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let (pairs, rest) = vector.as_chunks();
+    let start = rest.first().map_or(0, |&last| scramble(bits(last)));
+    scramble(pairs.iter().fold(start, |state, &[a, b]| mix(state, bits(a) << 32 | bits(b))))
+}
+
+/// The piles among rows with one hash, which is nearly always one pile or none.
+fn piles_among(matrix: Matrix, keys: &[u64], rank: impl Fn(u32) -> u64 + Sync) -> Vec<Vec<u32>> {
+    let vector = |entry: &(u64, u32)| matrix.row(entry.1);
+    let mut ranked: Vec<_> = keys.iter().map(|&key| (rank(key as u32), key as u32)).collect();
+    let rows = |pile: &[(u64, u32)]| pile.iter().map(|entry| entry.1).collect();
+    if ranked.iter().all(|entry| vector(entry) == vector(&ranked[0])) {
+        ranked.par_sort_unstable();
+        return vec![rows(&ranked)];
+    }
+    ranked.par_sort_unstable_by(|a, b| {
+        vector(a).partial_cmp(vector(b)).expect("vectors are finite").then(a.cmp(b))
+    });
+    ranked.chunk_by(|a, b| vector(a) == vector(b)).filter(|pile| pile.len() > 1).map(rows).collect()
+}

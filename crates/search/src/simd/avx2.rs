@@ -1,0 +1,244 @@
+//! AVX2 with FMA: Intel since Haswell, AMD since Zen. A vector is two registers.
+//!
+//! Safety, for every `unsafe` block here: an [`Avx2`] exists only if the processor has the features;
+//! `transmute` is between plain values of one size; and each load or store stays inside a slice whose
+//! length is checked or masked beside it.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Floats, Ints, LANES, Simd};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Avx2(());
+
+#[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
+#[inline(never)]
+fn enter<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+/// For each 8-bit mask, the indices of its set bits.
+static SET_BITS: [[u8; 8]; 256] = {
+    let mut table = [[0; 8]; 256];
+    let mut mask = 0;
+    while mask < 256 {
+        let (mut rest, mut count) = (mask, 0);
+        while rest != 0 {
+            table[mask][count] = rest.trailing_zeros() as u8;
+            (rest, count) = (rest & (rest - 1), count + 1);
+        }
+        mask += 1;
+    }
+    table
+};
+
+/// Methods that apply one expression to each half of their arguments.
+macro_rules! methods {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty = $body:expr;)*) => {$(
+        #[inline(always)]
+        #[allow(clippy::missing_transmute_annotations)]
+        fn $name(self, $($argument: $kind),*) -> $result {
+            unsafe {
+                $(let $argument: [_; 2] = transmute($argument);)*
+                transmute([{ $(let $argument = $argument[0];)* $body }, { $(let $argument = $argument[1];)* $body }])
+            }
+        }
+    )*};
+}
+
+impl Simd for Avx2 {
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        unsafe { enter(work) }
+    }
+
+    #[inline(always)]
+    fn prefetch<T>(self, value: &T) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    }
+
+    methods! {
+        add(a: Floats, b: Floats) -> Floats = _mm256_add_ps(a, b);
+        sub(a: Floats, b: Floats) -> Floats = _mm256_sub_ps(a, b);
+        mul(a: Floats, b: Floats) -> Floats = _mm256_mul_ps(a, b);
+        mul_add(a: Floats, b: Floats, c: Floats) -> Floats = _mm256_fmadd_ps(a, b, c);
+        min(a: Floats, b: Floats) -> Floats = _mm256_min_ps(a, b);
+        max(a: Floats, b: Floats) -> Floats = _mm256_max_ps(a, b);
+        root(a: Floats) -> Floats = _mm256_sqrt_ps(a);
+        round(a: Floats) -> Ints = _mm256_cvtps_epi32(a);
+        truncate(a: Floats) -> Ints = _mm256_cvttps_epi32(a);
+        to_floats(a: Ints) -> Floats = _mm256_cvtepi32_ps(a);
+        add_ints(a: Ints, b: Ints) -> Ints = _mm256_add_epi32(a, b);
+        sub_ints(a: Ints, b: Ints) -> Ints = _mm256_sub_epi32(a, b);
+        quarter_ints(a: Ints) -> Ints = _mm256_srai_epi32::<2>(a);
+        make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
+        dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm256_add_epi32(sums, _mm256_madd_epi16(a, b));
+        gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
+            _mm256_sub_epi16(a, _mm256_min_epi16(_mm256_max_epi16(a, low), high));
+    }
+
+    #[inline(always)]
+    fn splat(self, value: f32) -> Floats {
+        unsafe { transmute([_mm256_set1_ps(value); 2]) }
+    }
+
+    #[inline(always)]
+    fn splat_int(self, value: i32) -> Ints {
+        unsafe { transmute([_mm256_set1_epi32(value); 2]) }
+    }
+
+    #[inline(always)]
+    fn load(self, values: &[f32]) -> Floats {
+        let (low, high) = values.split_at(values.len().min(8));
+        unsafe { transmute([self.load_half(low), self.load_half(high)]) }
+    }
+
+    #[inline(always)]
+    fn above(self, a: Floats, b: Floats) -> u16 {
+        unsafe {
+            let [a, b]: [[__m256; 2]; 2] = transmute([a, b]);
+            self.signs(_mm256_cmp_ps::<_CMP_GT_OQ>(a[0], b[0]), _mm256_cmp_ps::<_CMP_GT_OQ>(a[1], b[1]))
+        }
+    }
+
+    #[inline(always)]
+    fn at_most(self, a: Ints, b: Ints) -> u16 {
+        unsafe {
+            let [a, b]: [[__m256i; 2]; 2] = transmute([a, b]);
+            let (low, high) = (_mm256_cmpgt_epi32(a[0], b[0]), _mm256_cmpgt_epi32(a[1], b[1]));
+            !self.signs(_mm256_castsi256_ps(low), _mm256_castsi256_ps(high))
+        }
+    }
+
+    #[inline(always)]
+    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
+        unsafe {
+            let chosen =
+                _mm256_and_si256(_mm256_loadu_si256(masks.as_ptr().cast()), _mm256_set1_epi16(bits as i16));
+            let empty = _mm256_cmpeq_epi16(chosen, _mm256_setzero_si256());
+            let bytes = _mm_packs_epi16(_mm256_castsi256_si128(empty), _mm256_extracti128_si256::<1>(empty));
+            !(_mm_movemask_epi8(bytes) as u16)
+        }
+    }
+
+    #[inline(always)]
+    fn shift_in(self, before: Floats, a: Floats) -> Floats {
+        unsafe {
+            let [before, a]: [[__m256; 2]; 2] = transmute([before, a]);
+            let up = _mm256_setr_epi32(7, 0, 1, 2, 3, 4, 5, 6);
+            let (low, high) = (_mm256_permutevar8x32_ps(a[0], up), _mm256_permutevar8x32_ps(a[1], up));
+            let carried = _mm256_permutevar8x32_ps(before[1], up);
+            transmute([_mm256_blend_ps::<1>(low, carried), _mm256_blend_ps::<1>(high, low)])
+        }
+    }
+
+    #[inline(always)]
+    fn compress(self, mask: u16, a: Ints, out: &mut [i32]) {
+        let (out, [low, high]) = (out[..LANES].as_mut_ptr(), mask.to_le_bytes());
+        unsafe {
+            let a: [__m256i; 2] = transmute(a);
+            for (half, mask, offset) in [(a[0], low, 0), (a[1], high, low.count_ones() as usize)] {
+                let order =
+                    _mm256_cvtepu8_epi32(_mm_loadl_epi64(SET_BITS[usize::from(mask)].as_ptr().cast()));
+                _mm256_storeu_si256(out.add(offset).cast(), _mm256_permutevar8x32_epi32(half, order));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn transpose(self, rows: &[Floats; LANES]) -> [Floats; LANES] {
+        unsafe {
+            let rows: &[[__m256; 2]; LANES] = transmute(rows);
+            let mut columns = [[_mm256_setzero_ps(); 2]; LANES];
+            for (down, across) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+                let mut block = [_mm256_setzero_ps(); 8];
+                for (index, row) in block.iter_mut().enumerate() {
+                    *row = rows[8 * down + index][across];
+                }
+                for (index, column) in self.transpose_block(block).into_iter().enumerate() {
+                    columns[8 * across + index][down] = column;
+                }
+            }
+            transmute(columns)
+        }
+    }
+
+    /// Transposes so that each lane adds one row's terms in order.
+    #[inline(always)]
+    fn squared_distances(self, query: &[f32], rows: [&[f32]; 8]) -> [f64; 8] {
+        unsafe {
+            let mut totals = [_mm256_setzero_pd(); 2];
+            for (chunk, from) in query.chunks(8).enumerate() {
+                let mut block = [_mm256_setzero_ps(); 8];
+                for (loaded, row) in block.iter_mut().zip(rows) {
+                    *loaded = self.load_half(&row[8 * chunk..][..from.len()]);
+                }
+                for (index, to) in self.transpose_block(block).into_iter().enumerate() {
+                    let from = _mm256_set1_pd(f64::from(from.get(index).copied().unwrap_or(0.0)));
+                    let halves = [_mm256_castps256_ps128(to), _mm256_extractf128_ps::<1>(to)];
+                    for (total, to) in totals.iter_mut().zip(halves) {
+                        let difference = _mm256_sub_pd(from, _mm256_cvtps_pd(to));
+                        *total = _mm256_add_pd(*total, _mm256_mul_pd(difference, difference));
+                    }
+                }
+            }
+            transmute(totals)
+        }
+    }
+}
+
+impl Avx2 {
+    pub fn detect() -> Option<Self> {
+        let present = is_x86_feature_detected!("avx2")
+            && is_x86_feature_detected!("fma")
+            && is_x86_feature_detected!("bmi1")
+            && is_x86_feature_detected!("bmi2")
+            && is_x86_feature_detected!("popcnt");
+        present.then_some(Self(()))
+    }
+
+    #[inline(always)]
+    fn signs(self, low: __m256, high: __m256) -> u16 {
+        unsafe { (_mm256_movemask_ps(low) | _mm256_movemask_ps(high) << 8) as u16 }
+    }
+
+    /// The first 8 values, padded with zeros.
+    #[inline(always)]
+    fn load_half(self, values: &[f32]) -> __m256 {
+        unsafe {
+            match values.len() {
+                0 => _mm256_setzero_ps(),
+                8.. => _mm256_loadu_ps(values.as_ptr()),
+                count => {
+                    let lanes = _mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7);
+                    _mm256_maskload_ps(
+                        values.as_ptr(),
+                        _mm256_cmpgt_epi32(_mm256_set1_epi32(count as i32), lanes),
+                    )
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn transpose_block(self, rows: [__m256; 8]) -> [__m256; 8] {
+        unsafe {
+            let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
+            for index in [0, 2, 4, 6] {
+                pairs[index] = _mm256_unpacklo_ps(rows[index], rows[index + 1]);
+                pairs[index + 1] = _mm256_unpackhi_ps(rows[index], rows[index + 1]);
+            }
+            for (from, to) in [(0, 0), (1, 2), (4, 4), (5, 6)] {
+                quads[to] = _mm256_shuffle_ps::<0x44>(pairs[from], pairs[from + 2]);
+                quads[to + 1] = _mm256_shuffle_ps::<0xEE>(pairs[from], pairs[from + 2]);
+            }
+            for index in 0..4 {
+                columns[index] = _mm256_permute2f128_ps::<0x20>(quads[index], quads[index + 4]);
+                columns[index + 4] = _mm256_permute2f128_ps::<0x31>(quads[index], quads[index + 4]);
+            }
+            columns
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! AVX-512 with VNNI: Intel since Cascade Lake, AMD since Zen 4.
+//!
+//! Safety, for every `unsafe` block here: an [`Avx512`] exists only if the processor has the
+//! features; `transmute` is between plain 64-byte values; and each load or store stays inside a slice
+//! whose length is checked or masked beside it.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+use super::{Floats, Ints, LANES, Simd, first_lanes};
+
+#[derive(Clone, Copy)]
+pub(crate) struct Avx512(());
+
+impl Avx512 {
+    pub fn detect() -> Option<Self> {
+        let present = super::avx2::Avx2::detect().is_some()
+            && is_x86_feature_detected!("avx512f")
+            && is_x86_feature_detected!("avx512bw")
+            && is_x86_feature_detected!("avx512dq")
+            && is_x86_feature_detected!("avx512vl")
+            && is_x86_feature_detected!("avx512vnni");
+        present.then_some(Self(()))
+    }
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vnni,bmi1,bmi2,popcnt")]
+#[inline(never)]
+fn enter<T>(work: impl FnOnce() -> T) -> T {
+    work()
+}
+
+/// Methods that are one expression over their arguments, each taken as a register.
+macro_rules! methods {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty = $body:expr;)*) => {$(
+        #[inline(always)]
+        #[allow(clippy::missing_transmute_annotations, clippy::useless_transmute)]
+        fn $name(self, $($argument: $kind),*) -> $result {
+            unsafe {
+                $(let $argument = transmute($argument);)*
+                transmute($body)
+            }
+        }
+    )*};
+}
+
+impl Simd for Avx512 {
+    const QUERIES: usize = 4;
+
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        unsafe { enter(work) }
+    }
+
+    #[inline(always)]
+    fn prefetch<T>(self, value: &T) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    }
+
+    methods! {
+        splat(value: f32) -> Floats = _mm512_set1_ps(value);
+        add(a: Floats, b: Floats) -> Floats = _mm512_add_ps(a, b);
+        sub(a: Floats, b: Floats) -> Floats = _mm512_sub_ps(a, b);
+        mul(a: Floats, b: Floats) -> Floats = _mm512_mul_ps(a, b);
+        mul_add(a: Floats, b: Floats, c: Floats) -> Floats = _mm512_fmadd_ps(a, b, c);
+        min(a: Floats, b: Floats) -> Floats = _mm512_min_ps(a, b);
+        max(a: Floats, b: Floats) -> Floats = _mm512_max_ps(a, b);
+        root(a: Floats) -> Floats = _mm512_sqrt_ps(a);
+        above(a: Floats, b: Floats) -> u16 = _mm512_cmp_ps_mask::<_CMP_GT_OQ>(a, b);
+        shift_in(before: Floats, a: Floats) -> Floats = _mm512_alignr_epi32::<15>(a, before);
+        round(a: Floats) -> Ints = _mm512_cvtps_epi32(a);
+        truncate(a: Floats) -> Ints = _mm512_cvttps_epi32(a);
+        to_floats(a: Ints) -> Floats = _mm512_cvtepi32_ps(a);
+        splat_int(value: i32) -> Ints = _mm512_set1_epi32(value);
+        add_ints(a: Ints, b: Ints) -> Ints = _mm512_add_epi32(a, b);
+        sub_ints(a: Ints, b: Ints) -> Ints = _mm512_sub_epi32(a, b);
+        quarter_ints(a: Ints) -> Ints = _mm512_srai_epi32::<2>(a);
+        at_most(a: Ints, b: Ints) -> u16 = _mm512_cmple_epi32_mask(a, b);
+        make_pairs(low: Ints, high: Ints) -> Ints =
+            _mm512_mask_blend_epi16(0xAAAA_AAAA, low, _mm512_slli_epi32::<16>(high));
+        // The saturating form, because LLVM splits the plain one into a multiply and an add.
+        dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm512_dpwssds_epi32(sums, a, b);
+        gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
+            _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));
+    }
+
+    #[inline(always)]
+    fn load(self, values: &[f32]) -> Floats {
+        unsafe { transmute(_mm512_maskz_loadu_ps(first_lanes(values.len()), values.as_ptr())) }
+    }
+
+    #[inline(always)]
+    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
+        unsafe {
+            _mm256_test_epi16_mask(_mm256_loadu_epi16(masks.as_ptr().cast()), _mm256_set1_epi16(bits as i16))
+        }
+    }
+
+    #[inline(always)]
+    fn compress(self, mask: u16, a: Ints, out: &mut [i32]) {
+        unsafe {
+            let a: __m512i = transmute(a);
+            _mm512_storeu_epi32(out[..LANES].as_mut_ptr(), _mm512_mask_compress_epi32(a, mask, a));
+        }
+    }
+
+    #[inline(always)]
+    fn transpose(self, rows: &[Floats; LANES]) -> [Floats; LANES] {
+        unsafe {
+            let rows: [__m512; LANES] = transmute(*rows);
+            let (mut even, mut odd) = ([_mm512_setzero_pd(); 8], [_mm512_setzero_pd(); 8]);
+            // Pair up neighbouring rows; what is left is two transpositions of 64-bit elements.
+            for index in 0..8 {
+                let (a, b) = (rows[2 * index], rows[2 * index + 1]);
+                even[index] = _mm512_castps_pd(_mm512_unpacklo_ps(a, b));
+                odd[index] = _mm512_castps_pd(_mm512_unpackhi_ps(a, b));
+            }
+            let (even, odd) = (self.transpose_doubles(even), self.transpose_doubles(odd));
+            let mut columns = [_mm512_setzero_pd(); LANES];
+            for quarter in 0..4 {
+                let (low, high) = (2 * quarter, 2 * quarter + 1);
+                columns[4 * quarter..][..4].copy_from_slice(&[even[low], even[high], odd[low], odd[high]]);
+            }
+            transmute(columns)
+        }
+    }
+
+    /// Squares along each row, then transposes so that each lane adds one row's terms in order.
+    /// Padding adds zeros, which change nothing.
+    #[inline(always)]
+    fn squared_distances(self, query: &[f32], rows: [&[f32]; 8]) -> [f64; 8] {
+        assert!(rows.iter().all(|row| row.len() == query.len()));
+        unsafe {
+            let mut totals = _mm512_setzero_pd();
+            for start in (0..query.len()).step_by(8) {
+                let mask = first_lanes(query.len() - start) as u8;
+                let from = _mm512_cvtps_pd(_mm256_maskz_loadu_ps(mask, query.as_ptr().add(start)));
+                let mut squares = [totals; 8];
+                for (square, row) in squares.iter_mut().zip(rows) {
+                    let to = _mm512_cvtps_pd(_mm256_maskz_loadu_ps(mask, row.as_ptr().add(start)));
+                    let difference = _mm512_sub_pd(from, to);
+                    *square = _mm512_mul_pd(difference, difference);
+                }
+                for terms in self.transpose_doubles(squares) {
+                    totals = _mm512_add_pd(totals, terms);
+                }
+            }
+            transmute(totals)
+        }
+    }
+}
+
+impl Avx512 {
+    #[inline(always)]
+    fn transpose_doubles(self, rows: [__m512d; 8]) -> [__m512d; 8] {
+        unsafe {
+            let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
+            for index in [0, 2, 4, 6] {
+                pairs[index] = _mm512_unpacklo_pd(rows[index], rows[index + 1]);
+                pairs[index + 1] = _mm512_unpackhi_pd(rows[index], rows[index + 1]);
+            }
+            for index in [0, 1, 4, 5] {
+                quads[index] = _mm512_shuffle_f64x2::<0x88>(pairs[index], pairs[index + 2]);
+                quads[index + 2] = _mm512_shuffle_f64x2::<0xDD>(pairs[index], pairs[index + 2]);
+            }
+            for index in 0..4 {
+                columns[index] = _mm512_shuffle_f64x2::<0x88>(quads[index], quads[index + 4]);
+                columns[index + 4] = _mm512_shuffle_f64x2::<0xDD>(quads[index], quads[index + 4]);
+            }
+            columns
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! The few vector operations that the search is written in, and the choice of instruction set.
+//!
+//! Every algorithm in this crate is generic over [`Simd`], whose provided methods are both the
+//! definition of each operation and the portable kernel. An instruction set overrides them with
+//! code that gives the same bits, except where a method says that they may differ.
+//!
+//! Code reaches the wide instructions only if it is inlined into [`Simd::enter`]. So whatever takes
+//! a `Simd` is `#[inline(always)]`, and uses loops where a closure might be left out of line.
+
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx512;
+mod kernel;
+#[cfg(target_arch = "aarch64")]
+pub(crate) mod neon;
+#[cfg(test)]
+mod tests;
+
+use std::array::from_fn;
+
+pub use kernel::Kernel;
+pub(crate) use kernel::{Choice, vectorised, with_simd};
+
+use crate::squared_distance;
+
+pub(crate) const LANES: usize = 16;
+
+/// One vector, which is also one cache line.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[repr(C, align(64))]
+pub(crate) struct Lanes<T>(pub [T; LANES]);
+
+// SAFETY: 16 plain values of 4 bytes fill the 64 bytes exactly, so there is no padding.
+#[allow(unsafe_code)]
+const _: () = {
+    unsafe impl bytemuck::Zeroable for Floats {}
+    unsafe impl bytemuck::Pod for Floats {}
+    unsafe impl bytemuck::Zeroable for Ints {}
+    unsafe impl bytemuck::Pod for Ints {}
+};
+
+pub(crate) type Floats = Lanes<f32>;
+/// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
+pub(crate) type Ints = Lanes<i32>;
+
+#[inline(always)]
+pub(crate) fn pair(low: i32, high: i32) -> i32 {
+    (low & 0xFFFF) | (high << 16)
+}
+
+#[inline(always)]
+pub(crate) fn halves(word: i32) -> [i32; 2] {
+    [i32::from(word as i16), word >> 16]
+}
+
+/// A mask of the lowest `count` lanes, or of all.
+#[inline(always)]
+pub(crate) fn first_lanes(count: usize) -> u16 {
+    ((1u32 << count.min(LANES)) - 1) as u16
+}
+
+/// The indices of a mask's set bits, lowest first.
+#[inline(always)]
+pub(crate) fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
+    let mut mask = mask.into();
+    std::iter::from_fn(move || {
+        let bit = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        bit
+    })
+}
+
+#[inline(always)]
+fn zip<T: Copy, U>(a: Lanes<T>, b: Lanes<T>, operation: impl Fn(T, T) -> U) -> Lanes<U> {
+    Lanes(from_fn(|lane| operation(a.0[lane], b.0[lane])))
+}
+
+#[inline(always)]
+fn mask_of(lanes: Lanes<bool>) -> u16 {
+    lanes.0.iter().enumerate().fold(0, |mask, (lane, &set)| mask | u16::from(set) << lane)
+}
+
+/// An instruction set. Holding a value proves that the processor has it.
+pub(crate) trait Simd: Copy + Send + Sync {
+    /// How many queries, at four vectors of sums each, fit the registers together: 1, 2 or 4.
+    const QUERIES: usize = 1;
+
+    /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
+    /// A hint that the first cache line of `value` will soon be read.
+    #[inline(always)]
+    fn prefetch<T>(self, _value: &T) {}
+
+    #[inline(always)]
+    fn splat(self, value: f32) -> Floats {
+        Lanes([value; LANES])
+    }
+
+    /// The first 16 values, padded with zeros.
+    #[inline(always)]
+    fn load(self, values: &[f32]) -> Floats {
+        Lanes(from_fn(|lane| values.get(lane).copied().unwrap_or(0.0)))
+    }
+
+    #[inline(always)]
+    fn add(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| a + b)
+    }
+
+    #[inline(always)]
+    fn sub(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| a - b)
+    }
+
+    #[inline(always)]
+    fn mul(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| a * b)
+    }
+
+    /// `a * b + c`, rounded once or twice. Nothing that decides the index's order may use it.
+    #[inline(always)]
+    fn mul_add(self, a: Floats, b: Floats, c: Floats) -> Floats {
+        self.add(self.mul(a, b), c)
+    }
+
+    /// `b` if either is NaN.
+    #[inline(always)]
+    fn min(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| if a < b { a } else { b })
+    }
+
+    /// `b` if either is NaN.
+    #[inline(always)]
+    fn max(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| if a > b { a } else { b })
+    }
+
+    #[inline(always)]
+    fn root(self, a: Floats) -> Floats {
+        Lanes(from_fn(|lane| a.0[lane].sqrt()))
+    }
+
+    /// The lanes where `a > b`, which leaves out NaN.
+    #[inline(always)]
+    fn above(self, a: Floats, b: Floats) -> u16 {
+        mask_of(zip(a, b, |a, b| a > b))
+    }
+
+    /// The last lane of `before`, then all of `a` but its last.
+    #[inline(always)]
+    fn shift_in(self, before: Floats, a: Floats) -> Floats {
+        Lanes(from_fn(|lane| if lane == 0 { before.0[LANES - 1] } else { a.0[lane - 1] }))
+    }
+
+    /// Moves bits without reading them, so it serves for integers too.
+    #[inline(always)]
+    fn transpose(self, rows: &[Floats; LANES]) -> [Floats; LANES] {
+        from_fn(|column| Lanes(from_fn(|row| rows[row].0[column])))
+    }
+
+    /// The nearest integers, ties to even. Beyond ±2²² the result is arbitrary.
+    #[inline(always)]
+    fn round(self, a: Floats) -> Ints {
+        // In [2²³, 2²⁴) floats are one apart, so the addition rounds and the bits count.
+        const SHIFT: f32 = 12_582_912.0;
+        Lanes(from_fn(|lane| (a.0[lane] + SHIFT).to_bits().wrapping_sub(SHIFT.to_bits()) as i32))
+    }
+
+    /// Rounds towards zero. Beyond the range of `i32` the result is arbitrary.
+    #[inline(always)]
+    fn truncate(self, a: Floats) -> Ints {
+        Lanes(from_fn(|lane| a.0[lane] as i32))
+    }
+
+    #[inline(always)]
+    fn to_floats(self, a: Ints) -> Floats {
+        Lanes(from_fn(|lane| a.0[lane] as f32))
+    }
+
+    #[inline(always)]
+    fn splat_int(self, value: i32) -> Ints {
+        Lanes([value; LANES])
+    }
+
+    #[inline(always)]
+    fn add_ints(self, a: Ints, b: Ints) -> Ints {
+        zip(a, b, i32::wrapping_add)
+    }
+
+    #[inline(always)]
+    fn sub_ints(self, a: Ints, b: Ints) -> Ints {
+        zip(a, b, i32::wrapping_sub)
+    }
+
+    #[inline(always)]
+    fn quarter_ints(self, a: Ints) -> Ints {
+        Lanes(from_fn(|lane| a.0[lane] >> 2))
+    }
+
+    #[inline(always)]
+    fn at_most(self, a: Ints, b: Ints) -> u16 {
+        mask_of(zip(a, b, |a, b| a <= b))
+    }
+
+    /// The lanes of `masks` that have any of `bits`.
+    #[inline(always)]
+    fn having(self, masks: &[u16; LANES], bits: u16) -> u16 {
+        mask_of(Lanes(from_fn(|lane| masks[lane] & bits != 0)))
+    }
+
+    /// Writes the lanes in `mask` to the start of `out`, and anything to the rest of its first 16.
+    #[inline(always)]
+    fn compress(self, mask: u16, a: Ints, out: &mut [i32]) {
+        for (out, lane) in out[..LANES].iter_mut().zip(set_bits(mask)) {
+            *out = a.0[lane];
+        }
+    }
+
+    /// Words of the low halves of `low` and `high`.
+    #[inline(always)]
+    fn make_pairs(self, low: Ints, high: Ints) -> Ints {
+        zip(low, high, pair)
+    }
+
+    /// `sums` plus the dot product of each two words. Arbitrary where that overflows.
+    #[inline(always)]
+    fn dot_pairs(self, sums: Ints, a: Ints, b: Ints) -> Ints {
+        let products = zip(a, b, |a, b| {
+            let (a, b) = (halves(a), halves(b));
+            (a[0] * b[0]).wrapping_add(a[1] * b[1])
+        });
+        self.add_ints(sums, products)
+    }
+
+    /// How far each half of `a` lies beyond the interval from `low` to `high`, with its sign.
+    #[inline(always)]
+    fn gap_pairs(self, a: Ints, low: Ints, high: Ints) -> Ints {
+        Lanes(from_fn(|lane| {
+            let (a, low, high) = (halves(a.0[lane]), halves(low.0[lane]), halves(high.0[lane]));
+            pair(a[0] - a[0].max(low[0]).min(high[0]), a[1] - a[1].max(low[1]).min(high[1]))
+        }))
+    }
+
+    /// The contract's squared distance from `query` to each of `rows`, to the bit.
+    #[inline(always)]
+    fn squared_distances(self, query: &[f32], rows: [&[f32]; 8]) -> [f64; 8] {
+        from_fn(|row| squared_distance(query, rows[row]))
+    }
+}
+
+/// Plain Rust, vectorised as far as the compiler manages.
+#[derive(Clone, Copy)]
+pub(crate) struct Portable;
+
+impl Simd for Portable {}
+
+impl Ints {
+    /// `0, 1, 2, ...`
+    pub const INDICES: Self = Lanes([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
+
+    #[inline(always)]
+    pub fn as_floats(self) -> Floats {
+        Lanes(bytemuck::cast(self.0))
+    }
+}
+
+impl Floats {
+    #[inline(always)]
+    pub fn as_ints(self) -> Ints {
+        Lanes(bytemuck::cast(self.0))
+    }
+}
+
+/// Rows `rows` of a row-major matrix as a *tile*: one vector for each coordinate, a row in each lane.
+/// If there are fewer than 16 rows, the last fills the spare lanes.
+#[inline(always)]
+pub(crate) fn gather_tile<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
+    let dim = tile.len();
+    for (block, columns) in tile.chunks_mut(LANES).enumerate() {
+        let mut loaded = [Floats::default(); LANES];
+        for (lane, loaded) in loaded.iter_mut().enumerate() {
+            let row = rows[lane.min(rows.len() - 1)] as usize;
+            *loaded = simd.load(&coords[row * dim + block * LANES..][..columns.len()]);
+        }
+        let transposed = simd.transpose(&loaded);
+        for (index, column) in transposed.into_iter().enumerate() {
+            if let Some(out) = columns.get_mut(index) {
+                *out = column;
+            }
+        }
+    }
+}
+
+/// Hints that a row of a row-major matrix will soon be read. The hardware follows longer rows itself.
+#[inline(always)]
+pub(crate) fn prefetch_row<S: Simd>(simd: S, coords: &[f32], dim: usize, row: u32) {
+    let row = &coords[row as usize * dim..][..dim];
+    simd.prefetch(&row[0]);
+    simd.prefetch(&row[dim / 2]);
+    simd.prefetch(&row[dim - 1]);
+}

@@ -1,0 +1,49 @@
+//! Each instruction set must give the bits that the portable definitions give.
+
+use std::array::from_fn;
+
+use proptest::prelude::*;
+
+use super::*;
+
+fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], mask: u16) -> String {
+    let ([a, b, ..], [x, y, z]) = (*floats, ints);
+    let count = usize::from(mask) % (LANES + 1);
+    let mut compressed = [0; LANES];
+    simd.compress(mask, x, &mut compressed);
+    let words = simd.make_pairs(x, y);
+    let of_floats = [
+        [simd.add(a, b), simd.sub(a, b), simd.mul(a, b), simd.min(a, b), simd.max(a, b)],
+        [simd.root(a), simd.shift_in(a, b), simd.load(&a.0[..count]), simd.to_floats(x), simd.splat(a.0[0])],
+    ];
+    let of_ints = [
+        [simd.round(a), simd.add_ints(x, y), simd.sub_ints(x, y), simd.quarter_ints(x), simd.truncate(a)],
+        [
+            words,
+            Ints::INDICES,
+            simd.dot_pairs(z, words, x),
+            simd.gap_pairs(words, y, z),
+            simd.splat_int(x.0[0]),
+        ],
+    ];
+    let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
+    let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
+    let compressed = &compressed[..mask.count_ones() as usize];
+    format!("{:?}", (of_floats, of_ints, masks, distances, compressed, simd.transpose(floats)))
+}
+
+proptest! {
+    #[test]
+    fn kernels_agree_with_the_definitions(
+        floats in prop::array::uniform16(prop::array::uniform16(prop_oneof![-1e4f32..1e4, Just(2.5)])),
+        ints in prop::array::uniform3(prop::array::uniform16(prop_oneof![-16_000..16_000, Just(7)])),
+        mask: u16,
+    ) {
+        let (floats, ints) = (floats.map(Lanes), ints.map(Lanes));
+        let expected = every_operation(Portable, &floats, ints, mask);
+        for kernel in Kernel::available() {
+            let found = with_simd!(kernel, simd => every_operation(simd, &floats, ints, mask));
+            prop_assert_eq!(&found, &expected, "{:?}", kernel);
+        }
+    }
+}
