@@ -1,6 +1,6 @@
 //! Adds up a job's receipts into its `_report.json`.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
 use kestrel_task::{Class, Facts, JobSpec, Kind, PlanSummary, TaskId};
 use serde::{Deserialize, Serialize};
@@ -106,7 +106,7 @@ pub struct Tally {
     plan: Option<PlanSummary>,
     kinds: BTreeMap<Kind, Traffic>,
     copies: u64,
-    first_successes: HashMap<TaskId, Cost>,
+    first_successes: BTreeMap<TaskId, Cost>,
     /// Tasks whose rows are in `rows` and `digest`.
     counted: HashSet<TaskId>,
     rows: u64,
@@ -123,7 +123,7 @@ impl Tally {
             plan: None,
             kinds: BTreeMap::new(),
             copies: 0,
-            first_successes: HashMap::new(),
+            first_successes: BTreeMap::new(),
             counted: HashSet::new(),
             rows: 0,
             digest: [0; 2],

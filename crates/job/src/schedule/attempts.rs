@@ -8,13 +8,16 @@ use crate::protocol::{AttemptId, NodeId, Receipt};
 
 /// A task that fails this often fails its job. Single faults come nowhere near it.
 const FAILURES_MAX: u32 = 16;
+/// An attempt this old and this late is stopped, even if no node is free to race it.
+const HUNG_SECONDS: f64 = 600.0;
+const HUNG_LATENESS: f64 = 50.0;
 
 pub struct Attempt {
     pub task: TaskId,
     pub node: NodeId,
     pub start: f64,
-    /// See [`super::pace`].
-    pub service: f64,
+    /// Above 1, it is late.
+    pub lateness: f64,
     pub is_redo: bool,
     /// Started to race a late attempt.
     pub is_second: bool,
@@ -22,14 +25,31 @@ pub struct Attempt {
     pub cancelled: Option<f64>,
 }
 
+impl Attempt {
+    pub fn is_late(&self) -> bool {
+        self.lateness > 1.0
+    }
+}
+
 impl Schedule {
-    /// Shares out the time since the last step among each node's attempts.
-    pub(super) fn serve_attempts(&mut self, seconds: f64) {
-        let mut loads = vec![0u32; self.nodes.ids().len()];
-        self.attempts.values().for_each(|attempt| loads[attempt.node as usize] += 1);
-        for attempt in self.attempts.values_mut() {
-            attempt.service += seconds / f64::from(loads[attempt.node as usize]);
+    /// Marks the attempts of each node that has been quiet for longer than any of them should take.
+    pub(super) fn find_late_attempts(&mut self) {
+        let takes_turns = self.setup.spec.worker_threads == 1;
+        let mut allowances = vec![0f64; self.nodes.ids().len()];
+        for attempt in self.attempts.values() {
+            let (allowance, own) =
+                (&mut allowances[attempt.node as usize], self.pace.late_after(attempt.task));
+            *allowance = if takes_turns { allowance.max(own) } else { *allowance + own };
         }
+        for attempt in self.attempts.values_mut() {
+            let service = self.now - attempt.start.max(self.nodes[attempt.node].delivered_at);
+            attempt.lateness = service / allowances[attempt.node as usize];
+        }
+    }
+
+    /// See [`super::pace`].
+    fn service(&self, attempt: &Attempt) -> f64 {
+        self.now - attempt.start.max(self.nodes[attempt.node].delivered_at)
     }
 
     pub(super) fn receive(&mut self, receipt: &Receipt) {
@@ -45,7 +65,7 @@ impl Schedule {
                 self.lose_copy(*file, holder);
                 // Finding its other losses one failed task at a time would take far longer.
                 if !file.kind.is_durable() {
-                    self.forget_scratch(holder);
+                    self.forget(holder, |kind| !kind.is_durable());
                     self.nodes[holder].sick.strike(self.now, 0.5);
                 }
             }
@@ -80,25 +100,41 @@ impl Schedule {
             }
         }
         self.idle_seconds = 0.0;
-        if attempt.service > 3.0 * self.pace.late_after(attempt.task) {
-            self.mark_slow(attempt.node);
+        for name in &receipt.unreachable {
+            let holder = self.nodes.id(name);
+            if self.nodes.grumble(attempt.node, holder) {
+                self.mark_slow(holder);
+            }
         }
-        if !attempt.is_redo {
-            self.pace.learn(attempt.task, attempt.service);
+        self.judge_speed(attempt);
+        self.nodes[attempt.node].delivered_at = self.now;
+    }
+
+    fn judge_speed(&mut self, winner: &Attempt) {
+        let service = self.service(winner);
+        if !winner.is_redo {
+            if let Some(usual) = self.pace.usual(winner.task)
+                && self.nodes[winner.node].speed.add(service, usual)
+            {
+                self.mark_slow(winner.node);
+            }
+            self.pace.learn(winner.task, service);
         }
-        let rivals = self.attempts.values().filter(|rival| rival.task == attempt.task);
-        let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, rival.service)).collect();
-        for (node, start, service) in rivals {
-            if start > attempt.start {
-                self.pace.note_false_alarm(attempt.task.stage);
-            } else if service > 2.0 * attempt.service {
+        let rivals = self.attempts.values().filter(|rival| rival.task == winner.task);
+        let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, self.service(rival))).collect();
+        for (node, start, rival_service) in rivals {
+            if start > winner.start {
+                self.pace.note_false_alarm(winner.task.stage);
+            } else if rival_service > 2.0 * service + 1.0 {
                 self.mark_slow(node);
             }
         }
     }
 
+    /// If many nodes seem slow, the cause is something that they share, and avoiding them would not help.
     fn mark_slow(&mut self, node: NodeId) {
-        if !self.nodes.is_slow(node) {
+        let slow_count = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).count();
+        if !self.nodes.is_slow(node) && slow_count <= self.nodes.ids().len() / 5 {
             self.nodes[node].slow.strike(self.now, 20.0);
             self.note_fault(node, "is slow".to_owned());
         }
@@ -163,7 +199,7 @@ impl Schedule {
     pub(super) fn cancel_useless_attempts(&mut self, survey: &Survey) {
         let mut hung = Vec::new();
         for (id, attempt) in self.attempts.iter_mut().filter(|(_, attempt)| attempt.cancelled.is_none()) {
-            let is_hung = attempt.service > self.pace.hung_after(attempt.task);
+            let is_hung = self.now - attempt.start > HUNG_SECONDS && attempt.lateness > HUNG_LATENESS;
             if is_hung || survey.need(attempt.task).is_none() {
                 attempt.cancelled = Some(self.now);
                 self.actions
@@ -172,9 +208,5 @@ impl Schedule {
             }
         }
         hung.into_iter().for_each(|id| self.crash(id, "it hung"));
-    }
-
-    pub(super) fn is_late(&self, attempt: &Attempt) -> bool {
-        attempt.service > self.pace.late_after(attempt.task)
     }
 }

@@ -100,7 +100,6 @@ impl Schedule {
         {
             self.idle_seconds += seconds;
         }
-        self.serve_attempts(seconds);
         events.into_iter().for_each(|event| self.take_in(event));
         if self.plan().is_some() {
             self.planned_at.get_or_insert(self.now);
@@ -136,7 +135,7 @@ impl Schedule {
         let node = self.nodes.id(&member.name);
         if self.nodes.mark_up(node, member) {
             // Its durable files may have survived, and will be confirmed.
-            self.forget_scratch(node);
+            self.forget(node, |kind| !kind.is_durable());
             self.do_without(node, "restarted");
         }
     }
@@ -151,8 +150,8 @@ impl Schedule {
         }
     }
 
-    fn forget_scratch(&mut self, node: NodeId) {
-        for kind in kinds().filter(|kind| !kind.is_durable()) {
+    fn forget(&mut self, node: NodeId, is_meant: fn(&Kind) -> bool) {
+        for kind in kinds().filter(is_meant) {
             self.lineage.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
         }
     }
@@ -183,14 +182,18 @@ impl Schedule {
         self.started.resize(self.nodes.ids().len(), 0);
         for node in self.nodes.judge() {
             self.do_without(node, "cannot be reached by other nodes");
+            // Outlasts the shunning, so that its files are tried again before it is trusted with new ones.
+            self.nodes[node].slow.strike(self.now, 60.0);
         }
         let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
         let survey = self.lineage.survey(&is_readable);
+        self.find_late_attempts();
         self.cancel_useless_attempts(&survey);
         if self.is_over {
             return;
         }
         self.place(&survey);
+        self.relieve_slow_nodes(&survey);
         self.restore_copies(!survey.needs.is_empty());
         if survey.needs.is_empty() {
             self.round = Stage::ALL.iter().map(|stage| stage.spec().round).max().unwrap_or(0);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::messages::Member;
+use super::pace::Speed;
 use crate::protocol::NodeId;
 
 /// A spell of distrust that doubles each time, so that a passing fault costs little, and a lasting
@@ -41,10 +42,15 @@ pub struct Node {
     pub crashed: Penalty,
     /// It gets only the tasks whose state it holds.
     pub slow: Penalty,
+    pub speed: Speed,
+    /// When a task last succeeded there.
+    pub delivered_at: f64,
     /// Several hosts cannot reach it, though the coordinator can.
     shunned: Penalty,
     /// It cannot reach a node that others can.
     is_cut_off: bool,
+    /// The host that last had to do without it, and when.
+    last_grumble: Option<(u32, f64)>,
 }
 
 #[derive(Default)]
@@ -108,6 +114,13 @@ impl Nodes {
         if self[reader].is_up && self.is_readable(holder) {
             self.complaints.entry((reader, holder)).or_default().strike(self.now, 2.0);
         }
+    }
+
+    /// Notes that a reader had to do without `holder`. Returns whether another host did too, lately.
+    pub fn grumble(&mut self, reader: NodeId, holder: NodeId) -> bool {
+        let (host, now) = (self[reader].host, self.now);
+        let last = self[holder].last_grumble.replace((host, now));
+        self.is_readable(holder) && last.is_some_and(|(other, then)| other != host && now - then < 5.0)
     }
 
     pub fn set_time(&mut self, now: f64) {

@@ -1,6 +1,7 @@
 //! How long a task should take, learnt from the tasks of its stage that have finished.
 //!
-//! Time here is *service*: seconds divided by the number of tasks that shared the node meanwhile.
+//! A node's tasks take turns at its core, so a task's time here is its *service*: from its start, or
+//! from the node's last success if that was later.
 
 use kestrel_task::{Stage, TaskId, Width};
 
@@ -77,18 +78,34 @@ impl Pace {
         Some(self.stages[task.stage as usize].services_per_weight.quantile(0.5)? * self.weight(task))
     }
 
-    /// The service after which a second attempt is worth its bytes. Each false alarm raises it.
-    pub fn late_after(&self, task: TaskId) -> f64 {
-        let stage = &self.stages[task.stage as usize];
-        let usual = match (self.expected(task), stage.services.quantile(0.75)) {
-            (Some(expected), Some(common)) if stage.services.0.len() >= 2 => expected.max(common),
-            _ => BLIND_SECONDS + 2.0 * self.forecast(task),
-        };
-        (1.5 * usual + SLACK_SECONDS) * 1.25f64.powi(stage.false_alarms.min(8))
+    /// Generous, because weights say little about the later stages. Needs two tasks to go by.
+    pub fn usual(&self, task: TaskId) -> Option<f64> {
+        let services = &self.stages[task.stage as usize].services;
+        Some(self.expected(task)?.max(services.quantile(0.75)?)).filter(|_| services.0.len() >= 2)
     }
 
-    /// The service after which an attempt is taken to hang, even if no node is free to race it.
-    pub fn hung_after(&self, task: TaskId) -> f64 {
-        600.0 + 20.0 * self.late_after(task)
+    /// The service after which a second attempt is worth its bytes. Each false alarm raises it.
+    pub fn late_after(&self, task: TaskId) -> f64 {
+        let usual = self.usual(task).unwrap_or(BLIND_SECONDS + 2.0 * self.forecast(task));
+        (1.5 * usual + SLACK_SECONDS) * 1.25f64.powi(self.stages[task.stage as usize].false_alarms.min(8))
+    }
+}
+
+/// What a node's recent tasks took, and what they usually take.
+#[derive(Debug, Default)]
+pub struct Speed {
+    served: f64,
+    due: f64,
+}
+
+impl Speed {
+    /// Returns whether the node now seems slow.
+    pub fn add(&mut self, service: f64, usual: f64) -> bool {
+        (self.served, self.due) = (0.5 * self.served + service, 0.5 * self.due + usual);
+        self.served > 4.0 * self.due + SLACK_SECONDS
+    }
+
+    pub fn slowdown(&self) -> f64 {
+        (self.served / self.due.max(1e-3)).max(1.0)
     }
 }

@@ -46,7 +46,7 @@ impl Schedule {
     pub(super) fn place(&mut self, survey: &Survey) {
         let mut running: HashMap<TaskId, Vec<(NodeId, bool)>> = HashMap::new();
         for attempt in self.attempts.values().filter(|attempt| attempt.cancelled.is_none()) {
-            running.entry(attempt.task).or_default().push((attempt.node, self.is_late(attempt)));
+            running.entry(attempt.task).or_default().push((attempt.node, attempt.is_late()));
         }
         let mut room = self.room();
         let ready = || survey.needs.iter().filter(|need| need.is_ready);
@@ -71,13 +71,28 @@ impl Schedule {
         }
     }
 
+    /// Gives up the state of a slow node whose pinned tasks would hold up the job for longer than
+    /// rebuilding it elsewhere. Fetching it instead would only wait on the same node.
+    pub(super) fn relieve_slow_nodes(&mut self, survey: &Survey) {
+        let slow: Vec<_> = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).collect();
+        for node in slow {
+            let pinned =
+                survey.needs.iter().filter(|need| self.own_holders(need.task, Class::State) == [node]);
+            let seconds: f64 = pinned.filter_map(|need| self.pace.expected(need.task)).sum();
+            if seconds * (self.nodes[node].speed.slowdown() - 1.0) > 1.0 + 0.03 * self.now {
+                self.forget(node, |kind| kind.class() == Class::State);
+                self.note_fault(node, "is too slow to wait for".to_owned());
+            }
+        }
+    }
+
     fn room(&self) -> Room {
         let mut loads = vec![Load::default(); self.nodes.ids().len()];
         for attempt in self.attempts.values() {
             let load = &mut loads[attempt.node as usize];
             load.attempts += 1;
             load.redos += u32::from(attempt.is_redo);
-            load.is_stuck |= attempt.service > 2.0 * self.pace.late_after(attempt.task)
+            load.is_stuck |= attempt.lateness > 2.0
                 || attempt.cancelled.is_some_and(|time| self.now - time > CANCEL_SECONDS);
         }
         let is_fit = |node| !self.nodes.is_slow(node) && !loads[node as usize].is_stuck;
@@ -134,7 +149,7 @@ impl Schedule {
 
     /// Starts another attempt at a late task, if a node has nothing better to do.
     fn race(&mut self, need: &Need, room: &mut Room) {
-        let racing = self.attempts.values().filter(|attempt| attempt.is_second && !self.is_late(attempt));
+        let racing = self.attempts.values().filter(|attempt| attempt.is_second && !attempt.is_late());
         if racing.count() >= (self.nodes.ids().len() / 8).max(SLOTS as usize) {
             return;
         }
@@ -161,7 +176,7 @@ impl Schedule {
         let Need { task, is_redo, .. } = *need;
         let assignment = Box::new(self.assignment(need, node));
         let attempt =
-            Attempt { task, node, start: self.now, service: 0.0, is_redo, is_second, cancelled: None };
+            Attempt { task, node, start: self.now, lateness: 0.0, is_redo, is_second, cancelled: None };
         self.attempts.insert(assignment.attempt, attempt);
         self.next_attempt += 1;
         self.started[node as usize] += 1;

@@ -59,8 +59,8 @@ impl Schedule {
 
     /// Those marked slow, then those whose tasks are overdue.
     fn slowest_nodes(&self) -> Vec<String> {
-        let mut late: Vec<_> = self.attempts.values().filter(|attempt| self.is_late(attempt)).collect();
-        late.sort_by(|a, b| b.service.total_cmp(&a.service));
+        let mut late: Vec<_> = self.attempts.values().filter(|attempt| attempt.is_late()).collect();
+        late.sort_by(|a, b| b.lateness.total_cmp(&a.lateness));
         let marked = self.nodes.ids().filter(|node| self.nodes[*node].is_up && self.nodes.is_slow(*node));
         let mut names = Vec::new();
         for node in marked.chain(late.iter().map(|attempt| attempt.node)) {

@@ -1,0 +1,210 @@
+//! Simulated nodes: disks that can lose what was not synced, tasks that take turns at a core, and links.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_job::protocol::{Assignment, NodeId, Read, Receipt, Written};
+use kestrel_task::{FileId, Input, Kind, TaskError};
+
+use crate::model::Model;
+
+/// How long a worker waits for a node that neither answers nor refuses.
+pub const TIMEOUT_SECONDS: f64 = 2.0;
+
+#[derive(Clone, Copy)]
+pub struct Stored {
+    pub content: u64,
+    pub is_synced: bool,
+}
+
+pub struct Running {
+    pub assignment: Assignment,
+    pub started: f64,
+    /// Of a core.
+    pub seconds_left: f64,
+    pub waits_until: f64,
+    /// The sum of the inputs' contents.
+    pub read: Result<u64, TaskError>,
+    pub receipt: Receipt,
+}
+
+#[derive(Default)]
+pub struct Machine {
+    pub host: usize,
+    pub incarnation: u64,
+    pub disk: BTreeMap<FileId, Stored>,
+    pub receipts: Vec<Receipt>,
+    pub running: Vec<Running>,
+    pub is_dead: bool,
+    /// Paused, or destroyed: it does not even refuse.
+    pub is_silent: bool,
+    /// The worker is stopped, while the store answers.
+    pub is_hung: bool,
+    pub is_slow: bool,
+    pub is_full: bool,
+    pub has_slow_disk: bool,
+    /// It writes wrong bytes.
+    pub is_faulty: bool,
+    /// The coordinator cannot hear it, though the others can.
+    pub is_unheard: bool,
+}
+
+impl Machine {
+    pub fn answers(&self) -> bool {
+        !self.is_dead && !self.is_silent
+    }
+}
+
+pub fn name(node: usize) -> String {
+    format!("n{node}")
+}
+
+pub fn number(name: &str) -> usize {
+    name[1..].parse().unwrap()
+}
+
+pub struct Machines {
+    pub all: Vec<Machine>,
+    /// Pairs of hosts where the first cannot reach the second.
+    pub cuts: BTreeSet<(usize, usize)>,
+}
+
+impl Machines {
+    pub fn reaches(&self, from: usize, to: usize) -> bool {
+        self.all[to].answers() && !self.cuts.contains(&(self.all[from].host, self.all[to].host))
+    }
+
+    /// Reads all the inputs at once, as they are on the disks now.
+    pub fn start(&mut self, node: usize, assignment: Assignment, model: &Model, now: f64) {
+        let receipt = Receipt {
+            task: assignment.task,
+            attempt: assignment.attempt,
+            wanted: assignment.wanted.clone(),
+            start: assignment.start,
+            node: name(node),
+            outcome: Err(TaskError::Cancelled),
+            written: Vec::new(),
+            read: Vec::new(),
+            unreachable: Vec::new(),
+            missing: Vec::new(),
+            seconds: 0.0,
+            cpu_seconds: 0.0,
+        };
+        let seconds_left = model.seconds(assignment.task, &assignment.wanted);
+        let mut task =
+            Running { assignment, started: now, seconds_left, waits_until: now, read: Ok(0), receipt };
+        task.read = self.read_inputs(node, &task.assignment, model, &mut task.receipt);
+        if task.receipt.unreachable.iter().any(|name| !self.all[number(name)].is_dead) {
+            task.waits_until += TIMEOUT_SECONDS;
+        }
+        if task.read.is_err() {
+            task.seconds_left = 0.0;
+        }
+        task.receipt.cpu_seconds = task.seconds_left;
+        self.all[node].running.push(task);
+    }
+
+    fn read_inputs(
+        &self,
+        node: usize,
+        work: &Assignment,
+        model: &Model,
+        receipt: &mut Receipt,
+    ) -> Result<u64, TaskError> {
+        let shard = work.shard.iter().map(|shard| (Kind::Shard, work.task.index, &shard.holders));
+        let others =
+            work.inputs.iter().flat_map(|(kind, files)| files.iter().map(|file| (*kind, file.0, &file.1)));
+        let (inputs, mut sum) = (work.task.stage.spec().inputs, 0u64);
+        for (kind, index, holders) in shard.chain(others) {
+            let id = FileId { kind, index };
+            let found = self.read_file(node, id, holders, work, receipt);
+            if inputs.contains(&Input::Earlier(kind)) {
+                continue;
+            }
+            let (holder, content) =
+                found.ok_or(TaskError::Unreadable { file: id, reason: "no copy".into() })?;
+            sum = sum.wrapping_add(content);
+            if inputs.contains(&Input::Own(kind)) {
+                let bytes = model.truth[&id].bytes;
+                receipt.read.push(Read { kind, bytes, remote_bytes: if holder == node { 0 } else { bytes } });
+            }
+        }
+        Ok(sum)
+    }
+
+    fn read_file(
+        &self,
+        node: usize,
+        id: FileId,
+        holders: &[NodeId],
+        work: &Assignment,
+        receipt: &mut Receipt,
+    ) -> Option<(usize, u64)> {
+        for holder in holders.iter().map(|holder| number(&work.peers[holder].0)) {
+            if !self.reaches(node, holder) {
+                receipt.unreachable.push(name(holder));
+            } else if let Some(stored) = self.all[holder].disk.get(&id) {
+                return Some((holder, stored.content));
+            } else {
+                receipt.missing.push((id, name(holder)));
+            }
+        }
+        None
+    }
+
+    /// Lets `seconds` pass, and returns the receipts of the tasks that end.
+    pub fn work(&mut self, model: &Model, now: f64, seconds: f64) -> Vec<Receipt> {
+        let mut ended = Vec::new();
+        for (node, machine) in self.all.iter_mut().enumerate() {
+            if machine.answers() && !machine.is_hung {
+                let mut budget = seconds * if machine.is_slow { 0.1 } else { 1.0 };
+                let is_done = |task: &mut Running| {
+                    let spent = if task.waits_until <= now { task.seconds_left.min(budget) } else { 0.0 };
+                    (task.seconds_left, budget) = (task.seconds_left - spent, budget - spent);
+                    task.waits_until <= now && task.seconds_left <= 0.0
+                };
+                ended.extend(machine.running.extract_if(.., is_done).map(|task| (node, task)));
+            }
+        }
+        ended.into_iter().map(|(node, task)| self.finish(node, task, model, now)).collect()
+    }
+
+    fn finish(&mut self, node: usize, task: Running, model: &Model, now: f64) -> Receipt {
+        let Running { assignment, mut receipt, .. } = task;
+        let mirrors = || assignment.mirrors.iter().map(|mirror| number(&assignment.peers[mirror].0));
+        let mirror = mirrors().find(|mirror| self.reaches(node, *mirror) && !self.all[*mirror].is_full);
+        receipt.seconds = now - task.started;
+        receipt.outcome = task.read.and_then(|read| {
+            if self.all[node].is_full && !assignment.wanted.is_empty() {
+                return Err(TaskError::Storage("the disk is full".into()));
+            }
+            for &kind in &assignment.wanted {
+                let id = FileId { kind, index: assignment.task.index };
+                let Some(truth) = model.truth.get(&id) else { continue };
+                let content = Model::content(id, read) ^ u64::from(self.all[node].is_faulty);
+                let mirror = mirror.filter(|_| kind.is_durable());
+                for holder in [node].into_iter().chain(mirror) {
+                    self.all[holder].disk.entry(id).or_insert(Stored { content, is_synced: false });
+                }
+                let (bytes, keys) = (truth.bytes, truth.keys.clone());
+                receipt.written.push(Written {
+                    kind,
+                    bytes,
+                    checksum: content.to_string(),
+                    keys,
+                    mirror: mirror.map(name),
+                });
+            }
+            Ok(model.facts(assignment.task, &assignment.wanted))
+        });
+        let keeper = mirrors().next().filter(|mirror| self.reaches(node, *mirror));
+        [node].into_iter().chain(keeper).for_each(|holder| self.all[holder].receipts.push(receipt.clone()));
+        receipt
+    }
+
+    pub fn cancel(&mut self, node: usize, is_meant: impl Fn(&Assignment) -> bool) {
+        for task in self.all[node].running.iter_mut().filter(|task| is_meant(&task.assignment)) {
+            task.receipt.cpu_seconds -= task.seconds_left.max(0.0);
+            (task.read, task.seconds_left, task.waits_until) = (Err(TaskError::Cancelled), 0.0, 0.0);
+        }
+    }
+}

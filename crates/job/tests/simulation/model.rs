@@ -1,0 +1,190 @@
+//! A made-up job over the real stage table, and its right answer.
+//!
+//! A file's content is a hash of its name and of everything that its task read. So a task that is
+//! handed too few files, or the wrong ones, changes every result downstream of it.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use kestrel_job::protocol::is_mail;
+use kestrel_task::{Class, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width};
+
+pub fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// A stream of numbers that its seed fixes.
+pub struct Dice(pub u64);
+
+impl Dice {
+    pub fn below(&mut self, bound: usize) -> usize {
+        self.0 = hash(self.0);
+        (self.0 % bound as u64) as usize
+    }
+
+    pub fn between(&mut self, low: f64, high: f64) -> f64 {
+        low + (high - low) * self.below(1 << 20) as f64 / f64::from(1 << 20)
+    }
+}
+
+pub struct Output {
+    pub content: u64,
+    pub bytes: u64,
+    pub keys: Vec<u32>,
+}
+
+pub struct Model {
+    seed: u64,
+    pub spec: JobSpec,
+    pub regions: u32,
+    /// Every file of an undisturbed run.
+    pub truth: BTreeMap<FileId, Output>,
+}
+
+impl Model {
+    pub fn new(seed: u64, workers: u32, shards: u32, regions: u32) -> Model {
+        let spec = serde_json::json!({
+            "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards, "scores": seed % 2 == 1,
+            "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
+        });
+        let spec = serde_json::from_value(spec).unwrap();
+        let mut model = Model { seed, spec, regions, truth: BTreeMap::new() };
+        (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
+        Stage::ALL.iter().for_each(|stage| model.run_stage(*stage));
+        model
+    }
+
+    pub fn width(&self, stage: Stage) -> u32 {
+        match stage.spec().width {
+            Width::Fixed(width) => width,
+            Width::Shards => self.spec.shards,
+            Width::IdBuckets => self.spec.id_buckets(),
+            Width::Regions => self.regions,
+        }
+    }
+
+    fn run_stage(&mut self, stage: Stage) {
+        let spec = stage.spec();
+        let mut reads: Vec<BTreeMap<Kind, u64>> = vec![BTreeMap::new(); self.width(stage) as usize];
+        let mut note = |index: u32, kind, content: u64| {
+            if let Some(read) = reads.get_mut(index as usize) {
+                let sum = read.entry(kind).or_default();
+                *sum = sum.wrapping_add(content);
+            }
+        };
+        for input in spec.inputs {
+            match *input {
+                Input::Own(kind) => {
+                    self.files(kind).for_each(|(id, file)| note(id.index, kind, file.content))
+                }
+                Input::Mail(kind) => self
+                    .files(kind)
+                    .for_each(|(_, file)| file.keys.iter().for_each(|key| note(*key, kind, file.content))),
+                Input::Every(kind) => {
+                    let sum = self.files(kind).map(|(_, file)| file.content).reduce(u64::wrapping_add);
+                    (0..self.width(stage))
+                        .for_each(|index| sum.into_iter().for_each(|s| note(index, kind, s)));
+                }
+                Input::Earlier(_) => {}
+            }
+        }
+        for (read, index) in reads.into_iter().zip(0..) {
+            if spec.idle_without.is_none_or(|kind| read.contains_key(&kind)) {
+                let read = read.into_values().fold(0, u64::wrapping_add);
+                let ids = spec.outputs.iter().map(|&kind| FileId { kind, index });
+                ids.filter(|id| self.exists(*id))
+                    .collect::<Vec<_>>()
+                    .into_iter()
+                    .for_each(|id| self.add(id, read));
+            }
+        }
+    }
+
+    fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &Output)> {
+        self.truth.range(FileId { kind, index: 0 }..=FileId { kind, index: u32::MAX })
+    }
+
+    /// Files that can leave a task idle are sometimes not written.
+    fn exists(&self, id: FileId) -> bool {
+        let may_idle = Stage::ALL.iter().any(|stage| stage.spec().idle_without == Some(id.kind));
+        !may_idle || !hash((self.seed, id)).is_multiple_of(4)
+    }
+
+    /// `read` is the wrapping sum of the contents of the task's inputs.
+    pub fn content(id: FileId, read: u64) -> u64 {
+        hash((id, read))
+    }
+
+    fn add(&mut self, id: FileId, read: u64) {
+        let mut dice = Dice(hash((self.seed, id, "keys")));
+        let reader = Stage::ALL.iter().find(|stage| stage.spec().inputs.contains(&Input::Mail(id.kind)));
+        let readers = reader.map_or(0, |stage| self.width(*stage)) as usize;
+        let key_count = if is_mail(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
+        let mut keys: Vec<u32> = (0..key_count).map(|_| dice.below(readers) as u32).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let share = self.spec.input_bytes()
+            / u64::from(id.kind.producer().map_or(self.spec.shards, |s| self.width(s)));
+        let bytes = match id.kind.class() {
+            Class::Control => 1000,
+            Class::Input => share,
+            _ => share / 4,
+        };
+        self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
+    }
+
+    pub fn results(&self) -> impl Iterator<Item = (&FileId, &Output)> {
+        self.truth.iter().filter(|(id, _)| id.kind.class() == Class::Result)
+    }
+
+    fn region_seconds(&self, index: u32) -> f64 {
+        Dice(hash((self.seed, index))).between(1.4, 1.8)
+    }
+
+    /// On a core of its own, in about the proportions of a real job.
+    pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
+        let spec = task.stage.spec();
+        let usual = match (spec.round, spec.width) {
+            (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
+                self.region_seconds(task.index)
+            }
+            (1, Width::Regions) => 0.4 * self.region_seconds(task.index),
+            (1, Width::Shards) => 0.4,
+            _ => 0.06,
+        };
+        usual * Dice(hash((self.seed, task))).between(0.85, 1.15)
+    }
+
+    pub fn facts(&self, task: TaskId, wanted: &[Kind]) -> Facts {
+        let mut facts = Facts::default();
+        let written = |kind: &Kind| {
+            Some(FileId { kind: *kind, index: task.index }).filter(|id| self.truth.contains_key(id))
+        };
+        if let Some(id) = wanted.iter().filter(|kind| kind.class() == Class::Result).find_map(written) {
+            // One row in each file, and all the others in the first.
+            let is_first = self.results().next().is_some_and(|(first, _)| *first == id);
+            facts.rows = if is_first { self.spec.points + 1 - self.results().count() as u64 } else { 1 };
+            facts.digest = [hash(id), 0];
+        }
+        if task.stage.spec().outputs.contains(&Kind::Plan) {
+            let (regions, seconds) = (self.regions, 10.0);
+            facts.plan = Some(PlanSummary {
+                chosen: Forecast {
+                    regions,
+                    replication: 1.0,
+                    seconds,
+                    task_memory_bytes: 1 << 28,
+                    disk_bytes: 0,
+                },
+                alternatives: Vec::new(),
+                region_seconds: (0..regions).map(|index| self.region_seconds(index) as f32).collect(),
+                intrinsic_dimension: 5.0,
+                repeat_share: 0.0,
+                warning: None,
+            });
+        }
+        facts
+    }
+}

@@ -1,0 +1,312 @@
+//! Drives the real schedule as a coordinator would, in simulated time, and checks its commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kestrel_job::protocol::path;
+use kestrel_job::schedule::{Action, Event, Failure, Member, Schedule, Setup, StoredFile};
+use kestrel_job::tally::Report;
+use kestrel_task::{FileId, Kind};
+
+use crate::faults::Fault;
+use crate::machines::{Machine, Machines, Stored, TIMEOUT_SECONDS, name, number};
+use crate::model::{Dice, Model};
+
+const TICK_SECONDS: f64 = 0.02;
+const DETECT_SECONDS: f64 = 1.0;
+const REPAIR_SECONDS: f64 = 2.0;
+const STALL_SECONDS: f64 = 60.0;
+/// No job here has half a minute of work. One that is neither committed nor failed by then hangs.
+const SECONDS_MAX: f64 = 5000.0;
+const FOLDER: &str = "job";
+
+pub struct World<'a> {
+    model: &'a Model,
+    pub machines: Machines,
+    pub dice: Dice,
+    now: f64,
+    schedule: Option<Schedule>,
+    /// Counts coordinators. A reply goes only to the one that asked.
+    turn: u64,
+    takeover_at: f64,
+    /// The incarnation of each node that the coordinator takes to be up, and when it last answered.
+    seen: Vec<(Option<u64>, f64)>,
+    events: Vec<Event>,
+    /// Copies and confirmations, with the turn that asked and the time at which they end.
+    chores: Vec<(u64, f64, Action)>,
+    catalog: Vec<Vec<String>>,
+    ids: BTreeMap<String, FileId>,
+    /// Files that lost a copy behind their node's back, which no confirmation in the past can know.
+    pub lost_unseen: Vec<FileId>,
+    /// Faults wait for this round, and count their times from its start.
+    pub fault_round: u8,
+    pub peak_bytes: u64,
+}
+
+impl<'a> World<'a> {
+    pub fn new(model: &'a Model, nodes_per_host: usize, seed: u64) -> World<'a> {
+        let count = model.spec.workers as usize;
+        let machine = |node| Machine { host: node / nodes_per_host, ..Machine::default() };
+        let mut world = World {
+            model,
+            machines: Machines { all: (0..count).map(machine).collect(), cuts: BTreeSet::new() },
+            dice: Dice(seed),
+            now: 0.0,
+            schedule: None,
+            turn: 0,
+            takeover_at: 0.0,
+            seen: Vec::new(),
+            events: Vec::new(),
+            chores: Vec::new(),
+            catalog: vec![Vec::new(); model.spec.shards as usize],
+            ids: model.truth.keys().map(|id| (path(FOLDER, *id), *id)).collect(),
+            lost_unseen: Vec::new(),
+            fault_round: 0,
+            peak_bytes: 0,
+        };
+        for index in 0..model.spec.shards {
+            let (id, node) = (FileId { kind: Kind::Shard, index }, index as usize % count);
+            let stored = Stored { content: model.truth[&id].content, is_synced: true };
+            world.machines.all[node].disk.insert(id, stored);
+            world.catalog[index as usize].push(name(node));
+        }
+        world.repair_shards();
+        world
+    }
+
+    /// Runs to the end. Panics if the job hangs, or commits anything but the truth on two hosts.
+    pub fn run(&mut self, faults: &[Fault]) -> Result<Report, Failure> {
+        let mut switches: Vec<_> =
+            faults.iter().flat_map(|f| [(f.start, *f, true), (f.end, *f, false)]).collect();
+        switches.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let (mut faults_from, mut repair_at) = (f64::INFINITY, REPAIR_SECONDS);
+        while self.now < SECONDS_MAX {
+            if self.schedule.as_ref().is_some_and(|schedule| schedule.round() >= self.fault_round) {
+                faults_from = faults_from.min(self.now);
+            }
+            while let Some((_, fault, is_on)) = switches.pop_if(|switch| switch.0 <= self.now - faults_from) {
+                self.switch(fault, is_on);
+            }
+            if self.now >= repair_at {
+                repair_at += REPAIR_SECONDS;
+                self.repair_shards();
+            }
+            if let Some(ending) = self.coordinate() {
+                return ending;
+            }
+            // A job that has outlived all its faults is waiting out a timer.
+            let seconds = if self.now < 100.0 { TICK_SECONDS } else { 10.0 * TICK_SECONDS };
+            self.now += seconds;
+            for receipt in self.machines.work(self.model, self.now, seconds) {
+                if receipt.attempt >> 32 == self.turn && !self.machines.all[number(&receipt.node)].is_unheard
+                {
+                    self.events.push(Event::Receipt(Box::new(receipt)));
+                } else if receipt.attempt >> 32 == self.turn {
+                    self.events.push(Event::Crashed { attempt: receipt.attempt, reason: "no reply".into() });
+                }
+            }
+            self.do_chores();
+        }
+        panic!("the job hangs: {:?}", self.schedule.as_ref().map(Schedule::progress));
+    }
+
+    fn coordinate(&mut self) -> Option<Result<Report, Failure>> {
+        if self.schedule.is_none() && self.now >= self.takeover_at {
+            self.take_over();
+        }
+        self.ping();
+        let schedule = self.schedule.as_mut()?;
+        let round = schedule.round();
+        let actions = schedule.step(self.now, std::mem::take(&mut self.events));
+        assert!(schedule.round() >= round, "the round went back");
+        for action in actions {
+            match action {
+                Action::Commit { files } => {
+                    self.check_commit(&files);
+                    return Some(Ok(self.schedule.as_mut()?.report(self.now)));
+                }
+                Action::Fail { failure } => return Some(Err(failure)),
+                other => self.act(other),
+            }
+        }
+        None
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Run { node, assignment } => match &self.machines.all[number(&node)] {
+                machine if machine.is_dead || machine.is_unheard => {
+                    self.events
+                        .push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
+                }
+                _ => self.machines.start(number(&node), *assignment, self.model, self.now),
+            },
+            Action::Cancel { node, attempt } => {
+                self.machines.cancel(number(&node), |work| work.attempt == attempt)
+            }
+            Action::Delete { node, paths } => {
+                self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
+                for id in paths.iter().map(|path| self.ids[path]) {
+                    assert!(!id.kind.is_durable(), "{id} was deleted");
+                    self.machines.all[number(&node)].disk.remove(&id);
+                }
+            }
+            Action::Copy { ref node, .. } | Action::Confirm { ref node, .. } => {
+                let is_slow = self.machines.all[number(node)].has_slow_disk;
+                let seconds = self.dice.between(0.02, 0.2) * if is_slow { 1000.0 } else { 1.0 };
+                self.chores.push((self.turn, self.now + seconds, action));
+            }
+            Action::Commit { .. } | Action::Fail { .. } => unreachable!(),
+        }
+    }
+
+    fn stored_bytes(&self) -> u64 {
+        if self.machines.all.len() > 100 {
+            return 0; // Too slow to add up so often.
+        }
+        self.machines
+            .all
+            .iter()
+            .flat_map(|machine| machine.disk.keys())
+            .map(|id| self.model.truth[id].bytes)
+            .sum()
+    }
+
+    fn do_chores(&mut self) {
+        let due: Vec<_> = self.chores.extract_if(.., |(_, end, _)| *end <= self.now).collect();
+        for (turn, end, action) in due {
+            let (chore, node, source, files) = match action.clone() {
+                Action::Copy { chore, node, source, path, checksum } => {
+                    (chore, node, source, vec![(path, checksum)])
+                }
+                Action::Confirm { chore, node, files } => (chore, node.clone(), node, files),
+                _ => unreachable!(),
+            };
+            let (node, source) = (number(&node), number(&source));
+            let unreachable = !self.machines.all[node].answers() || !self.machines.reaches(node, source);
+            if unreachable && self.now < end + TIMEOUT_SECONDS {
+                self.chores.push((turn, end, action));
+                continue;
+            }
+            let event = if unreachable || (source != node && self.machines.all[node].is_full) {
+                Event::ChoreFailed { chore, unreachable, reason: "simulated".into() }
+            } else {
+                let absent =
+                    files.into_iter().filter(|(path, checksum)| !self.sync(node, source, path, checksum));
+                Event::ChoreDone { chore, absent: absent.map(|(path, _)| path).collect() }
+            };
+            self.events.extend((turn == self.turn).then_some(event));
+        }
+    }
+
+    fn sync(&mut self, node: usize, source: usize, path: &str, checksum: &str) -> bool {
+        let id = self.ids[path];
+        let found =
+            self.machines.all[source].disk.get(&id).filter(|stored| stored.content.to_string() == checksum);
+        let stored = found.map(|stored| Stored { is_synced: true, ..*stored });
+        self.machines.all[node].disk.extend(stored.map(|stored| (id, stored)));
+        stored.is_some()
+    }
+
+    fn ping(&mut self) {
+        for (node, (machine, (seen, heard_at))) in self.machines.all.iter().zip(&mut self.seen).enumerate() {
+            if machine.answers() && !machine.is_unheard {
+                *heard_at = self.now;
+                if seen.replace(machine.incarnation) != Some(machine.incarnation) {
+                    let (host, incarnation) = (format!("h{}", machine.host), machine.incarnation);
+                    let member =
+                        Member { name: name(node), host, address: name(node), incarnation, works: true };
+                    self.events.push(Event::Up(member));
+                }
+            } else if self.now - *heard_at > if machine.is_dead { 0.1 } else { DETECT_SECONDS } {
+                self.events.extend(seen.take().map(|_| Event::Down(name(node))));
+            }
+        }
+    }
+
+    pub fn kill_worker(&mut self, node: usize) {
+        let attempts = self.machines.all[node].running.drain(..).map(|task| task.assignment.attempt);
+        let ours = attempts.filter(|attempt| attempt >> 32 == self.turn);
+        self.events.extend(ours.map(|attempt| Event::Crashed { attempt, reason: "killed".into() }));
+    }
+
+    pub fn lose_coordinator(&mut self) {
+        (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
+        self.turn += 1;
+    }
+
+    fn take_over(&mut self) {
+        let shard = |(nodes, index): (&Vec<String>, u32)| {
+            let id = FileId { kind: Kind::Shard, index };
+            let (bytes, checksum) = (self.model.truth[&id].bytes, self.model.truth[&id].content.to_string());
+            StoredFile { path: path(FOLDER, id), bytes, checksum, rows: 500_000, nodes: nodes.clone() }
+        };
+        let setup = Setup {
+            folder: FOLDER.into(),
+            spec: self.model.spec.clone(),
+            shards: self.catalog.iter().zip(0..).map(shard).collect(),
+            first_attempt: self.turn << 32,
+            stall_seconds: STALL_SECONDS,
+            plan_only: false,
+        };
+        let (mut receipts, mut files) = (Vec::new(), Vec::new());
+        for node in 0..self.machines.all.len() {
+            self.machines.cancel(node, |_| true);
+            let machine = &self.machines.all[node];
+            if machine.answers() && !machine.is_unheard {
+                receipts.extend(machine.receipts.iter().cloned());
+                let held =
+                    machine.disk.iter().map(|(id, stored)| (path(FOLDER, *id), stored.content.to_string()));
+                files.push((name(node), held.collect()));
+            }
+        }
+        self.schedule = Some(Schedule::new(setup, self.now));
+        self.seen = vec![(None, self.now); self.machines.all.len()];
+        self.events = vec![Event::Inherited { receipts, files }];
+    }
+
+    /// As the cluster's repair does: gives each shard two copies on hosts that answer.
+    fn repair_shards(&mut self) {
+        for (names, index) in self.catalog.iter_mut().zip(0..) {
+            let (id, all) = (FileId { kind: Kind::Shard, index }, &mut self.machines.all);
+            names.retain(|name| all[number(name)].disk.contains_key(&id));
+            let live: Vec<_> =
+                names.iter().map(|name| number(name)).filter(|node| all[*node].answers()).collect();
+            if let [only] = live[..] {
+                let first = self.dice.below(all.len());
+                let fits = |node: &usize| {
+                    all[*node].answers() && names.iter().all(|name| all[number(name)].host != all[*node].host)
+                };
+                if let Some(node) = (0..all.len()).map(|step| (first + step) % all.len()).find(fits) {
+                    let stored = all[only].disk[&id];
+                    all[node].disk.insert(id, stored);
+                    names.push(name(node));
+                }
+            }
+        }
+        self.events.push(Event::ShardsLocated(self.catalog.clone()));
+    }
+
+    /// A host that lost power had synced its copies, and one that was destroyed too lately to be missed
+    /// is the one crash that a commit may suffer.
+    fn check_commit(&mut self, files: &[StoredFile]) {
+        self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
+        let committed: BTreeMap<_, _> =
+            files.iter().map(|file| (self.ids[&file.path], file.checksum.clone())).collect();
+        let truth: BTreeMap<_, _> =
+            self.model.results().map(|(id, file)| (*id, file.content.to_string())).collect();
+        assert!(committed == truth && files.len() == truth.len(), "a wrong result was committed");
+        for file in files {
+            let id = self.ids[&file.path];
+            let holds = |node: &usize| {
+                let (machine, (seen, heard_at)) = (&self.machines.all[*node], self.seen[*node]);
+                let has_just_gone = seen.is_some() && heard_at < self.now && machine.disk.is_empty();
+                let is_synced =
+                    machine.disk.get(&id).map_or(self.lost_unseen.contains(&id), |stored| stored.is_synced);
+                seen.is_some() && (is_synced || has_just_gone)
+            };
+            let holders = file.nodes.iter().map(|name| number(name)).filter(holds);
+            let hosts: BTreeSet<_> = holders.map(|node| self.machines.all[node].host).collect();
+            assert!(hosts.len() >= 2, "{id} was committed with {} safe copies", hosts.len());
+        }
+    }
+}
