@@ -163,7 +163,7 @@ class Execution:
             catalog.snapshot(self._etcd, request.value["dataset"]),
             catalog.draining(self._etcd),
         )
-        spec = self._spec(snapshot, request.value["options"], draining)
+        spec = self._spec(snapshot, request.value["options"], draining) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
         self._etcd.txn(then=catalog.open_folder(folder, request.lease), idempotent=True)

@@ -1,7 +1,7 @@
 //! Which node runs which task next.
 //!
 //! A task is *pinned* if it reads state, since moving state counts as replication; otherwise it is
-//! *movable*, and merely prefers a node that holds its shard. Every node gets one task before any
+//! *movable*, and merely prefers a node that holds its own input. Every node gets one task before any
 //! gets two. The second hides the first one's waits, but the last tasks of a stage are kept back for
 //! whichever nodes fall idle first.
 
@@ -76,8 +76,7 @@ impl Schedule {
     pub(super) fn relieve_slow_nodes(&mut self, survey: &Survey) {
         let slow: Vec<_> = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).collect();
         for node in slow {
-            let pinned =
-                survey.needs.iter().filter(|need| self.own_holders(need.task, Class::State) == [node]);
+            let pinned = survey.needs.iter().filter(|need| self.state_holders(need.task) == [node]);
             let seconds: f64 = pinned.filter_map(|need| self.pace.expected(need.task)).sum();
             if seconds * (self.nodes[node].speed.slowdown() - 1.0) > 1.0 + 0.03 * self.now {
                 self.forget(node, |kind| kind.class() == Class::State);
@@ -108,7 +107,7 @@ impl Schedule {
     fn place_stage(&mut self, tasks: &[Need], room: &mut Room) {
         let mut movable = Vec::new();
         for need in tasks {
-            let holders = self.own_holders(need.task, Class::State);
+            let holders = self.state_holders(need.task);
             let can_wait_for =
                 |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
             match holders.iter().copied().filter(can_wait_for).min_by_key(|node| room.attempts(*node)) {
@@ -133,7 +132,7 @@ impl Schedule {
             }
             open.sort_by_key(|node| Reverse((self.started[*node as usize], *node)));
             movable.retain(|need| {
-                let holders = self.own_holders(need.task, Class::Input).iter().copied();
+                let holders = self.own_holders(need.task, |_| true).iter().copied();
                 let near = holders.filter(|node| spare > 0 && is_open(room, *node));
                 let Some(node) = near.min_by_key(|node| self.started[*node as usize]) else { return true };
                 self.start(need, node, false, room);
@@ -153,20 +152,22 @@ impl Schedule {
         if racing.count() >= (self.nodes.ids().len() / 8).max(SLOTS as usize) {
             return;
         }
-        let shard_holders = self.own_holders(need.task, Class::Input);
+        let holders = self.own_holders(need.task, |_| true);
         let idle = self.nodes.ids().filter(|node| room.willing[*node as usize] && room.attempts(*node) == 0);
-        let best = idle.min_by_key(|node| (!shard_holders.contains(node), self.started[*node as usize]));
+        let best = idle.min_by_key(|node| (!holders.contains(node), self.started[*node as usize]));
         if let Some(node) = best {
             self.start(need, node, true, room);
         }
     }
 
-    /// Who holds the task's largest own input of `class`.
-    fn own_holders(&self, task: TaskId, class: Class) -> &[NodeId] {
+    fn state_holders(&self, task: TaskId) -> &[NodeId] {
+        self.own_holders(task, |kind| kind.class() == Class::State)
+    }
+
+    /// Who holds the largest of those of the task's own inputs that count.
+    fn own_holders(&self, task: TaskId, counts: fn(Kind) -> bool) -> &[NodeId] {
         let own = task.stage.spec().inputs.iter().filter_map(|input| match *input {
-            Input::Own(kind) if kind.class() == class => {
-                self.lineage.file(FileId { kind, index: task.index })
-            }
+            Input::Own(kind) if counts(kind) => self.lineage.file(FileId { kind, index: task.index }),
             _ => None,
         });
         own.max_by_key(|file| file.bytes).map_or(&[], |file| &file.holders)
