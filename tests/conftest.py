@@ -10,7 +10,6 @@ import time
 from pathlib import Path
 
 import pytest
-
 from kestrel.cluster.config import Config
 from kestrel.cluster.processes import Process
 

@@ -4,8 +4,11 @@ import importlib
 
 # Each public name and its module. They load on first use, so that the command starts without NumPy.
 _HOMES = {
+    "Client": "kestrel._client",
+    "JobResult": "kestrel.data.results",
     "Neighbors": "kestrel._knn",
     "__version__": "kestrel._native",
+    "connect": "kestrel._client",
     "knn": "kestrel._knn",
 }
 

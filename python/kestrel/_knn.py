@@ -3,6 +3,7 @@
 import operator
 import tempfile
 import warnings
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -51,6 +52,19 @@ class Neighbors:
             {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
         )
 
+    def to_sparse(self):
+        """The distances as a SciPy CSR array, whose row and column `i` are the point `ids[i]`.
+
+        As scikit-learn expects of a precomputed graph, each row is nearest first and keeps its zeros.
+        """
+        from scipy.sparse import csr_array
+
+        count, k = self.neighbors.shape
+        order = np.argsort(self.ids)
+        columns = order[np.searchsorted(self.ids[order], self.neighbors.reshape(-1))]
+        starts = np.arange(count + 1) * k
+        return csr_array((self.distances.flatten(), columns, starts), shape=(count, count))
+
 
 def knn(
     points,
@@ -98,26 +112,30 @@ def knn(
     """
     options = JobOptions(operator.index(k), None if regions is None else operator.index(regions))
     memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
-    source = inputs.as_input(
+    opening = inputs.opened(
         points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
     )
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+    with opening as source, tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
         report = local.run_job(source, Path(folder), options, threads=threads, memory=memory)
         if warning := report["plan"]["warning"]:
             warnings.warn(warning, stacklevel=2)
-        return _gather(Path(folder), np.frombuffer(source.ids(), np.uint64), report)
+        return gather(_batches(Path(folder)), np.frombuffer(source.ids(), np.uint64), report)
 
 
-def _gather(folder: Path, ids: np.ndarray, report: dict) -> Neighbors:
+def _batches(folder: Path) -> Iterator[pa.RecordBatch]:
+    for path in folder.glob("*.parquet"):
+        with pq.ParquetFile(path) as file:
+            yield from file.iter_batches()
+
+
+def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> Neighbors:
     """Reads a result, whose rows lie by region, into the order of `ids`."""
     shape = len(ids), min(report["k"], len(ids) - 1)
     found = Neighbors(ids, np.empty(shape, np.uint64), np.empty(shape, np.float32), report)
     order = np.argsort(ids)
     ascending = ids[order]
-    for path in folder.glob("*.parquet"):
-        with pq.ParquetFile(path) as file:
-            for batch in file.iter_batches():
-                rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
-                for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
-                    matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
+    for batch in batches:
+        rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
+        for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
+            matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
     return found

@@ -63,3 +63,9 @@ class AccessDeniedError(KestrelError):
     """The cluster refused the credential."""
 
     exit_code = 11
+
+
+class WrongResultError(KestrelError):
+    """`verify` found that a result is not the exact answer for its input."""
+
+    exit_code = 12

@@ -1,23 +1,31 @@
 """Points from files, NumPy arrays or Arrow tables, as the engine's `Input`."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 
 import numpy as np
 
+from kestrel import s3
 from kestrel._native import Input
 from kestrel.errors import InputError
 
 
-def as_input(points, ids=None, *, id_column="id", vector_column="vector", round_float64=False) -> Input:
-    """`points` is a path, a list of paths, a matrix, or a table that speaks Arrow."""
+@contextlib.contextmanager
+def opened(
+    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False
+) -> Iterator[Input]:
+    """`points` is a path or s3:// URL, a list of them, a matrix, or a table that speaks Arrow."""
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        return Input.open(list(paths), id_column, vector_column, round_float64)
-    return from_memory(
-        points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
-    )
+        with s3.downloaded(paths) as local_paths:
+            yield Input.open(local_paths, id_column, vector_column, round_float64)
+    else:
+        yield from_memory(
+            points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
+        )
 
 
 def from_memory(points, ids=None, *, id_column="id", vector_column="vector", round_float64=False) -> Input:

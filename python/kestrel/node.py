@@ -24,9 +24,11 @@ log = logging.getLogger(__name__)
 
 def serve_in_worker(context: Context) -> None:
     """Every worker stands for coordinator: it is already connected to Ray, so a takeover starts nothing."""
+    from kestrel.audit import service as auditor
     from kestrel.jobs import coordinator
 
     keep_running("coordinator", lambda: coordinator.serve(context), context.stop)
+    keep_running("auditor", lambda: auditor.serve(context), context.stop)
 
 
 class NodeProcess:

@@ -5,10 +5,13 @@ import errno
 import fcntl
 import os
 import shutil
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from kestrel import s3
 from kestrel.errors import ConflictError, StorageError
+from kestrel.parallel import in_parallel
 
 
 @contextlib.contextmanager
@@ -18,6 +21,9 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
     It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
     That holds against any end of the process; with `fsync`, against a power cut too.
     """
+    if s3.is_url(out):
+        yield from _stage_for_s3(out)
+        return
     out = Path(out)
     _refuse_existing(out)
     stage = out.with_name(f".{out.name}.partial")
@@ -41,6 +47,14 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
+
+
+def _stage_for_s3(url: str) -> Iterator[Path]:
+    """Objects appear one by one, so those that start with `_` go last: the report marks the whole."""
+    with s3.new_prefix(url) as put, tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
+        yield Path(stage)
+        for pattern in ("[!_]*", "_*"):
+            list(in_parallel(lambda path: put(path.name, path), Path(stage).glob(pattern)))
 
 
 def _sync(*paths: Path) -> None:

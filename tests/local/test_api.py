@@ -2,12 +2,11 @@
 
 import doctest
 
+import kestrel
 import numpy as np
 import polars
 import pyarrow as pa
 import pytest
-
-import kestrel
 from kestrel import _knn, brute_force, inputs, local
 from kestrel.errors import InputError
 from kestrel.options import JobOptions

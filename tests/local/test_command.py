@@ -15,7 +15,6 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-
 from kestrel import cards, demo
 
 KNN = [sys.executable, "-m", "kestrel", "knn"]

@@ -12,8 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
-
-from kestrel import brute_force, cards, inputs, local
+from kestrel import _native, brute_force, cards, inputs, local
 from kestrel.options import JobOptions
 
 F32 = np.finfo(np.float32)
@@ -158,13 +157,13 @@ def test_regions_large_enough_to_be_pruned_inside_are_exact(shape):
 
 
 def test_only_the_speed_depends_on_threads_and_memory(tmp_path):
-    points = inputs.as_input(cards.write(tmp_path / "cards", 300_000, parts=3))
+    points = _native.Input.open([cards.write(tmp_path / "cards", 300_000, parts=3)])
     spilled = []
 
     def run(name, regions, **resources):
         folder = tmp_path / name
         folder.mkdir()
-        observe = lambda _: spilled.extend([name] * (folder / "_scratch").exists())  # noqa: E731
+        observe = lambda _: spilled.extend([name] * (folder / "_scratch").exists())
         report = local.run_job(points, folder, JobOptions(regions=regions), observe=observe, **resources)
         return report, {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".json"}
 

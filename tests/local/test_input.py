@@ -6,7 +6,6 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-
 from kestrel import cli, inputs
 from kestrel._native import Input
 

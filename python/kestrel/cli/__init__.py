@@ -17,7 +17,9 @@ from kestrel import errors
 COMMANDS = [
     # One module of this package on each line, in the order of the help text.
     "knn",
+    "datasets",
     "jobs",
+    "results",
     "cluster",
     "status",
 ]

@@ -51,3 +51,19 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--cluster", metavar="FILE", help="the cluster.toml (default: $KESTREL_CLUSTER)")
+
+
+def add_cluster_command(commands, name: str, run, summary: str, description: str | None = None):
+    parser = commands.add_parser(name, help=summary, description=description or summary)
+    add_cluster_option(parser)
+    parser.set_defaults(run=run)
+    return parser
+
+
+def connect(arguments: argparse.Namespace):
+    """The configuration and the etcd of the cluster that the arguments name."""
+    from kestrel.cluster import etcd
+    from kestrel.cluster.config import Config
+
+    config = Config.load(arguments.cluster)
+    return config, etcd.connect(config)

@@ -1,17 +1,15 @@
 """`kestrel run`, `plan`, `jobs`, `cancel` and `delete`."""
 
+import functools
 import json
 
 from kestrel import units
 from kestrel.cli import arguments as shared
+from kestrel.cli.table import print_table
 
 
 def register(commands) -> None:
-    def add(name, run, summary, description=None):
-        parser = commands.add_parser(name, help=summary, description=description or summary)
-        shared.add_cluster_option(parser)
-        parser.set_defaults(run=run)
-        return parser
+    add = functools.partial(shared.add_cluster_command, commands)
 
     parser = add("plan", plan, "forecast a job's replication, time, memory and disk, without running it")
     parser.add_argument("dataset", metavar="DATASET")
@@ -38,11 +36,8 @@ def register(commands) -> None:
 
 
 def _connect(arguments):
-    from kestrel.cluster import etcd
-    from kestrel.cluster.config import Config
-
-    config = Config.load(arguments.cluster)
-    return etcd.connect(config), config.settings.stall_seconds
+    config, etcd = shared.connect(arguments)
+    return etcd, config.settings.stall_seconds
 
 
 def run(arguments) -> None:
@@ -124,7 +119,7 @@ def plan(arguments) -> None:
         }
         for option in forecast["alternatives"]
     ]
-    _print_table(rows)
+    print_table(rows)
     if forecast["warning"]:
         Progress().warn(forecast["warning"])
 
@@ -138,7 +133,7 @@ def jobs(arguments) -> None:
     elif not found:
         print("no jobs; `kestrel run DATASET --job ID` starts one")
     else:
-        _print_table([_row(job) for job in found])
+        print_table([_row(job) for job in found])
 
 
 def _row(job: dict) -> dict:
@@ -152,12 +147,6 @@ def _row(job: dict) -> dict:
         "replication": "" if job["replication"] is None else f"{job['replication']:.2f}",
         "": job["error"] or job["stalled"] or "",
     }
-
-
-def _print_table(rows: list[dict]) -> None:
-    widths = {name: max(len(name), *(len(row[name]) for row in rows)) for name in rows[0]}
-    for row in [{name: name for name in widths}, *rows]:
-        print("  ".join(row[name].ljust(width) for name, width in widths.items()).rstrip())
 
 
 def cancel(arguments) -> None:

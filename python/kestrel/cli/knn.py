@@ -11,7 +11,9 @@ def register(commands) -> None:
         help="find every point's neighbours in one process",
         description="Writes the exact k nearest neighbours of every point of INPUT to the new folder OUT.",
     )
-    parser.add_argument("input", nargs="+", metavar="INPUT", help="Parquet or .npy files, or folders of them")
+    parser.add_argument(
+        "input", nargs="+", metavar="INPUT", help="Parquet or .npy files, folders of them, or s3:// URLs"
+    )
     parser.add_argument("out", metavar="OUT", help="the folder to make; it appears whole or not at all")
     shared.add_job_options(parser)
     shared.add_input_options(parser)
@@ -28,7 +30,7 @@ def register(commands) -> None:
 
 
 def run(arguments) -> None:
-    from kestrel import _native, local, staging
+    from kestrel import _native, local, s3, staging
     from kestrel.cli.progress import Progress, summary
 
     # Being told to stop, or losing the terminal, should leave as little behind as Ctrl-C does.
@@ -44,13 +46,14 @@ def run(arguments) -> None:
                 progress.update(number, done / max(tasks, 1), f"{stage} {done}/{tasks}")
 
     options = shared.job_options(arguments)
-    points = _native.Input.open(
-        arguments.input, arguments.id_column, arguments.vector_column, arguments.round_float64
-    )
     with (
+        s3.downloaded(arguments.input) as paths,
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
+        points = _native.Input.open(
+            paths, arguments.id_column, arguments.vector_column, arguments.round_float64
+        )
         report = local.run_job(
             points, folder, options, threads=arguments.threads, memory=arguments.memory, observe=observe
         )

@@ -27,7 +27,10 @@ CALLS_MAX = 4
 
 
 @ray.remote(
-    num_cpus=0, max_concurrency=CALLS_MAX, concurrency_groups={"control": 1}, enable_task_events=False
+    num_cpus=0,
+    max_concurrency=CALLS_MAX,
+    concurrency_groups={"control": 1, "visits": 1},
+    enable_task_events=False,
 )
 class NodeWorker:
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
@@ -47,7 +50,7 @@ class NodeWorker:
         with site.open_log(f"{node.name}.worker") as file:
             os.dup2(file.fileno(), 2)
         log_to_stderr()
-        client = config.store_client()
+        self._config, self._node, client = config, node.name, config.store_client()
         self._worker = _native.Worker(str(node.dir), node=node.name, client=client, threads=node.cores)
         services = importlib.import_module(SERVICES_MODULE)
 
@@ -68,6 +71,11 @@ class NodeWorker:
     def run(self, assignment: str) -> str:
         """Runs one task, from its assignment to its receipt, both in JSON."""
         return self._worker.run(assignment)
+
+    @ray.method(concurrency_group="visits")
+    def visit(self, function, *arguments):
+        """Calls `function(config, node, *arguments)` here, beside this node's files."""
+        return function(self._config, self._node, *arguments)
 
     @ray.method(concurrency_group="control")
     def cancel(self, folder: str, attempt: int | None = None) -> None:

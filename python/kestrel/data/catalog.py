@@ -122,14 +122,12 @@ def locate(etcd: Etcd, folder: str) -> list[DurableFile]:
     return with_current_copies(Manifest.decode(manifest[0].value).files, moved_copies(copies)[folder])
 
 
-def result(etcd: Etcd, job: str) -> Result:
-    """Raises `NotCommittedError` until the job commits."""
-    return Result.decode(_committed(etcd, keys.result(job), job))
-
-
-def report(etcd: Etcd, job: str) -> dict:
-    """Raises `NotCommittedError` until the job commits."""
-    return unpack(_committed(etcd, keys.report(job), job))
+def committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
+    """The job's record and its report. Raises `NotCommittedError` until it commits."""
+    record, report = read(etcd, [Get(keys.result(job)), Get(keys.report(job))]).reads
+    if not record:
+        raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
+    return Result.decode(record[0].value), unpack(report[0].value)
 
 
 def draining(etcd: Etcd) -> set[str]:
@@ -149,10 +147,3 @@ def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:
 def read(etcd: Etcd, gets: list[Clause]) -> Outcome:
     """Several ranges, all at one revision."""
     return etcd.txn(then=gets)
-
-
-def _committed(etcd: Etcd, key: str, job: str) -> dict:
-    entry = etcd.get(key)
-    if entry is None:
-        raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
-    return entry.value

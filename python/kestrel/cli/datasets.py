@@ -1,0 +1,153 @@
+"""`kestrel ingest`, `datasets`, `batches`, `drop` and `drain`."""
+
+import dataclasses
+import json
+import sys
+
+from kestrel import units
+from kestrel.cli import arguments as shared
+from kestrel.cli.table import print_table
+
+
+def register(commands) -> None:
+    parser = shared.add_cluster_command(
+        commands,
+        "ingest",
+        ingest,
+        "add points to a dataset; exit 0 is the acknowledgement",
+        "Checks the input, and stores it on two hosts as one batch. A batch is known by its contents, so "
+        "the same command can be run again after any failure, and never adds its points twice.",
+    )
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument(
+        "paths", nargs="+", metavar="PATH", help="Parquet or .npy files, folders, or s3:// URLs"
+    )
+    parser.add_argument(
+        "--batch", metavar="NAME", help="what `drop` will call it (default: from its contents)"
+    )
+    parser.add_argument(
+        "--first-id", type=int, default=0, metavar="ID", help="of the first row of .npy input (default: 0)"
+    )
+    parser.add_argument("--json", action="store_true")
+    shared.add_input_options(parser)
+
+    parser = shared.add_cluster_command(commands, "datasets", list_datasets, "list the datasets")
+    parser.add_argument("--json", action="store_true")
+
+    parser = shared.add_cluster_command(
+        commands, "batches", batches, "list a dataset's batches, oldest first"
+    )
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("--json", action="store_true")
+
+    parser = shared.add_cluster_command(
+        commands,
+        "drop",
+        drop,
+        "take batches out of a dataset",
+        "Later jobs leave these batches out. Jobs already submitted keep them, and results never change. "
+        "A dataset goes with its last batch.",
+    )
+    parser.add_argument("dataset", metavar="DATASET")
+    parser.add_argument("names", nargs="*", metavar="BATCH")
+    parser.add_argument("--all", action="store_true", help="every batch")
+
+    parser = shared.add_cluster_command(
+        commands,
+        "drain",
+        drain,
+        "move a node's files elsewhere; exit 0 means it can be switched off",
+        "The node gets no new files or jobs until `kestrel drain NODE --undo`, even if it is restarted.",
+    )
+    parser.add_argument("node", metavar="NODE")
+    parser.add_argument("--undo", action="store_true", help="put the node back to work")
+
+
+def ingest(arguments) -> None:
+    from kestrel import _native, s3
+    from kestrel.data.ingest import ingest
+    from kestrel.errors import InputError
+
+    if not 0 <= arguments.first_id < 2**64:
+        raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
+    config, etcd = shared.connect(arguments)
+    options = arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.first_id
+    with s3.downloaded(arguments.paths) as paths:
+        points = _native.Input.open(paths, *options)
+        try:
+            show = lambda rows: _status(f"stored {rows:,} of {points.rows:,} points")
+            batch, is_new = ingest(config, etcd, arguments.dataset, points, arguments.batch, show)
+        finally:
+            _status("")
+    if arguments.json:
+        print(json.dumps({"dataset": arguments.dataset, **_fields(batch), "new": is_new}))
+    else:
+        verb = "added" if is_new else "already has"
+        print(f"{arguments.dataset}: {verb} batch {batch.name}, {batch.points:,} points, stored on two hosts")
+
+
+def list_datasets(arguments) -> None:
+    from kestrel.data import datasets
+
+    found = datasets.list_datasets(shared.connect(arguments)[1])
+    if arguments.json:
+        print(json.dumps([dataclasses.asdict(dataset) for dataset in found], indent=2))
+    elif not found:
+        print("no datasets; `kestrel ingest DATASET PATH` makes one")
+    else:
+        print_table(
+            [{"dataset": d.name, "dim": str(d.dim), "batches": f"{d.batches:,}", **_amount(d)} for d in found]
+        )
+
+
+def batches(arguments) -> None:
+    from kestrel.data import datasets
+
+    found = datasets.list_batches(shared.connect(arguments)[1], arguments.dataset)
+    if arguments.json:
+        print(json.dumps([_fields(batch) for batch in found], indent=2))
+    else:
+        print_table(
+            [{"batch": batch.name, **_amount(batch), "ingested": batch.ingested_at} for batch in found]
+        )
+
+
+def drop(arguments) -> None:
+    from kestrel.data import datasets
+    from kestrel.errors import InputError
+
+    if bool(arguments.names) == arguments.all:
+        raise InputError("name the batches to drop, or give --all, but not both")
+    _, etcd = shared.connect(arguments)
+    names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
+    for batch in datasets.drop(etcd, arguments.dataset, names):
+        print(f"{arguments.dataset}: dropped batch {batch.name}, {batch.points:,} points")
+
+
+def drain(arguments) -> None:
+    from kestrel.data import drain
+
+    config, etcd = shared.connect(arguments)
+    if arguments.undo:
+        drain.undrain(config, etcd, arguments.node)
+        print(f"{arguments.node} takes files and jobs again")
+        return
+    try:
+        drain.drain(config, etcd, arguments.node, lambda left: _status(f"waiting for {left:,} files or jobs"))
+    finally:
+        _status("")
+    print(f"{arguments.node} is drained, and can be switched off")
+
+
+def _fields(batch) -> dict:
+    shown = ("name", "points", "dim", "shards", "size", "digest", "ingested_at")
+    return {name: getattr(batch, name) for name in shown}
+
+
+def _amount(batch_or_dataset) -> dict:
+    return {"points": f"{batch_or_dataset.points:,}", "size": units.format_bytes(batch_or_dataset.size)}
+
+
+def _status(text: str) -> None:
+    if sys.stderr.isatty():
+        print(f"\r{text}\x1b[K", end="", file=sys.stderr, flush=True)

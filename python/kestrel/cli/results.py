@@ -1,0 +1,94 @@
+"""`kestrel export`, `neighbors` and `verify`."""
+
+import json
+import os
+
+from kestrel.cli import arguments as shared
+from kestrel.cli.table import print_table
+
+
+def register(commands) -> None:
+    parser = shared.add_cluster_command(commands, "export", export, "copy a committed result to a new folder")
+    parser.add_argument("job", metavar="ID")
+    parser.add_argument(
+        "out", metavar="OUT", help="a folder, which appears whole or not at all, or an s3:// URL"
+    )
+    parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
+
+    parser = shared.add_cluster_command(commands, "neighbors", neighbors, "show one point's neighbours")
+    parser.add_argument("job", metavar="ID")
+    parser.add_argument("point", type=int, metavar="POINT", help="the point's id")
+    parser.add_argument("--json", action="store_true")
+
+    parser = shared.add_cluster_command(
+        commands,
+        "verify",
+        verify,
+        "check a result against brute force",
+        "Checks that every id has one well-formed row, and that a fresh random sample of rows, with the "
+        "farthest outliers, equals a NumPy brute force that shares no code with the search. A job is "
+        "scanned on the nodes, where its files lie.",
+    )
+    parser.add_argument("what", nargs="+", metavar="JOB | INPUT OUT")
+    parser.add_argument("--rows", type=int, default=1000, help="to sample (default: %(default)s)")
+    parser.add_argument(
+        "--here", action="store_true", help="fetch a job's files and scan them here, without Ray"
+    )
+    parser.add_argument("--k", type=int, help="of OUT, if it has no _report.json")
+    shared.add_input_options(parser)
+
+
+def _result(arguments):
+    from kestrel.data.results import JobResult
+
+    return JobResult(*shared.connect(arguments), arguments.job)
+
+
+def export(arguments) -> None:
+    result = _result(arguments)
+    result.export(arguments.out, fsync=arguments.fsync)
+    print(f"wrote {arguments.out}: {len(result):,} points, digest {result.report['digest']}")
+
+
+def neighbors(arguments) -> None:
+    row = _result(arguments).neighbors(arguments.point)
+    if arguments.json:
+        print(json.dumps(row._asdict()))
+    elif row.neighbors:
+        pairs = enumerate(zip(row.neighbors, row.distances, strict=True), 1)
+        print_table(
+            [{"rank": str(rank), "id": str(other), "distance": f"{far:.9g}"} for rank, (other, far) in pairs]
+        )
+
+
+def verify(arguments) -> None:
+    # The scan has threads of its own. This takes effect only before NumPy loads.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from kestrel import s3
+    from kestrel.errors import InputError
+
+    if arguments.rows < 1:
+        raise InputError(f"--rows is {arguments.rows}; sample at least one")
+    if len(arguments.what) == 1:
+        verdict = _verify_job(arguments)
+    else:
+        from kestrel.audit.folders import check_folder
+
+        with s3.downloaded(arguments.what) as (*inputs, out):
+            columns = arguments.id_column, arguments.vector_column
+            verdict = check_folder(inputs, out, arguments.k, arguments.rows, columns)
+    print(
+        f"verified: each of {verdict.points:,} ids has one row of {verdict.k} neighbours, "
+        f"and {verdict.rows_compared:,} sampled rows equal brute force"
+    )
+
+
+def _verify_job(arguments):
+    from kestrel.audit import service, stored
+    from kestrel.audit.check import Verdict
+
+    (job,), (config, etcd) = arguments.what, shared.connect(arguments)
+    # A reader may not start work on the nodes.
+    if arguments.here or config.secrets.read_only:
+        return stored.check_job(etcd, job, arguments.rows, stored.spread_here(config))
+    return Verdict(**service.request(config, etcd, job, arguments.rows))
