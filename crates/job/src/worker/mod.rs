@@ -17,10 +17,10 @@ use std::time::{Duration, Instant};
 
 use arrow_array::RecordBatch;
 use bytes::Bytes;
+use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
 use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Section, TaskError, TaskId};
-use rustix::time::{ClockId, clock_gettime};
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
@@ -54,7 +54,7 @@ impl Worker {
 
     /// Every failure, a panic included, comes back in the receipt.
     pub fn run(&self, assignment: &Assignment) -> Receipt {
-        let (started, cpu_before) = (Instant::now(), thread_cpu_seconds());
+        let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt);
         let (reads, outputs) = Default::default();
         let attempt = Attempt { worker: self, assignment, stop: running.stop(), reads, outputs };
@@ -74,7 +74,7 @@ impl Worker {
             unreachable: unreachable.into_iter().collect(),
             missing: missing.into_iter().collect(),
             seconds: started.elapsed().as_secs_f64(),
-            cpu_seconds: cpu_seconds + thread_cpu_seconds() - cpu_before,
+            cpu_seconds: cpu_seconds + own_cpu.elapsed().as_secs_f64(),
         };
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let _ = attempt.keep(&receipt);
@@ -108,7 +108,7 @@ impl Attempt<'_> {
         let pool =
             pool.build().map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
         let facts = self.worker.turn.with(|| pool.install(|| self.compute()));
-        *cpu_seconds = pool.broadcast(|_| thread_cpu_seconds()).into_iter().sum();
+        *cpu_seconds = pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
         // If an output failed, that is the cause of whatever the task made of it.
         let facts = self.finish_outputs(facts.is_ok(), written).and(facts)?;
         self.failpoint("end").map(|()| facts)
@@ -204,9 +204,4 @@ impl Files for Attempt<'_> {
 
 fn malformed_assignment(error: StoreError) -> TaskError {
     TaskError::Malformed(format!("assignment: {error}"))
-}
-
-fn thread_cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 * 1e-9
 }

@@ -9,8 +9,8 @@ use arrow_flight::{Action, FlightData, FlightDescriptor};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future, stream};
 use serde::de::DeserializeOwned;
-use tokio::runtime::{Builder, Runtime};
 
+use super::background::Background;
 use super::connection::Connection;
 use super::wire::{self, Command, Put};
 use super::{Credentials, Peer, download};
@@ -44,40 +44,6 @@ struct Pool {
     connections: Mutex<HashMap<Peer, Connection>>,
     last_failures: Mutex<HashMap<Peer, Instant>>,
     runtime: Background,
-}
-
-/// A runtime that can be dropped anywhere, without waiting for a thread that is stuck on a disk.
-pub(super) struct Background(Option<Runtime>);
-
-impl Background {
-    pub fn start(name: &str, threads: usize) -> Result<Self> {
-        // A thousand peers need more descriptors than the usual soft limit. If it cannot be raised,
-        // the connection that fails will say so.
-        let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-        let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
-        let _ = rustix::process::setrlimit(rustix::process::Resource::Nofile, raised);
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let runtime = Builder::new_multi_thread()
-            .thread_name(name)
-            .worker_threads(threads.clamp(1, cores))
-            .max_blocking_threads(super::service::DISK_THREADS_MAX)
-            .thread_keep_alive(Duration::from_secs(2))
-            .enable_all()
-            .build()?;
-        Ok(Self(Some(runtime)))
-    }
-
-    pub fn get(&self) -> &Runtime {
-        self.0.as_ref().expect("taken only by drop")
-    }
-}
-
-impl Drop for Background {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
 }
 
 impl Client {

@@ -1,5 +1,6 @@
 //! A node's files over Arrow Flight.
 
+mod background;
 mod client;
 mod connection;
 mod download;

@@ -10,10 +10,10 @@ use tokio::net::{TcpListener, TcpSocket};
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Identity, ServerTlsConfig};
 
-use super::client::Background;
+use super::background::Background;
 use super::connection::{Counted, Traffic};
 use super::service::{Node, Service};
-use super::{Client, Credentials, wire};
+use super::{Credentials, wire};
 use crate::{ErrorKind, Folder, Result};
 
 /// Not `Debug`, so that the secrets cannot reach a log.
@@ -60,7 +60,7 @@ impl Server {
             .http2_keepalive_interval(Some(Duration::from_secs(30)))
             .http2_keepalive_timeout(Some(Duration::from_secs(30)));
 
-        let node = Arc::new(Node::new(folder, Client::new(config.credentials.clone())?, config));
+        let node = Arc::new(Node::new(folder, config));
         let flight = FlightServiceServer::new(Service(Arc::clone(&node)))
             .max_decoding_message_size(wire::MESSAGE_BYTES_MAX);
         let guard = Arc::clone(&node);

@@ -1,8 +1,8 @@
 //! What a node does for each request, and for whom.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::{
@@ -16,6 +16,7 @@ use subtle::ConstantTimeEq;
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
+use super::background::DISK_THREADS_MAX;
 use super::wire::{self, Command, Get, Opening, Put};
 use super::{Client, ServerConfig};
 use crate::draft::Draft;
@@ -23,9 +24,8 @@ use crate::file::StoredFile;
 use crate::frame::CHUNK_BYTES;
 use crate::{Checksum, ErrorKind, Folder, Name, Result, Stat};
 
-pub const DISK_THREADS_MAX: usize = 24;
 /// Calls that may wait long for the disk or a peer get only some of the threads, so reads never starve.
-const SLOW_CALLS_MAX: usize = 16;
+const SLOW_CALLS_MAX: usize = DISK_THREADS_MAX * 2 / 3;
 const UPLOADS_MAX: usize = 32;
 /// The bytes that all downloads together may have read and not yet sent.
 const SENDING_BYTES_MAX: usize = 256 << 20;
@@ -43,15 +43,16 @@ pub struct Node {
     pub errors: AtomicU64,
     pub denied: AtomicU64,
     config: ServerConfig,
-    client: Client,
+    /// Most nodes never copy, and need not keep its threads.
+    client: OnceLock<Result<Client>>,
     slow_calls: Arc<Semaphore>,
     uploads: Semaphore,
     sending_bytes: Arc<Semaphore>,
 }
 
 impl Node {
-    pub fn new(folder: Folder, client: Client, config: ServerConfig) -> Self {
-        let (serving, requests, errors, denied) = Default::default();
+    pub fn new(folder: Folder, config: ServerConfig) -> Self {
+        let (serving, requests, errors, denied, client) = Default::default();
         let slow_calls = Arc::new(Semaphore::new(SLOW_CALLS_MAX));
         let (uploads, sending_bytes) =
             (Semaphore::new(UPLOADS_MAX), Arc::new(Semaphore::new(SENDING_BYTES_MAX)));
@@ -163,7 +164,7 @@ impl Node {
     }
 
     /// The answer is a `Result` too, so that a peer that a copy could not reach is not taken for this one.
-    async fn act(&self, request: Request<Action>) -> Result<Bytes> {
+    async fn act(self: &Arc<Self>, request: Request<Action>) -> Result<Bytes> {
         let command: Command = wire::decode_request(&request.get_ref().body)?;
         if matches!(command, Command::Confirm(_) | Command::Copy { .. } | Command::Delete(_)) {
             self.expect_writer(&request)?;
@@ -172,18 +173,19 @@ impl Node {
         {
             self.expect_serving()?;
         }
-        let (folder, client) = (self.folder.clone(), self.client.clone());
+        let node = Arc::clone(self);
         match command {
             Command::Ping => Ok(wire::encode(&Result::Ok(()))),
             Command::Copy { .. } | Command::Confirm(_) | Command::Verify(_) | Command::FindRow { .. } => {
-                self.slowly(move || Ok(perform(command, &folder, &client))).await
+                self.slowly(move || Ok(perform(command, &node))).await
             }
-            _ => on_disk_thread(move || Ok(perform(command, &folder, &client))).await,
+            _ => on_disk_thread(move || Ok(perform(command, &node))).await,
         }
     }
 }
 
-fn perform(command: Command, folder: &Folder, client: &Client) -> Bytes {
+fn perform(command: Command, node: &Node) -> Bytes {
+    let folder = &node.folder;
     match command {
         Command::Ping => wire::encode(&Result::Ok(())),
         Command::Space => wire::encode(&folder.space()),
@@ -192,7 +194,8 @@ fn perform(command: Command, folder: &Folder, client: &Client) -> Bytes {
         Command::FindRow { files, id } => wire::encode(&folder.find_row(&files, id)),
         Command::Confirm(files) => wire::encode(&folder.confirm(&files)),
         Command::Copy { name, checksum, sources } => {
-            wire::encode(&client.pull(&sources, &name, checksum, folder))
+            let client = node.client.get_or_init(|| Client::new(node.config.credentials.clone())).clone();
+            wire::encode(&client.and_then(|client| client.pull(&sources, &name, checksum, folder)))
         }
         Command::Delete(names) => wire::encode(&names.iter().try_for_each(|name| folder.delete(name))),
     }

@@ -1,0 +1,269 @@
+//! Workers and stores on loopback, running small programs in place of the rounds.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, LazyLock};
+use std::thread;
+use std::time::Duration;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::UInt32Type;
+use arrow_array::{ArrayRef, RecordBatch, UInt32Array};
+use kestrel_job::protocol::{Assignment, NodeId, Receipt, Shard, Source, receipt_path};
+use kestrel_job::worker::{Program, Worker};
+use kestrel_search::Points;
+use kestrel_store::{Client, Credentials, Durability, Folder, Name, Peer, Server, ServerConfig};
+use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Stage, TaskError, TaskId};
+use tempfile::TempDir;
+
+/// Numbered after the three real nodes.
+const DEAD: NodeId = 3;
+const SILENT: NodeId = 4;
+
+static IDENTITY: LazyLock<(String, String)> = LazyLock::new(|| {
+    let identity = rcgen::generate_simple_self_signed(["kestrel".to_owned()]).unwrap();
+    (identity.cert.pem(), identity.signing_key.serialize_pem())
+});
+
+struct Nodes {
+    folders: Vec<Folder>,
+    peers: BTreeMap<NodeId, (String, String)>,
+    client: Client,
+    silent: TcpListener,
+    _servers: Vec<Server>,
+    _root: TempDir,
+}
+
+impl Nodes {
+    fn start() -> Self {
+        let (root, silent) = (tempfile::tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let credentials = Credentials { cluster: "c".into(), token: "w".into(), ca_pem: IDENTITY.0.clone() };
+        let folders: Vec<_> =
+            (0..3).map(|n| Folder::open(root.path().join(format!("n{n}"))).unwrap()).collect();
+        let start = |(number, folder): (usize, &Folder)| {
+            let (node, (cert_pem, key_pem)) = (format!("n{number}"), IDENTITY.clone());
+            let (listen, read_token, credentials) = ("127.0.0.1:0".into(), "r".into(), credentials.clone());
+            let config =
+                ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads: 1 };
+            let server = Server::start(folder.clone(), config).unwrap();
+            server.set_serving(true);
+            server
+        };
+        let servers: Vec<_> = folders.iter().enumerate().map(start).collect();
+        let ports = servers.iter().map(Server::port).chain([1, silent.local_addr().unwrap().port()]);
+        let peers =
+            (0..).zip(ports).map(|(n, port)| (n, (format!("n{n}"), format!("127.0.0.1:{port}")))).collect();
+        Self {
+            folders,
+            peers,
+            client: Client::new(credentials).unwrap(),
+            silent,
+            _servers: servers,
+            _root: root,
+        }
+    }
+
+    /// On node 1, with one thread.
+    fn worker(&self, program: Program) -> Worker {
+        Worker::new("n1".into(), self.folders[1].clone(), self.client.clone(), 1, program)
+    }
+
+    fn assignment(&self, stage: Stage, inputs: &[(Kind, u32, &[NodeId])]) -> Assignment {
+        let spec =
+            r#"{"k":1,"dim":1,"points":2,"shards":1,"workers":3,"worker_threads":1,"worker_memory_bytes":0}"#;
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        for &(kind, index, holders) in inputs {
+            sources.entry(kind).or_default().push(Source(index, holders.to_vec()));
+        }
+        Assignment {
+            folder: "job".into(),
+            task: TaskId { stage, index: 7 },
+            attempt: 1,
+            spec: serde_json::from_str(spec).unwrap(),
+            node: 1,
+            start: 0.0,
+            peers: self.peers.clone(),
+            shard: None,
+            inputs: sources,
+            wanted: stage.spec().outputs.to_vec(),
+            mirrors: vec![2],
+        }
+    }
+
+    /// Under key 7, the file holds the digit `index`.
+    fn store(&self, node: usize, kind: Kind, index: u32) {
+        self.folders[node].write_sections(&name(kind, index), &[(6, digit(9)), (7, digit(index))]).unwrap();
+    }
+
+    fn holds(&self, node: usize, kind: Kind) -> bool {
+        self.folders[node].verify(&name(kind, 7)).is_ok()
+    }
+}
+
+fn name(kind: Kind, index: u32) -> Name {
+    Name::new(&format!("job/{}", FileId { kind, index })).unwrap()
+}
+
+fn digit(value: u32) -> RecordBatch {
+    RecordBatch::try_from_iter([("digit", Arc::new(UInt32Array::from(vec![value])) as ArrayRef)]).unwrap()
+}
+
+/// Reports, as its rows, the number whose digits it read.
+fn read_digits(task: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
+    let mut rows = 0;
+    for section in [files.read(Kind::Plan, task.index)?, files.read(Kind::Points, task.index)?].concat() {
+        assert_eq!(section.batch.column(0).as_primitive::<UInt32Type>().value(0), section.from);
+        rows = rows * 10 + u64::from(section.from);
+    }
+    Ok(Facts { rows, ..Facts::default() })
+}
+
+fn write_outputs(_: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
+    files.create(Kind::HomeRows)?.write_all(b"rows").unwrap();
+    files.write(Kind::Sketches, vec![(2, digit(1)), (2, digit(2)), (5, digit(3))])?;
+    files.write(Kind::Piles, Vec::new())?;
+    Ok(Facts::default())
+}
+
+fn rows(receipt: &Receipt) -> u64 {
+    receipt.outcome.as_ref().unwrap().rows
+}
+
+#[test]
+fn sections_come_in_their_writers_order_wherever_they_lie() {
+    let nodes = Nodes::start();
+    for (node, index) in [(2, 1), (1, 2), (0, 3), (2, 4)] {
+        nodes.store(node, Kind::Points, index);
+    }
+    let kind = Kind::Points;
+    let inputs = [(kind, 1, &[2][..]), (kind, 2, &[DEAD, 1]), (kind, 3, &[DEAD, 2, 0]), (kind, 4, &[2])];
+    let receipt = nodes.worker(read_digits).run(&nodes.assignment(Stage::Home, &inputs));
+    assert_eq!(rows(&receipt), 1234);
+    let each = kestrel_store::section_bytes(&digit(0)).unwrap();
+    assert_eq!((receipt.read[0].bytes, receipt.read[0].remote_bytes), (4 * each, 3 * each));
+    assert_eq!(receipt.unreachable, ["n3"]);
+    assert_eq!(receipt.missing, [(FileId { kind, index: 3 }, "n2".into())]);
+}
+
+#[test]
+fn a_receipt_names_every_input_that_is_lost_and_where() {
+    let (nodes, kind) = (Nodes::start(), Kind::Points);
+    let inputs = [(kind, 1, &[0][..]), (kind, 2, &[1]), (kind, 3, &[DEAD])];
+    let receipt = nodes.worker(read_digits).run(&nodes.assignment(Stage::Home, &inputs));
+    let file = |index| FileId { kind, index };
+    let Err(TaskError::Unreadable { file: first, reason }) = receipt.outcome else { panic!("{receipt:?}") };
+    assert!(first == file(1) && reason.contains("node n0"), "{reason}");
+    assert_eq!(receipt.missing, [(file(1), "n0".into()), (file(2), "n1".into())]);
+    assert_eq!(receipt.unreachable, ["n3"]);
+}
+
+#[test]
+fn the_plan_is_fetched_once_for_each_job() {
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Plan, 5);
+    let (worker, assignment) =
+        (nodes.worker(read_digits), nodes.assignment(Stage::Home, &[(Kind::Plan, 5, &[0])]));
+    assert_eq!(worker.run(&assignment).read.len(), 1);
+    let again = worker.run(&assignment);
+    assert_eq!((rows(&again), again.read.len()), (5, 0));
+    assert!(worker.run(&Assignment { folder: "other".into(), ..assignment }).outcome.is_err());
+}
+
+#[test]
+fn a_shard_is_read_from_the_copy_that_has_its_checksum() {
+    let (nodes, path) = (Nodes::start(), Name::new("batch/shard").unwrap());
+    let store = |node: usize, id| {
+        let points = Points { dim: 1, ids: vec![id, 0], coords: vec![0.0; 2] };
+        let parquet = kestrel_tables::encode_shard(&points);
+        nodes.folders[node].write_blob(&path, &parquet, Durability::Scratch).unwrap().checksum
+    };
+    let (_other, checksum) = (store(1, 13), store(0, 42).into());
+    let shard = Some(Shard { path: path.to_string(), checksum, rows: 2, holders: vec![DEAD, 0, 1] });
+    let worker = nodes.worker(|_, _, files| Ok(Facts { rows: files.shard()?.ids[0], ..Facts::default() }));
+    let receipt = worker.run(&Assignment { shard, ..nodes.assignment(Stage::Route, &[]) });
+    assert_eq!(rows(&receipt), 42);
+    assert_eq!(receipt.missing, [(FileId { kind: Kind::Shard, index: 7 }, "n1".into())]);
+}
+
+#[test]
+fn durable_outputs_go_to_the_first_mirror_that_answers_and_the_rest_stay_here() {
+    let nodes = Nodes::start();
+    let assignment = Assignment { mirrors: vec![DEAD, SILENT, 0, 2], ..nodes.assignment(Stage::Home, &[]) };
+    let worker = nodes.worker(write_outputs);
+    let receipt = worker.run(&assignment);
+    let [rows, sketches] = &receipt.written[..] else { panic!("{receipt:?}") };
+    assert_eq!(
+        (rows.kind, rows.bytes, &sketches.keys, &sketches.mirror),
+        (Kind::HomeRows, 4, &vec![2, 5], &None)
+    );
+    assert!(receipt.unreachable.contains(&"n3".into()));
+    for holder in ["n1", rows.mirror.as_ref().unwrap()] {
+        let (node, address) = nodes.peers.values().find(|(node, _)| node == holder).unwrap().clone();
+        let files = vec![(name(Kind::HomeRows, 7), rows.checksum.parse().unwrap())];
+        assert_eq!(nodes.client.confirm(&Peer { node, address }, files, &AtomicBool::new(false)), Ok(vec![]));
+    }
+    assert_eq!([0, 1, 2].map(|node| nodes.holds(node, Kind::Sketches)), [false, true, false]);
+
+    let kept = Name::new(&receipt_path("job", 1)).unwrap();
+    assert_eq!(
+        serde_json::from_slice::<Receipt>(&nodes.folders[1].read_blob(&kept, None).unwrap()).unwrap(),
+        receipt
+    );
+    while nodes.folders.iter().filter(|folder| folder.verify(&kept).is_ok()).count() < 2 {
+        thread::sleep(Duration::from_millis(5));
+    }
+
+    let again = worker.run(&Assignment { attempt: 2, mirrors: vec![DEAD], ..assignment });
+    assert!(again.outcome.is_ok());
+    assert_eq!((&again.written[0].checksum, &again.written[0].mirror), (&rows.checksum, &None));
+}
+
+#[test]
+fn outputs_that_are_not_wanted_are_discarded() {
+    let nodes = Nodes::start();
+    let assignment = Assignment { wanted: vec![Kind::Index], ..nodes.assignment(Stage::Home, &[]) };
+    assert_eq!(nodes.worker(write_outputs).run(&assignment).written, []);
+    assert!(!nodes.holds(1, Kind::HomeRows) && !nodes.holds(1, Kind::Sketches));
+}
+
+#[test]
+fn a_task_that_panics_stores_nothing_and_the_worker_goes_on() {
+    let nodes = Nodes::start();
+    let worker = nodes.worker(|task, spec, files| {
+        write_outputs(task, spec, files)?;
+        assert_eq!(task.stage, Stage::Home, "planted");
+        Ok(Facts::default())
+    });
+    let home = nodes.assignment(Stage::Home, &[]);
+    let receipt = worker.run(&Assignment { task: TaskId { stage: Stage::Route, index: 7 }, ..home.clone() });
+    assert!(receipt.outcome.unwrap_err().to_string().contains("planted"));
+    assert!(!nodes.holds(1, Kind::HomeRows) && !nodes.holds(2, Kind::HomeRows));
+    assert!(worker.run(&home).outcome.is_ok());
+}
+
+#[test]
+fn one_task_computes_while_another_waits_for_a_peer_until_it_is_cancelled() {
+    let mut nodes = Nodes::start();
+    nodes.client = nodes.client.impatient(Duration::MAX, None);
+    let worker = nodes.worker(read_digits);
+    let stuck = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[SILENT])]);
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| worker.run(&stuck));
+        let _connection = nodes.silent.accept().unwrap();
+        worker.cancel("other", None);
+        assert!(worker.run(&Assignment { attempt: 2, ..nodes.assignment(Stage::Home, &[]) }).outcome.is_ok());
+        assert!(!waiting.is_finished());
+        worker.cancel("job", None);
+        assert_eq!(waiting.join().unwrap().outcome, Err(TaskError::Cancelled));
+    });
+}
+
+#[test]
+fn a_cancel_that_overtakes_its_attempt_still_stops_it() {
+    let nodes = Nodes::start();
+    let (worker, assignment) = (nodes.worker(write_outputs), nodes.assignment(Stage::Home, &[]));
+    worker.cancel("job", Some(1));
+    assert_eq!(worker.run(&assignment).outcome, Err(TaskError::Cancelled));
+    assert!(worker.run(&Assignment { attempt: 2, ..assignment }).outcome.is_ok());
+}

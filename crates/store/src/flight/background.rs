@@ -1,0 +1,47 @@
+//! The few threads that move a client's or a server's bytes.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::Result;
+
+pub const DISK_THREADS_MAX: usize = 24;
+
+/// A runtime that can be dropped anywhere, even with a thread stuck on a disk.
+pub struct Background(Option<Runtime>);
+
+impl Background {
+    pub fn start(name: &str, threads: usize) -> Result<Self> {
+        // A thousand peers need more descriptors than the usual soft limit. If it cannot be raised,
+        // the connection that fails will say so.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = Builder::new_multi_thread()
+            .thread_name(name)
+            .worker_threads(threads.clamp(1, cores))
+            .max_blocking_threads(DISK_THREADS_MAX)
+            .thread_keep_alive(Duration::from_secs(2))
+            .enable_all()
+            .build()?;
+        Ok(Self(Some(runtime)))
+    }
+
+    pub fn get(&self) -> &Runtime {
+        self.0.as_ref().expect("taken only by drop")
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        let Some(runtime) = self.0.take() else { return };
+        // Waiting frees a server's port for its successor, but a runtime's own threads may not wait.
+        if Handle::try_current().is_ok() {
+            runtime.shutdown_background();
+        } else {
+            runtime.shutdown_timeout(Duration::from_secs(2));
+        }
+    }
+}
