@@ -6,6 +6,9 @@ use super::messages::Member;
 use super::pace::Speed;
 use crate::protocol::NodeId;
 
+/// How long a complaint counts against the holder after its reader is trusted again.
+const EVIDENCE_SECONDS: f64 = 7.0;
+
 /// A spell of distrust that doubles each time, so that a passing fault costs little, and a lasting
 /// one is tried ever more rarely.
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,7 +133,8 @@ impl Nodes {
     /// Decides which end of each broken link to do without: a holder that several hosts accuse, unless
     /// they accuse even more hosts themselves; otherwise the reader. Returns the newly shunned.
     pub fn judge(&mut self) -> Vec<NodeId> {
-        let current = self.complaints.iter().filter(|(_, penalty)| penalty.holds(self.now));
+        let current =
+            self.complaints.iter().filter(|(_, penalty)| penalty.holds(self.now - EVIDENCE_SECONDS));
         let links: Vec<_> = current.map(|(link, _)| *link).filter(|link| self.is_readable(link.1)).collect();
         let mut accused_hosts: BTreeMap<NodeId, BTreeSet<u32>> = BTreeMap::new();
         let mut accusers: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
@@ -148,7 +152,8 @@ impl Nodes {
         }
         self.all.iter_mut().for_each(|node| node.is_cut_off = false);
         for (reader, holder) in links {
-            self[reader].is_cut_off |= self.is_readable(holder);
+            self[reader].is_cut_off |=
+                self.is_readable(holder) && self.complaints[&(reader, holder)].holds(self.now);
         }
         shunned
     }

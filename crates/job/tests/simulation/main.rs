@@ -116,8 +116,9 @@ fn a_slow_sick_or_half_connected_node_is_worked_around() {
             println!("{trouble:?} from round {round}: {:.2} of the time", report.seconds / calm.seconds);
             assert!(
                 report.seconds < 1.3 * calm.seconds,
-                "{trouble:?} in round {round}: {} s",
-                report.seconds
+                "{trouble:?} in round {round}: {:?} {:?}",
+                report.rounds,
+                report.faults
             );
         }
     }

@@ -89,6 +89,7 @@ impl<'a> World<'a> {
             if self.now >= repair_at {
                 repair_at += REPAIR_SECONDS;
                 self.repair_shards();
+                self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
             }
             if let Some(ending) = self.coordinate() {
                 return ending;
@@ -144,7 +145,6 @@ impl<'a> World<'a> {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
             }
             Action::Delete { node, paths } => {
-                self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
                 for id in paths.iter().map(|path| self.ids[path]) {
                     assert!(!id.kind.is_durable(), "{id} was deleted");
                     self.machines.all[number(&node)].disk.remove(&id);
