@@ -1,0 +1,149 @@
+"""Readers see nothing before the commit and everything after it, from whichever copy is good."""
+
+import json
+
+import duckdb
+import kestrel
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow.parquet as pq
+import pytest
+from kestrel import errors
+from kestrel.data import catalog
+
+COUNT, K = 9000, 4
+
+
+def assert_same(found, expected):
+    for column in ("ids", "neighbors", "distances"):
+        np.testing.assert_array_equal(getattr(found, column), getattr(expected, column))
+
+
+@pytest.fixture(scope="module")
+def points(rig):
+    return rig.points(COUNT, first_id=2**63)
+
+
+@pytest.fixture(scope="module")
+def expected(points):
+    return kestrel.knn(points, K, threads=2)
+
+
+@pytest.fixture(scope="module")
+def result(rig, points):
+    rig.client.ingest("cards", points)
+    return rig.client.run("cards", "nightly", K, regions=5)
+
+
+def test_numpy_arrow_and_sparse_forms_agree_with_one_process(result, expected):
+    assert_same(result.to_numpy(), expected)
+    assert result.report["digest"] == expected.report["digest"]
+    assert pl.DataFrame(result).height == sum(len(batch) for batch in result.batches(["id"])) == COUNT
+    graph = result.to_sparse()
+    assert graph.shape == (COUNT, COUNT)
+    np.testing.assert_array_equal(graph.indices.reshape(COUNT, K), expected.neighbors - np.uint64(2**63))
+    np.testing.assert_array_equal(graph.data.reshape(COUNT, K), expected.distances)
+
+
+def test_one_id_can_be_looked_up(rig, result, expected):
+    for row in range(0, COUNT, 500):
+        found = result.neighbors(expected.ids[row])
+        assert found.neighbors == expected.neighbors[row].tolist()
+        assert found.distances == expected.distances[row].tolist()
+    shown = json.loads(rig.kestrel("neighbors", "nightly", expected.ids[7], "--json").stdout)
+    assert shown["neighbors"] == expected.neighbors[7].tolist()
+    for absent in (5, -1, 2**64):
+        with pytest.raises(errors.NotFoundError, match=f"no point with id {absent}"):
+            result.neighbors(absent)
+
+
+def test_an_export_opens_in_pandas_polars_and_duckdb(rig, result, expected, tmp_path):
+    out = tmp_path / "out"
+    rig.kestrel("export", "nightly", out)
+    assert json.loads((out / "_report.json").read_text()) == result.report
+    point, want = int(expected.ids[7]), expected.neighbors[7].tolist()
+    assert pd.read_parquet(out).set_index("id").loc[point, "neighbors"].tolist() == want
+    assert pl.read_parquet(out / "*.parquet").filter(pl.col("id") == point)["neighbors"].to_list() == [want]
+    assert duckdb.sql(f"select neighbors from '{out}/*.parquet' where id = {point}").fetchall() == [(want,)]
+    assert rig.kestrel("export", "nightly", out, check=False).returncode == errors.ConflictError.exit_code
+
+
+def test_the_read_only_credential_reads_and_changes_nothing(rig, result, expected):
+    file = rig.cluster.dir / "read-only" / "cluster.toml"
+    reader = kestrel.connect(file)
+    assert_same(reader.result("nightly").to_numpy(), expected)
+    assert reader.result("nightly").neighbors(expected.ids[0]) == result.neighbors(expected.ids[0])
+    assert "verified" in rig.kestrel("verify", "nightly", "--cluster", file).stdout
+    (batch,) = reader.batches("cards")
+    for change in (lambda: reader.ingest("cards", rig.points(5)), lambda: reader.drop("cards", batch.name)):
+        with pytest.raises(errors.AccessDeniedError):
+            change()
+
+
+def test_nothing_is_seen_before_the_commit_and_a_drop_does_not_reach_a_pin(rig, points, expected, tmp_path):
+    old = rig.client.ingest("rolling", points.slice(0, 5000), batch="old")
+    rig.client.ingest("rolling", points.slice(5000), batch="new")
+    rig.arm("commit.before")
+    rig.kestrel("run", "rolling", "--job", "pinned", "--k", K, "--detach")
+    held = rig.caught("commit.before")
+    for command in (
+        ["export", "pinned", tmp_path / "out"],
+        ["neighbors", "pinned", 2**63],
+        ["verify", "pinned"],
+    ):
+        assert rig.kestrel(*command, check=False).returncode == errors.NotCommittedError.exit_code
+    assert not list(tmp_path.iterdir())
+
+    # A cancelled job keeps its pin, and its retry has to read every shard again.
+    rig.client.cancel("pinned")
+    held.unlink()
+    spare = rig.client.ingest("rolling", rig.points(100), batch="unpinned")
+    rig.client.drop("rolling", "old", "unpinned")
+    rig.until(lambda: spare.folder not in rig.folders_on_disks())
+    assert_same(rig.client.run("rolling", "pinned", K).to_numpy(), expected)
+    assert len(rig.client.run("rolling", "later", K)) == COUNT - 5000
+
+    rig.until(lambda: old.folder not in rig.folders_on_disks())
+    assert "since been dropped" in rig.kestrel("verify", "pinned", check=False).stderr
+    rig.client.delete("later")
+    rig.until(rig.is_settled)
+
+
+def test_verify_runs_on_the_workers_and_catches_a_wrong_commit(rig, result):
+    assert "1,0" in rig.kestrel("verify", "nightly").stdout
+    # The same ids with other vectors, whose result is committed as if it were this dataset's.
+    other = rig.points(COUNT, first_id=2**63).set_column(1, "vector", rig.points(COUNT)["vector"])
+    rig.client.ingest("other", other)
+    forged = rig.client.run("other", "forged", K).record
+    rig.etcd.put("results/forged", forged.encode() | {"dataset": "cards"})
+    wrong = rig.kestrel("verify", "forged", check=False)
+    assert wrong.returncode == errors.WrongResultError.exit_code and "brute force finds" in wrong.stderr
+
+
+def test_the_other_copy_is_read_and_a_loss_is_named(start_rig, tmp_path):
+    rig = start_rig(3, upkeep_seconds=1000)
+    rig.client.ingest("cards", rig.points(COUNT))
+    result = rig.client.run("cards", "nightly", K, regions=3)
+    before, folder = result.to_numpy(), result.record.folder
+    file = max(catalog.locate(rig.etcd, folder), key=lambda file: file.rows)
+    result.export(tmp_path / "first")
+    point = pq.read_table(tmp_path / "first" / file.name)["id"][0].as_py()
+    row = result.neighbors(point)
+
+    rig.cluster.kill(file.nodes[0])
+    assert result.neighbors(point) == row
+    assert_same(result.to_numpy(), before)
+    rig.cluster.up(file.nodes[0])
+
+    rig.flip_a_bit(file.nodes[0], file.path(folder))
+    assert_same(rig.client.result("nightly").to_numpy(), before)
+    assert rig.client.result("nightly").neighbors(point) == row
+
+    rig.flip_a_bit(file.nodes[1], file.path(folder))
+    lost = rig.kestrel("export", "nightly", tmp_path / "second", check=False)
+    assert lost.returncode == errors.DataLostError.exit_code
+    assert file.name in lost.stderr and "the result of job nightly" in lost.stderr
+    assert not [path for path in tmp_path.iterdir() if "second" in path.name]
+    with pytest.raises(errors.DataLostError):  # Not "no such id".
+        rig.client.result("nightly").neighbors(point)
