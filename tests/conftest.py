@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.config import Config
+from kestrel.cluster.layout import reserve_ports
 from kestrel.cluster.processes import Process
 
 #: Only a hang takes this long, even on two slow cores.
@@ -20,6 +21,8 @@ PATIENCE_SECONDS = 240
 class Cluster:
     def __init__(self, folder: Path, env: dict[str, str] | None = None):
         self.dir = folder
+        #: The `kestrel host` or `kestrel node` processes of a cluster that `up` did not start.
+        self.children: list[subprocess.Popen] = []
         self.file = folder / "cluster.toml"
         self.env = {**os.environ, "KESTREL_CLUSTER": str(self.file), **(env or {})}
 
@@ -97,13 +100,38 @@ def _clusters(tmp_path_factory):
         return cluster
 
     yield start
+    _stop(clusters)
+
+
+def _machines(tmp_path_factory):
+    clusters = []
+
+    def start(hosts: int, nodes_each: int = 1, command: str = "host") -> Cluster:
+        cluster = Cluster(tmp_path_factory.mktemp("machines"))
+        clusters.append(cluster)
+        addresses = [f"host{index}=127.0.0.1" for index in range(hosts)]
+        port = reserve_ports(hosts * (22 + 6 * nodes_each), cluster.dir)
+        layout = [f"--nodes-per-host={nodes_each}", f"--data-dir={cluster.dir}", f"--port={port}"]
+        cluster.kestrel("init", cluster.dir, "--host", *addresses, *layout)
+        for name in cluster.config.hosts if command == "host" else cluster.config.nodes:
+            cluster.children.append(cluster.popen(command, "--name", name, stdout=None, stderr=None))
+        cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+        return cluster
+
+    yield start
+    _stop(clusters)
+
+
+def _stop(clusters: list[Cluster]) -> None:
     for cluster in clusters:
         if cluster.file.exists():
             cluster.down()
+            for child in cluster.children:
+                child.wait()
             # pytest keeps its folders, and etcd sets aside 128 MB in each. The logs stay.
             for folder in cluster.dir.glob("*/etcd"):
                 shutil.rmtree(folder)
-            cluster.file.unlink()  # Gives its ports back.
+            shutil.rmtree(cluster.dir / "secrets")  # Gives its ports back.
 
 
 @pytest.fixture
@@ -116,3 +144,14 @@ def start_cluster(tmp_path_factory):
 def start_module_cluster(tmp_path_factory):
     """The same, for a cluster that a module's tests share."""
     yield from _clusters(tmp_path_factory)
+
+
+@pytest.fixture
+def start_machines(tmp_path_factory):
+    """`start_machines(hosts)` starts a cluster as on separate machines, with TLS throughout."""
+    yield from _machines(tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def start_module_machines(tmp_path_factory):
+    yield from _machines(tmp_path_factory)

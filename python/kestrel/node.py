@@ -143,12 +143,9 @@ class NodeProcess:
     def _release_keeper(self) -> None:
         """The last node to leave stops a keeper that a node started."""
         site = self._site
-        (site.folder / f"{self._node.name}.pid").unlink(missing_ok=True)
-        found = site.recall("keeper")
-        if (
-            found
-            and not found[1]["linger"]
-            and not any(site.find(n.name) for n in self._config.nodes_on(site.host.name))
-        ):
+        site.record(self._node.name, os.getpid(), leaving=True)
+        nodes = filter(None, (site.recall(node.name) for node in self._config.nodes_on(site.host.name)))
+        is_last = not any(process.alive and "leaving" not in notes for process, notes in nodes)
+        if is_last and (found := site.recall("keeper")) and not found[1]["linger"]:
             found[0].signal(signal.SIGTERM)
             found[0].wait(10)

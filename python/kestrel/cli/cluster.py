@@ -101,7 +101,7 @@ def _up(arguments: argparse.Namespace) -> None:
         node_size, settings = _layout(arguments, max(1, len(os.sched_getaffinity(0)) // nodes))
         config = layout.for_this_machine(arguments.dir, nodes, arguments.hosts or nodes, node_size, settings)
     local.up(config, arguments.only)
-    print(f"Up: {len(arguments.only or config.nodes)} of {len(config.nodes)} nodes. To use them:")
+    print(f"The cluster of {len(config.nodes)} nodes on {len(config.hosts)} hosts is up. To use it:")
     print(f"  export KESTREL_CLUSTER={config.path}")
     if len(config.hosts) == 1:
         print("With one host nothing can be stored twice, so ingest will refuse. Use --hosts 2 or more.")

@@ -130,7 +130,9 @@ class Keeper:
 
     def _stop_everything(self) -> None:
         site = self._site
-        nodes = [process for node in self._nodes if (process := site.find(node))]
+        # A node that is leaving may be waiting for this keeper.
+        found = filter(None, map(site.recall, self._nodes))
+        nodes = [process for process, notes in found if "leaving" not in notes]
         for process in nodes:
             process.signal(signal.SIGTERM)
         for process in nodes:
@@ -141,5 +143,5 @@ class Keeper:
             etcd.signal(signal.SIGTERM)  # It hands over its leadership.
             etcd.wait(3)
         for name, process in site.running():
-            if name != "keeper":
+            if name != "keeper" and (name not in self._nodes or process in nodes):
                 process.kill()

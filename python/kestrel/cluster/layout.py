@@ -9,7 +9,6 @@ import random
 import re
 import shutil
 import socket
-import tempfile
 from dataclasses import dataclass, fields
 from pathlib import Path
 
@@ -87,10 +86,12 @@ def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dic
     for name, address in addresses.items():
         if not re.fullmatch(r"[A-Za-z0-9][\w.-]{0,59}", name):
             raise ConfigError(f"{name!r} cannot name a host: use up to 60 letters, digits, dots and dashes")
-        first = next_port.get(address, port)
+        # Ray listens on all of a machine's addresses, so two on loopback cannot share a port.
+        machine = "loopback" if address.startswith("127.") else address
+        first = next_port.get(machine, port)
         workers = first + HOST_PORTS + NODE_PORTS * nodes_per_host
-        next_port[address] = workers + 4 * nodes_per_host + 16
-        hosts[name] = Host(name, address, first, data / name, (workers, next_port[address] - 1))
+        next_port[machine] = workers + 4 * nodes_per_host + 16
+        hosts[name] = Host(name, address, first, data / name, (workers, next_port[machine] - 1))
         for index in range(nodes_per_host):
             node, node_port = f"{name}-{index}", first + HOST_PORTS + NODE_PORTS * index
             nodes[node] = Node(node, name, address, node_port, data / node, size.cores, size.memory)
@@ -104,20 +105,17 @@ def for_this_machine(
         raise ConfigError(f"{node_count} nodes cannot fill {host_count} hosts: each needs at least one")
     folder = folder.absolute()
     path = folder / "cluster.toml"
-    registry = private_folder(Path(tempfile.gettempdir(), f"kestrel-ports-{os.getuid()}"))
-    with open(registry / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        port = _reserve(registry, HOST_PORTS * host_count + NODE_PORTS * node_count, path)
-        hosts, nodes = {}, {}
-        for index in range(host_count):
-            name = f"host{index}"
-            hosts[name] = Host(name, "127.0.0.1", port + HOST_PORTS * index, folder / name)
-        for index in range(node_count):
-            name, node_port = f"node{index}", port + HOST_PORTS * host_count + NODE_PORTS * index
-            host = f"host{index % host_count}"
-            nodes[name] = Node(name, host, "127.0.0.1", node_port, folder / name, size.cores, size.memory)
-        local = _settings(node_count, {"ray_tls": False, "restart_nodes": False} | settings)
-        return _write(Config(path, local, hosts, nodes))
+    port = reserve_ports(HOST_PORTS * host_count + NODE_PORTS * node_count, folder)
+    hosts, nodes = {}, {}
+    for index in range(host_count):
+        name = f"host{index}"
+        hosts[name] = Host(name, "127.0.0.1", port + HOST_PORTS * index, folder / name)
+    for index in range(node_count):
+        name, node_port = f"node{index}", port + HOST_PORTS * host_count + NODE_PORTS * index
+        host = f"host{index % host_count}"
+        nodes[name] = Node(name, host, "127.0.0.1", node_port, folder / name, size.cores, size.memory)
+    local = _settings(node_count, {"ray_tls": False, "restart_nodes": False} | settings)
+    return _write(Config(path, local, hosts, nodes))
 
 
 def is_free(port: int) -> bool:
@@ -130,20 +128,21 @@ def is_free(port: int) -> bool:
     return True
 
 
-def _reserve(registry: Path, count: int, owner: Path) -> int:
-    """The first of `count` free ports. They stay `owner`'s while it exists: etcd cannot move between runs."""
+def reserve_ports(count: int, folder: Path) -> int:
+    """The first of `count` free ports. They stay the folder's while it has secrets: etcd cannot move."""
+    owner = folder / Settings.secrets
+    owner.mkdir(mode=0o700, parents=True, exist_ok=True)
+    registry = private_folder(Path(Settings.run_dir, f"kestrel-ports-{os.getuid()}"))
     length = -(-count // BLOCK)
-
-    def owned(block: int) -> bool:
-        claim = registry / str(block)
-        return claim.exists() and os.path.exists(claim.read_text())
-
     runs = [range(first, first + length) for first in range(BLOCKS.start, BLOCKS.stop - length + 1)]
     random.shuffle(runs)
-    # As a last resort, the ports of a cluster that is down.
-    for run in sorted(runs, key=lambda run: any(map(owned, run))):
-        if all(is_free(port) for port in range(run.start * BLOCK, run.start * BLOCK + count)):
-            for block in run:
-                (registry / str(block)).write_text(str(owner))
-            return run.start * BLOCK
+    with open(registry / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        owned = {int(claim.name) for claim in registry.glob("[0-9]*") if os.path.exists(claim.read_text())}
+        # As a last resort, the ports of a cluster that is down.
+        for run in sorted(runs, key=lambda run: len(owned.intersection(run))):
+            if all(is_free(port) for port in range(run.start * BLOCK, run.start * BLOCK + count)):
+                for block in run:
+                    (registry / str(block)).write_text(str(owner))
+                return run.start * BLOCK
     raise ConfigError(f"this machine has no {count} free ports in a row: use fewer nodes or hosts")

@@ -33,6 +33,7 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
     """Starts whatever is not running (of the nodes, `only` those), and returns once a job could start."""
     sites = _sites(config)
     nodes = [config.node(name) for name in only or config.nodes]
+    nodes = [node for node in nodes if not ((found := sites[node.host].find(node.name)) and found.paused)]
     if not config.settings.etcd_endpoints:
         find_binary(config)
     was_down = not any(any(site.running()) for site in sites.values())

@@ -85,10 +85,10 @@ def environment(site: Site) -> dict[str, str]:
     token = secrets.folder / ("ray-token" if settings.ray_address else "token")
     if token.exists():
         common |= {"RAY_AUTH_MODE": "token", "RAY_AUTH_TOKEN_PATH": str(token)}
-    if settings.ray_address:
-        return common
     if site.host.ip == "127.0.0.1":  # Or Ray swaps it for the machine's outward address.
         common["RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER"] = "0"
+    if settings.ray_address:
+        return common
     if settings.ray_tls:
         names = ("RAY_TLS_CA_CERT", "RAY_TLS_SERVER_CERT", "RAY_TLS_SERVER_KEY")
         common |= {"RAY_USE_TLS": "1", **dict(zip(names, site.certificate_files("ray"), strict=True))}

@@ -1,0 +1,70 @@
+"""Transactions, watches and elections against a real etcd."""
+
+import signal
+import threading
+
+import pytest
+from kestrel.cluster import etcd as store
+from kestrel.cluster.errors import Rejected, Unavailable
+from kestrel.cluster.etcd import Absent, Get, Mirror, Modified, Put, Session, campaign
+from kestrel.cluster.processes import Process
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    return start_module_cluster(3)
+
+
+@pytest.fixture
+def etcd(cluster):
+    return store.connect(cluster.config, patience=120)
+
+
+def test_a_transaction_takes_one_branch(etcd):
+    first = etcd.txn([Absent("t/key")], [Put("t/key", {"n": 1})])
+    second = etcd.txn([Absent("t/key")], [Put("t/key", {"n": 2})], [Get("t/", prefix=True)])
+    assert first.succeeded and not second.succeeded
+    assert [(e.key, e.value, e.created) for e in second.reads[0]] == [("t/key", {"n": 1}, first.revision)]
+
+
+def test_a_deposed_leader_cannot_write(etcd):
+    with Session(etcd, 60) as old, Session(etcd, 60) as new:
+        deposed = campaign(old, "t/leader", "old", threading.Event())
+        threading.Timer(0.1, etcd.revoke, [old.id]).start()
+        leader = campaign(new, "t/leader", "new", threading.Event())
+        assert not etcd.txn([deposed.guard], [Put("t/by", "old")]).succeeded
+        assert etcd.txn([leader.guard], [Put("t/by", "new")]).succeeded
+        with pytest.raises(Rejected):
+            etcd.put("t/late", 1, old.id)
+
+
+def test_counting_stays_exact_while_each_member_is_paused_in_turn(cluster, etcd):
+    mirror = Mirror(etcd, "t/count")
+    etcd.put("t/count", 0)
+
+    def count_up(to):
+        while (entry := etcd.get("t/count")).value < to:
+            etcd.txn(
+                [Modified("t/count", entry.modified)], [Put("t/count", entry.value + 1)], idempotent=True
+            )
+        assert mirror.wait(lambda keys: keys["t/count"].value == to, timeout=120)
+
+    for turn in range(3):
+        members = cluster.wait_for(lambda s: sum(m["healthy"] for m in s["etcd"]) == 3 and s["etcd"])
+        member = Process.of(members[turn]["pid"])
+        member.signal(signal.SIGSTOP)
+        count_up(5 * (turn + 1))
+        member.signal(signal.SIGCONT)
+    mirror.close()
+
+
+def test_without_a_quorum_a_read_fails_rather_than_guesses(cluster, etcd):
+    members = [Process.of(member["pid"]) for member in cluster.status()["etcd"] if not member["leader"]]
+    for member in members:
+        member.signal(signal.SIGSTOP)
+    try:
+        with pytest.raises(Unavailable):
+            store.connect(cluster.config, patience=0).get("t/key")
+    finally:
+        for member in members:
+            member.signal(signal.SIGCONT)

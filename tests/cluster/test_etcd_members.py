@@ -1,0 +1,100 @@
+"""Members of etcd that return with an old disk, an empty one, or never."""
+
+import shutil
+import signal
+
+from kestrel.cluster.etcd import connect
+from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.processes import Site
+
+
+def voters(status):
+    return [member["host"] for member in status["etcd"] if member["healthy"]]
+
+
+def crash(cluster, *hosts):
+    """Kills every process of those hosts at once."""
+    sites = [Site(cluster.config, host) for host in hosts]
+    while processes := [process for site in sites for _, process in site.running()]:
+        for process in processes:
+            process.signal(signal.SIGSTOP)
+        for process in processes:
+            process.kill()
+
+
+def copy_of_disk(cluster, host):
+    folder, member = cluster.dir / host / "etcd", Site(cluster.config, host).find("etcd")
+    member.signal(signal.SIGSTOP)
+    shutil.copytree(folder, folder.with_name("old"), ignore=shutil.ignore_patterns("*.tmp", ".*"))
+    member.signal(signal.SIGCONT)
+
+    def restore():
+        shutil.rmtree(folder)
+        folder.with_name("old").rename(folder)
+
+    return restore
+
+
+def wait_for_mark(cluster, host, revision):
+    mark = cluster.dir / host / "etcd" / "mark.json"
+    cluster.wait_for(lambda _: mark.exists() and int(mark.read_text()[1:].split(",")[0]) >= revision)
+
+
+def test_a_member_with_an_old_or_empty_disk_comes_back_as_a_new_one(start_cluster):
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    restore = copy_of_disk(cluster, "host0")
+    for spoil in (restore, lambda: shutil.rmtree(cluster.dir / "host0")):
+        before = {seat.host: seat.id for seat in seats(cluster.config, etcd)}
+        etcd.put("test", before)
+        crash(cluster, "host0")
+        spoil()
+        cluster.up()
+        after = {seat.host: seat.id for seat in seats(cluster.config, etcd)}
+        assert [host for host in sorted(after) if after[host] != before[host]] == ["host0"]
+        assert etcd.get("test").value == before
+
+
+def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    wait_for_mark(cluster, "host1", 1)
+    crash(cluster, "host1")
+    etcd.put("test", "old")
+    restore = copy_of_disk(cluster, "host0")
+    wait_for_mark(cluster, "host2", etcd.put("test", "acknowledged"))
+    crash(cluster, "host0", "host2")
+    restore()
+    cluster.up()
+    assert etcd.get("test").value == "acknowledged"
+
+
+def test_a_member_lost_for_good_is_replaced_and_its_host_returns_as_a_standby(start_cluster):
+    cluster = start_cluster(4, etcd_replace_seconds=2)
+    etcd = connect(cluster.config, patience=120)
+    etcd.put("test", "kept")
+    crash(cluster, "host0")
+    cluster.wait_for(lambda status: voters(status) == ["host1", "host2", "host3"])
+    cluster.up()
+    cluster.down()
+    cluster.up()
+    assert len(voters(cluster.status())) == 3
+    assert etcd.get("test").value == "kept"
+
+
+def test_two_hosts_survive_the_loss_of_one_disk(start_cluster):
+    cluster = start_cluster(2)
+    etcd = connect(cluster.config, patience=120)
+    wait_for_mark(cluster, "host1", etcd.put("test", "kept"))
+    crash(cluster, "host0")
+    shutil.rmtree(cluster.dir / "host0")
+    cluster.up()
+    assert etcd.get("test").value == "kept"
+
+
+def test_nodes_refuse_an_etcd_that_was_founded_again(start_cluster):
+    cluster = start_cluster(1)
+    cluster.down()
+    shutil.rmtree(cluster.dir / "host0")
+    reply = cluster.kestrel("up", cluster.dir, check=False)
+    assert reply.returncode and "another catalog" in reply.stderr

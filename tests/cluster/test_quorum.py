@@ -1,0 +1,55 @@
+"""Who may start etcd on their own disk when there is no quorum."""
+
+import itertools
+
+import pytest
+from kestrel.cluster.quorum import Mark, Start, decide
+
+HOSTS = ["a", "b", "c"]
+
+
+def disk(revision, running=False, voters=HOSTS):
+    return Mark(revision, tuple(voters), has_data=True, running=running)
+
+
+def starters(marks, hosts=HOSTS, waited=True):
+    decisions = {host: decide(host, marks, hosts, waited) for host in marks}
+    return {host: start for host, start in decisions.items() if start is not Start.WAIT}
+
+
+def test_a_cluster_is_founded_only_when_every_founder_says_it_is_empty():
+    assert starters(dict.fromkeys(HOSTS, Mark())) == dict.fromkeys(HOSTS, Start.FOUND)
+    assert not starters({"a": Mark(), "b": Mark()})
+    assert not starters({"a": Mark(), "b": Mark(), "c": disk(7)})
+    assert not starters({**dict.fromkeys(HOSTS, Mark()), "d": Mark(7, ("a", "b", "c"))}, [*HOSTS, "d"])
+
+
+def test_any_majority_that_can_form_includes_the_newest_disk():
+    for revisions in itertools.product([1, 2, 3], repeat=3):
+        for running in [None, *HOSTS]:
+            marks = {host: disk(r, host == running) for host, r in zip(HOSTS, revisions, strict=True)}
+            voting = set(starters(marks)) | ({running} - {None})
+            assert len(voting) >= 2
+            for pair in itertools.combinations(voting, 2):
+                assert max(marks[host].revision for host in pair) == max(revisions), (marks, pair)
+
+
+def test_two_go_on_without_the_third_only_after_waiting_for_it():
+    marks = {"a": disk(5), "b": disk(5)}
+    assert not starters(marks, waited=False)
+    assert starters(marks) == dict.fromkeys("ab", Start.RESUME)
+
+
+def test_two_stale_disks_wait_if_a_witness_saw_more():
+    assert not starters({"a": disk(5), "b": disk(5), "d": Mark(9, tuple(HOSTS))}, [*HOSTS, "d"])
+
+
+def test_a_replaced_member_does_not_count():
+    now = ["b", "c", "d"]
+    marks = {"a": disk(5), "b": disk(9, voters=now), "c": disk(9, voters=now), "d": disk(9, voters=now)}
+    assert set(starters(marks, [*HOSTS, "d"])) == set(now)
+
+
+@pytest.mark.parametrize(("other", "expected"), [({"b": Mark()}, {"a": Start.ALONE}), ({}, {})])
+def test_one_of_two_goes_on_alone_only_if_the_other_says_it_is_empty(other, expected):
+    assert starters({"a": disk(5, voters="ab"), **other}, ["a", "b"]) == expected

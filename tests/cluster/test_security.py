@@ -1,0 +1,191 @@
+"""Every port, against a client with no credential, a wrong one, and the read-only one.
+
+The cluster is laid out as for separate machines.
+"""
+
+import http.client
+import json
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import grpc
+import pytest
+from kestrel import _native
+from kestrel.cluster import etcd, gateway, web
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Denied
+from kestrel.cluster.processes import Site
+from kestrel.cluster.secrets import Secrets
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_machines):
+    return start_module_machines(3)
+
+
+@pytest.fixture(scope="module")
+def stranger(tmp_path_factory):
+    secrets = Secrets(tmp_path_factory.mktemp("stranger"))
+    secrets.generate()
+    return secrets
+
+
+def listening(cluster):
+    """The address of every socket on which one of the cluster's processes listens."""
+    pids = [
+        process.pid for host in cluster.config.hosts for _, process in Site(cluster.config, host).running()
+    ]
+    lines = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
+    places = [line.split()[3] for line in lines if any(f"pid={pid}," in line for pid in pids)]
+    return [
+        (host.strip("[]").removeprefix("::ffff:"), int(port))
+        for host, _, port in (p.rpartition(":") for p in places)
+    ]
+
+
+def tls_context(authority, files=None):
+    context = ssl.create_default_context(cadata=authority)
+    context.check_hostname = False
+    if files:
+        context.load_cert_chain(*files)
+    return context
+
+
+def identity_files(secrets, folder):
+    paths = folder / "cert.pem", folder / "key.pem"
+    for path, text in zip(paths, secrets.identity(), strict=True):
+        path.write_text(text)
+    return paths
+
+
+def test_every_port_speaks_tls(cluster, tmp_path):
+    secrets = cluster.config.secrets
+    context = tls_context(secrets.authority, identity_files(secrets, tmp_path))
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    places = listening(cluster)
+    assert len(places) > 8 * 3
+    for place in places:
+        with socket.create_connection(place, timeout=60) as plain, context.wrap_socket(plain):
+            pass
+
+
+def test_up_listens_on_loopback_alone(start_cluster):
+    assert {address for address, _ in listening(start_cluster(1))} == {"127.0.0.1"}
+
+
+@pytest.mark.parametrize("port", ["etcd_port", "etcd_peer_port"])
+def test_etcd_wants_a_certificate_that_only_the_full_credential_can_sign(cluster, stranger, tmp_path, port):
+    host, secrets = cluster.config.hosts["host0"], cluster.config.secrets
+
+    def ask(files):
+        context = tls_context(secrets.authority, files)
+        connection = http.client.HTTPSConnection(
+            host.address, getattr(host, port), context=context, timeout=60
+        )
+        connection.request("GET", "/version")
+        return connection.getresponse().status
+
+    assert ask(identity_files(secrets, tmp_path)) == 200
+    for files in (None, identity_files(stranger, tmp_path)):
+        with pytest.raises(OSError):
+            ask(files)
+    assert {path.name for path in (cluster.dir / "read-only/secrets").iterdir()} == {"ca.pem", "read-token"}
+
+
+def test_the_reader_reads_the_catalog_and_cannot_change_it(cluster):
+    config = Config.load(cluster.dir / "read-only")
+    etcd.connect(cluster.config).put("test", 1)
+    reader = etcd.connect(config)
+    assert reader.get("test").value == 1
+    for write in (
+        lambda: reader.put("test", 2),
+        lambda: reader.delete("test"),
+        lambda: etcd.Session(reader, 5),
+    ):
+        with pytest.raises(Denied):
+            write()
+    host = config.hosts["host0"]
+    with pytest.raises(Denied):  # Not only by the client's good manners.
+        web.fetch(
+            config, (host.address, host.port), gateway.PATH, json.dumps([[], [], [etcd.Put("test", 2)]])
+        )
+    assert reader.get("test").value == 1
+    assert len(json.loads(cluster.kestrel("status", "--json", "--cluster", config.path).stdout)["nodes"]) == 3
+
+
+def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):
+    config = cluster.config
+    host, node = config.hosts["host0"], config.nodes["host0-0"]
+
+    def get(port, path, token):
+        context = ssl.create_default_context(cadata=config.secrets.authority)
+        connection = http.client.HTTPSConnection(host.address, port, context=context, timeout=60)
+        connection.request("GET", path, headers={"Authorization": f"Bearer {token}"} if token else {})
+        reply = connection.getresponse()
+        return reply.status, reply.read().decode()
+
+    for port, path in [(host.port, "/catalog"), (host.port, "/etcd-mark"), (node.metrics_port, "/metrics")]:
+        assert [get(port, path, token)[0] for token in (None, stranger.token)] == [401, 401]
+    page = get(node.metrics_port, "/metrics", config.secrets.read_token)[1]
+    assert 'kestrel_worker_up{node="host0-0",host="host0"} 1\n' in page
+
+
+def test_flight_lets_only_the_full_token_write(cluster, stranger):
+    config, peer = cluster.config, ("host0-0", cluster.config.nodes["host0-0"].endpoint)
+
+    def client(token):
+        return _native.StoreClient(cluster=config.settings.id, token=token, ca_pem=config.secrets.authority)
+
+    client(config.secrets.read_token).list(peer)
+    for token in ("", stranger.token, config.secrets.read_token):
+        for act in (lambda store: store.put(peer, "a/b", b"x"), lambda store: store.delete(peer, ["a"])):
+            with pytest.raises(_native.StoreError) as refusal:
+                act(client(token))
+            assert refusal.value.kind == "denied"
+
+
+#: A request that each kind of server answers, and that changes nothing.
+RAY_METHODS = {
+    "head": "ray.rpc.NodeInfoGcsService/GetClusterId",
+    "raylet": "ray.rpc.NodeManagerService/GetSystemConfig",
+    "objects": "ray.rpc.ObjectManagerService/Pull",
+    "worker": "ray.rpc.CoreWorkerService/GetCoreWorkerStats",
+}
+
+
+def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(start_cluster, stranger):
+    cluster = start_cluster(1)
+    host, secrets = cluster.config.hosts["host0"], cluster.config.secrets
+    own = range(host.port, cluster.config.nodes["node0"].metrics_port + 1)
+    ports = {host.head_port: "head", host.raylet_port: "raylet", host.object_port: "objects"}
+    ports |= {port: "worker" for _, port in listening(cluster) if port not in own}
+    assert "worker" in ports.values()
+
+    def call(port, token):
+        with grpc.insecure_channel(f"127.0.0.1:{port}", [("grpc.enable_http_proxy", 0)]) as channel:
+            headers = [("authorization", f"Bearer {token}")] if token else []
+            try:
+                channel.unary_unary(f"/{RAY_METHODS[ports[port]]}")(b"", metadata=headers, timeout=60)
+            except grpc.RpcError as error:
+                return error.code()
+
+    assert call(host.head_port, secrets.token) is None
+    for port, kind in ports.items():
+        for token in (None, stranger.token, secrets.read_token):
+            assert call(port, token) == grpc.StatusCode.UNAUTHENTICATED, kind
+
+
+def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
+    secrets = cluster.config.secrets
+    hidden = [secrets.token, secrets.read_token, secrets.read("ca-key.pem").splitlines()[1]]
+    sites = [Site(cluster.config, host) for host in cluster.config.hosts]
+    files = [
+        path for site in sites for path in (*site.host.dir.glob("logs/*"), *site.folder.glob("*/*/logs/*"))
+    ]
+    for site in sites:
+        files += [Path(f"/proc/{p.pid}/{part}") for _, p in site.running() for part in ("cmdline", "environ")]
+    for path in filter(Path.is_file, files):
+        assert not any(secret.encode() in path.read_bytes() for secret in hidden), path
+    assert all(path.stat().st_mode & 0o077 == 0 for path in [secrets.folder, *secrets.folder.iterdir()])

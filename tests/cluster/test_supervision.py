@@ -1,0 +1,132 @@
+"""What starts, what stops, and what a death costs."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from kestrel.cluster.etcd import connect
+from kestrel.cluster.processes import Process
+
+
+def workers(status):
+    return {node["name"]: node["worker_pid"] for node in status["nodes"]}
+
+
+def wait_for_new_workers(cluster, before, names):
+    """Returns the names of all the nodes whose worker has changed."""
+
+    def replaced(status):
+        now = workers(status)
+        return all(now.values()) and all(now[name] != before[name] for name in names) and now
+
+    return {name for name, pid in cluster.wait_for(replaced).items() if pid != before[name]}
+
+
+def processes_in_sessions(pids):
+    sessions = {os.getsid(pid) for pid in pids}
+    found = []
+    for path in Path("/proc").glob("[0-9]*"):
+        try:
+            if os.getsid(int(path.name)) in sessions:
+                found.append(Process.of(int(path.name)))
+        except ProcessLookupError:
+            pass
+    return found
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster):
+    # A lease that no busy test machine can outlast, so that any death seen here was seen by other means.
+    return start_module_cluster(4, 3, lease_seconds=3600)
+
+
+def test_a_node_leads_a_group_that_holds_its_worker_and_nothing_shared(cluster):
+    status = cluster.status()
+    groups = {node["pid"] for node in status["nodes"]}
+    assert all(os.getpgid(node["worker_pid"]) == node["pid"] for node in status["nodes"])
+    assert all(os.getpriority(os.PRIO_PROCESS, pid) == os.nice(0) for pid in workers(status).values())
+    shared = [host[name] for host in status["hosts"] for name in ("pid", "raylet_pid", "etcd_pid")]
+    assert not groups & {os.getpgid(pid) for pid in [*shared, status["ray"]["pid"]]}
+
+
+def test_a_killed_node_is_noticed_and_costs_only_its_own_worker(cluster):
+    before = workers(cluster.status())
+    cluster.kill("node0")
+    cluster.wait_for(lambda status: status["nodes"][0]["state"] == "down")
+    cluster.up("node0")
+    assert wait_for_new_workers(cluster, before, ["node0"]) == {"node0"}
+    node = cluster.node("node0")
+    assert os.getpgid(node["worker_pid"]) == node["pid"]
+
+
+def test_a_killed_worker_is_replaced(cluster):
+    before = cluster.status()
+    os.kill(workers(before)["node1"], signal.SIGKILL)
+    assert wait_for_new_workers(cluster, workers(before), ["node1"]) == {"node1"}
+    assert cluster.node("node1")["pid"] == before["nodes"][1]["pid"]
+
+
+def test_a_killed_raylet_costs_only_the_workers_of_its_host(cluster):
+    for host in cluster.status()["hosts"]:
+        before = cluster.status()
+        mine = {node["name"] for node in before["nodes"] if node["host"] == host["name"]}
+        os.kill(host["raylet_pid"], signal.SIGKILL)
+        assert wait_for_new_workers(cluster, workers(before), mine) == mine
+
+
+def test_a_killed_head_is_replaced(cluster):
+    before = cluster.status()
+    os.kill(before["ray"]["pid"], signal.SIGKILL)
+    wait_for_new_workers(cluster, workers(before), workers(before))
+    after = cluster.status()
+    assert after["ray"]["epoch"] > before["ray"]["epoch"]
+    assert [node["pid"] for node in after["nodes"]] == [node["pid"] for node in before["nodes"]]
+
+
+def test_a_killed_keeper_is_replaced_and_adopts_its_etcd(cluster):
+    before = cluster.status()
+    index = [host["name"] for host in before["hosts"]].index(before["ray"]["head"])
+    os.kill(before["hosts"][index]["pid"], signal.SIGKILL)
+    wait_for_new_workers(cluster, workers(before), workers(before))
+    assert cluster.status()["hosts"][index]["etcd_pid"] == before["hosts"][index]["etcd_pid"]
+
+
+def test_a_node_paused_past_its_lease_rejoins(start_cluster):
+    cluster = start_cluster(2)
+    before = workers(cluster.status())
+    pid = cluster.signal("node1", signal.SIGSTOP)
+    cluster.wait_for(lambda status: status["nodes"][1]["state"] == "down")
+    os.killpg(pid, signal.SIGCONT)
+    wait_for_new_workers(cluster, before, ["node1"])
+    assert cluster.node("node1")["pid"] == pid
+
+
+def test_down_stops_all_of_its_own_cluster_and_no_other(start_cluster, cluster):
+    doomed = start_cluster(2)
+    connect(doomed.config).put("test", "kept")
+    doomed.kill("node0")
+    by_hand = doomed.popen("node", "--name", "node0")
+    doomed.wait_for(
+        lambda status: status["nodes"][0]["pid"] == by_hand.pid and status["nodes"][0]["worker_pid"]
+    )
+    doomed.signal("node1", signal.SIGSTOP)
+    processes = processes_in_sessions(host["pid"] for host in doomed.status()["hosts"])
+    others = workers(cluster.status())
+    doomed.down()
+    by_hand.communicate(timeout=60)
+    assert not [process for process in processes if not process.wait(10)]
+    assert workers(cluster.status()) == others
+    doomed.up()
+    assert connect(doomed.config).get("test").value == "kept"
+
+
+def test_up_refuses_another_size_for_the_same_folder(cluster):
+    reply = cluster.kestrel("up", cluster.dir, "--nodes", 9, check=False)
+    assert reply.returncode == 4 and "4 nodes" in reply.stderr
+
+
+def test_a_node_is_held_to_its_cores(start_cluster):
+    node = start_cluster(1, 1, "--cores=1").node("node0")
+    threads = [int(path.name) for path in Path(f"/proc/{node['worker_pid']}/task").iterdir()]
+    assert {len(os.sched_getaffinity(thread)) for thread in [node["pid"], *threads]} == {1}
