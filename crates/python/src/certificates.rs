@@ -21,10 +21,15 @@ fn invalid(error: Error) -> PyErr {
     PyValueError::new_err(error.to_string())
 }
 
+/// P-256: with the default, P-384, each connection between two nodes costs milliseconds.
+fn new_key() -> PyResult<KeyPair> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(invalid)
+}
+
 /// A certificate and its key, in PEM.
 #[pyfunction]
 fn new_authority() -> PyResult<(String, String)> {
-    let key = KeyPair::generate().map_err(invalid)?;
+    let key = new_key()?;
     Ok((authority().self_signed(&key).map_err(invalid)?.pem(), key.serialize_pem()))
 }
 
@@ -37,7 +42,7 @@ fn new_identity(authority_key: &str, names: Vec<String>) -> PyResult<(String, St
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate().map_err(invalid)?;
+    let key = new_key()?;
     Ok((params.signed_by(&key, &issuer).map_err(invalid)?.pem(), key.serialize_pem()))
 }
 

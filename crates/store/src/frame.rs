@@ -10,7 +10,7 @@ use arrow_ipc::{FieldNode, MessageHeader, MetadataVersion};
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use flatbuffers::FlatBufferBuilder;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{ErrorKind, Result};
 
@@ -35,7 +35,8 @@ pub(crate) struct Frame {
 
 impl Frame {
     pub fn new(key: u32, header: Bytes, body: Bytes) -> Self {
-        let checksum = xxh3_64_with_seed(&body, xxh3_64_with_seed(&header, key.into()));
+        let checksum =
+            XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot_with_seed(key.into(), &header), &body);
         Self { key, header, body, checksum }
     }
 

@@ -22,7 +22,7 @@ use arrow_schema::SchemaRef;
 use bytes::Bytes;
 use flatbuffers::FlatBufferBuilder;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
+use twox_hash::XxHash3_128;
 
 use crate::frame::{ALIGNMENT, BLOB_SCHEMA, FRAME_BYTES_MAX, Frame, decode_schema};
 use crate::{ErrorKind, Result, StoreError};
@@ -124,14 +124,14 @@ impl Index {
     }
 
     pub fn stat(&self) -> Stat {
-        let mut hash = Xxh3Default::new();
-        hash.update(&self.schema_message);
-        hash.update(&self.bytes.to_le_bytes());
+        let mut hash = XxHash3_128::new();
+        hash.write(&self.schema_message);
+        hash.write(&self.bytes.to_le_bytes());
         for entry in &self.entries {
-            hash.update(&[entry.key, entry.header_bytes, entry.body_bytes].map(u32::to_le_bytes).concat());
-            hash.update(&entry.checksum.to_le_bytes());
+            hash.write(&[entry.key, entry.header_bytes, entry.body_bytes].map(u32::to_le_bytes).concat());
+            hash.write(&entry.checksum.to_le_bytes());
         }
-        Stat { bytes: self.bytes, checksum: Checksum(hash.digest128()) }
+        Stat { bytes: self.bytes, checksum: Checksum(hash.finish_128()) }
     }
 
     /// All that follows the last batch.

@@ -17,8 +17,9 @@ pub static GO: AtomicBool = AtomicBool::new(false);
 pub static IDENTITY: LazyLock<(String, String)> = LazyLock::new(new_identity);
 
 pub fn new_identity() -> (String, String) {
-    let identity = rcgen::generate_simple_self_signed(["kestrel".to_owned()]).unwrap();
-    (identity.cert.pem(), identity.signing_key.serialize_pem())
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap();
+    let certificate = rcgen::CertificateParams::new(["kestrel".to_owned()]).unwrap().self_signed(&key);
+    (certificate.unwrap().pem(), key.serialize_pem())
 }
 
 pub fn credentials(token: &str) -> Credentials {

@@ -1,0 +1,129 @@
+"""A node's store in a process of its own, with its disk failing, and paused or killed mid-write."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from kestrel import _native
+
+SERVE = """
+import json, sys
+from kestrel import _native
+server = _native.StoreServer(**json.loads(input()))
+server.set_serving(True)
+print(server.port, flush=True)
+sys.stdin.read()
+"""
+DATA = bytes(range(256)) * 5000
+WRITE_POINTS = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
+
+
+class Store:
+    def __init__(self, folder: Path):
+        self.disk, self.points = folder / "disk", folder / "points"
+        self.points.mkdir()
+        self.authority, self.authority_key = _native.new_authority()
+        self.client = _native.StoreClient(cluster="c", token="w", ca_pem=self.authority)
+        self.start()
+
+    def start(self) -> None:
+        cert, key = _native.new_identity(self.authority_key, ["kestrel"])
+        options = {"path": str(self.disk), "listen": "127.0.0.1:0", "node": "n", "cluster": "c"}
+        options.update(write_token="w", read_token="r", ca_pem=self.authority, cert_pem=cert, key_pem=key)
+        env = {**os.environ, "KESTREL_FAILPOINTS": str(self.points)}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        self.process = subprocess.Popen([sys.executable, "-c", SERVE], env=env, process_group=0, **pipes)
+        print(json.dumps(options), file=self.process.stdin, flush=True)
+        self.peer = ("n", f"127.0.0.1:{int(self.process.stdout.readline())}")
+
+    def stop(self) -> None:
+        self.process.kill()
+        self.process.communicate()
+
+    def arm(self, point: str, action: str) -> Path:
+        """Returns the file that appears once the point has fired."""
+        (self.points / point).write_text(action)
+        return self.points / f"{point}.{self.process.pid}"
+
+    def failure(self, call, *arguments) -> str:
+        with pytest.raises(_native.StoreError) as raised:
+            call(self.peer, *arguments)
+        return raised.value.kind
+
+    def names(self) -> list[str]:
+        return [file.name for file in self.client.list(self.peer)]
+
+
+@pytest.fixture
+def store(tmp_path):
+    store = Store(tmp_path)
+    yield store
+    store.stop()
+
+
+@pytest.mark.parametrize("point", WRITE_POINTS)
+def test_a_crash_during_a_put_leaves_the_whole_file_or_none_and_the_retry_succeeds(store, point):
+    store.arm(point, "crash")
+    assert store.failure(store.client.put, "a/f", DATA) == "unreachable"
+    assert store.process.wait() == -signal.SIGKILL
+    store.stop()
+    store.start()
+    assert store.names() == (["a/f"] if point in WRITE_POINTS[3:] else [])
+    for name in store.names():
+        assert store.client.get([store.peer], name) == DATA
+    stored = store.client.put(store.peer, "a/f", DATA)
+    assert store.client.get([store.peer], "a/f", stored.checksum) == DATA
+
+
+@pytest.mark.parametrize(
+    ("point", "action", "kind"),
+    [("store.write", "enospc", "disk-full"), ("store.before_sync", "error", "disk")],
+)
+def test_a_put_that_the_disk_fails_is_refused_and_leaves_nothing(store, point, action, kind):
+    store.arm(point, action)
+    assert store.failure(store.client.put, "f", DATA) == kind
+    assert [path for path in store.disk.rglob("*") if path.is_file()] == []
+
+
+def test_a_put_whose_directory_was_not_synced_is_not_acknowledged(store):
+    store.arm("store.after_rename", "error")
+    assert store.failure(store.client.put, "f", DATA) == "disk"
+
+
+def test_a_file_whose_late_fsync_fails_is_never_confirmed(store):
+    stored = store.client.put(store.peer, "f", DATA)
+    (store.disk / "files/f").chmod(0o600)  # As a task leaves it: not yet synced.
+    store.arm("store.before_sync", "error")
+    for _ in range(2):
+        assert store.client.confirm(store.peer, [("f", stored.checksum)]) == ["f"]
+
+
+def test_a_stuck_fsync_delays_its_own_acknowledgement_and_nothing_else(store):
+    store.client.put(store.peer, "old", DATA)
+    held = store.arm("store.before_sync", "hold")
+    with ThreadPoolExecutor() as threads:
+        put = threads.submit(store.client.put, store.peer, "new", DATA)
+        while not held.exists():
+            time.sleep(0.01)
+        assert store.client.get([store.peer], "old") == DATA
+        assert store.names() == ["old"]
+        assert not put.done()
+        held.unlink()
+        assert put.result().bytes == len(DATA)
+
+
+def test_a_paused_node_is_given_up_on_over_an_open_connection_and_reached_again_afterwards(store):
+    store.client.put(store.peer, "f", DATA)
+    store.process.send_signal(signal.SIGSTOP)
+    os.waitpid(store.process.pid, os.WUNTRACED)
+    assert store.failure(store.client.impatient(silence=0.5).put, "g", DATA * 20) == "unreachable"
+    assert store.client.ping([store.peer], 0.5) == [False]
+    store.process.send_signal(signal.SIGCONT)
+    assert store.client.get([store.peer], "f") == DATA
+    assert store.names() == ["f"]
