@@ -29,12 +29,15 @@ class Neighbors:
         Euclidean.
     report : dict
         What `_report.json` would hold.
+    lof : ndarray of shape (n,), float32, or None
+        The Local Outlier Factor, if scores were asked for. Near 1 is ordinary.
     """
 
     ids: np.ndarray
     neighbors: np.ndarray
     distances: np.ndarray
     report: dict = field(repr=False)
+    lof: np.ndarray | None = None
 
     def to_arrow(self) -> pa.Table:
         """The columns `id`, `neighbors` and `distances`, as `kestrel knn` writes them, without a copy."""
@@ -48,9 +51,8 @@ class Neighbors:
                 for part in parts
             )
 
-        return pa.table(
-            {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
-        )
+        columns = {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
+        return pa.table(columns if self.lof is None else columns | {"lof": self.lof})
 
     def to_sparse(self):
         """The distances as a SciPy CSR array, whose row and column `i` are the point `ids[i]`.
@@ -74,6 +76,7 @@ def knn(
     id_column: str = "id",
     vector_column: str = "vector",
     round_float64: bool = False,
+    scores: bool | str = False,
     regions: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
@@ -93,6 +96,9 @@ def knn(
         The names of a table's columns.
     round_float64 : bool
         Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
+    scores : bool, "robust" or "scikit-learn"
+        Also compute the Local Outlier Factor. The two differ only beside more than `k` equal points,
+        where scikit-learn's formula gives scores of up to 1e10. True means "robust".
     regions, threads : int, optional
         These change the speed, and never the answer.
     memory : int or str, optional
@@ -110,7 +116,8 @@ def knn(
     >>> found.neighbors[0], found.distances[1]
     (array([1, 2], dtype=uint64), array([1., 5.], dtype=float32))
     """
-    options = JobOptions(operator.index(k), None if regions is None else operator.index(regions))
+    regions = None if regions is None else operator.index(regions)
+    options = JobOptions(operator.index(k), regions, scores=scores)
     memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
     opening = inputs.opened(
         points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
@@ -131,11 +138,14 @@ def _batches(folder: Path) -> Iterator[pa.RecordBatch]:
 def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> Neighbors:
     """Reads a result, whose rows lie by region, into the order of `ids`."""
     shape = len(ids), min(report["k"], len(ids) - 1)
-    found = Neighbors(ids, np.empty(shape, np.uint64), np.empty(shape, np.float32), report)
+    lof = np.empty(len(ids), np.float32) if report["scores"] else None
+    found = Neighbors(ids, np.empty(shape, np.uint64), np.empty(shape, np.float32), report, lof)
     order = np.argsort(ids)
     ascending = ids[order]
     for batch in batches:
         rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
         for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
             matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
+        if lof is not None:
+            lof[rows] = batch["lof"].to_numpy()
     return found

@@ -7,6 +7,7 @@ from kestrel.errors import InputError
 
 K_MAX = 1000
 REGIONS_MAX = 100_000
+SCORINGS = ("robust", "scikit-learn")
 
 
 @dataclass(frozen=True)
@@ -14,18 +15,24 @@ class JobOptions:
     """The fields are named as in the engine's job specification.
 
     `regions` overrides `max_replication`, for which None and infinity both mean no limit.
+    `scores` names one of `SCORINGS`, or is true for the first.
     """
 
     k: int = 20
     regions: int | None = None
     max_replication: float | None = 2.0
     deadline_seconds: float | None = None
+    scores: str | bool | None = None
 
     def __post_init__(self):
         if not 1 <= self.k <= K_MAX:
             raise InputError(f"k is {self.k}: choose a k from 1 to {K_MAX}")
         if self.regions is not None and not 1 <= self.regions <= REGIONS_MAX:
             raise InputError(f"regions is {self.regions}: choose from 1 to {REGIONS_MAX}, or leave it out")
+        if isinstance(self.scores, bool):
+            object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
+        if self.scores not in (None, *SCORINGS):
+            raise InputError(f"scores is {self.scores!r}: choose {' or '.join(SCORINGS)}")
         if self.max_replication == math.inf:
             object.__setattr__(self, "max_replication", None)
         if self.max_replication is not None and not self.max_replication >= 1:

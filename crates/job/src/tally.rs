@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use kestrel_task::{Class, Facts, JobSpec, Kind, PlanSummary, TaskId};
+use kestrel_task::{Class, Facts, JobSpec, Kind, PileFinding, PlanSummary, Scoring, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Read, Receipt};
@@ -88,6 +88,9 @@ pub struct Report {
     pub rounds: Vec<Round>,
     pub kinds: BTreeMap<Kind, Traffic>,
     pub plan: Option<PlanSummary>,
+    pub scores: Option<Scoring>,
+    /// With scores, the largest piles of more than k equal points.
+    pub piles: Vec<PileFinding>,
     pub timeline: Vec<Span>,
     pub faults: Vec<Fault>,
 }
@@ -107,8 +110,9 @@ pub struct Tally {
     kinds: BTreeMap<Kind, Traffic>,
     copies: u64,
     first_successes: BTreeMap<TaskId, Cost>,
-    /// Tasks whose rows are in `rows` and `digest`.
-    counted: HashSet<TaskId>,
+    /// The result files that are in `rows`, `digest` and `result_bytes`.
+    counted: HashSet<(Kind, u32)>,
+    piles: Vec<PileFinding>,
     rows: u64,
     digest: [u64; 2],
     result_bytes: u64,
@@ -125,6 +129,7 @@ impl Tally {
             copies: 0,
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
+            piles: Vec::new(),
             rows: 0,
             digest: [0; 2],
             result_bytes: 0,
@@ -155,11 +160,18 @@ impl Tally {
         if self.plan.is_none() {
             self.plan.clone_from(&facts.plan);
         }
-        let results = written.iter().filter(|(kind, _)| kind.class() == Class::Result);
-        if facts.rows > 0 && self.counted.insert(task) {
-            self.rows += facts.rows;
-            self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(facts.digest[lane]));
-            self.result_bytes += results.map(|(_, bytes)| bytes).sum::<u64>();
+        if !self.first_successes.contains_key(&task) {
+            self.piles.extend(&facts.piles);
+        }
+        for &(kind, bytes) in written {
+            if kind.class() != Class::Result || !self.counted.insert((kind, task.index)) {
+                continue;
+            }
+            self.result_bytes += bytes;
+            if kind.scores().is_some() {
+                self.rows += facts.rows;
+                self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(facts.digest[lane]));
+            }
         }
     }
 
@@ -244,6 +256,8 @@ impl Tally {
             rounds: (0..=4).map(|round| self.round(round, &kinds)).collect(),
             kinds,
             plan: self.plan.clone(),
+            scores: self.spec.scores,
+            piles: PileFinding::largest(self.piles.clone()),
             timeline: self.timeline.clone(),
             faults: self.faults.clone(),
         }

@@ -6,6 +6,7 @@ mod etcd;
 mod input;
 mod local;
 mod schedule;
+mod scores;
 mod store;
 mod worker;
 
@@ -22,6 +23,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     etcd::register(module)?;
     input::register(module)?;
     local::register(module)?;
+    scores::register(module)?;
     store::register(module)?;
     worker::register(module)?;
     schedule::register(module)?;

@@ -6,13 +6,14 @@ use rayon::prelude::*;
 use crate::Context;
 use crate::messages::{address, read_notes, read_points, write_queries};
 use crate::rows::settle;
+use crate::scores::Wants;
 use crate::state::{Open, Question, open_and_settled};
 use kestrel_task::columns::malformed;
 
 /// Round 3.
 pub fn absorb(context: Context) -> Result<Facts> {
     let mut open = Open::load(context, Kind::HomeOpen)?;
-    let refusals = merge(context, &mut open, Kind::Support)?;
+    let refusals = merge(context, &mut open, Kind::Support, Kind::AbsorbWants)?;
     let Open { points, lists, questions, sketched } = open;
 
     let (sketched, unasked) = questions.split_at(sketched);
@@ -46,18 +47,19 @@ pub fn absorb(context: Context) -> Result<Facts> {
 /// Round 4.
 pub fn finish(context: Context) -> Result<Facts> {
     let mut open = Open::load(context, Kind::AbsorbOpen)?;
-    merge(context, &mut open, Kind::Answers)?;
+    merge(context, &mut open, Kind::Answers, Kind::FinishWants)?;
     let rows: Vec<u32> = (0..open.points.len() as u32).collect();
     settle(context, Kind::FinishRows, &open.points, &open.lists, &rows)
 }
 
 /// Offers the lent points to every open point. Returns the `(region, sketch number)` of each refusal.
-fn merge(context: Context, open: &mut Open, replies: Kind) -> Result<Vec<(u32, u64)>> {
+fn merge(context: Context, open: &mut Open, replies: Kind, wanted: Kind) -> Result<Vec<(u32, u64)>> {
     let sections = context.files.read(replies, context.index)?;
     let (lent, refusals) = (read_points(context.spec.dim, &sections)?, read_notes(&sections)?);
-    drop(sections);
     let rows: Vec<u32> = (0..open.points.len() as u32).collect();
-    open.lists.offer(context, &open.points, &rows, lent)?;
+    let mut wants = Wants::default();
+    wants.add(context, &sections, open.lists.offer(context, &open.points, &rows, lent)?, |lender| lender)?;
+    wants.send(context, wanted)?;
     Ok(refusals)
 }
 

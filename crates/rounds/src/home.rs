@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use crate::lists::Neighbourhoods;
 use crate::messages::{address, read_notes, read_points, write_sketches};
 use crate::rows::settle;
+use crate::scores::Wants;
 use crate::state::{Open, Question, open_and_settled, save_index};
 use crate::{Context, repeats};
 use kestrel_task::columns::{U8, joined, list, malformed, spread};
@@ -33,18 +34,17 @@ pub fn home(context: Context) -> Result<Facts> {
 
     // Equal vectors share a region, so a list that is all at distance zero is final.
     let may_change = |lists: &Neighbourhoods, row: usize| is_wanted(row) && lists.limit_squared(row) > 0.0;
+    let mut wants = Wants::default();
     for other in plan.tile_group(region).filter(|&other| other != region) {
         let rows: Vec<u32> =
             (0..points.len() as u32).filter(|&row| may_change(&lists, row as usize)).collect();
         if !rows.is_empty() {
-            lists.offer(
-                context,
-                &points,
-                &rows,
-                read_points(spec.dim, &files.read(Kind::Points, other)?)?,
-            )?;
+            let sections = files.read(Kind::Points, other)?;
+            let adopted = lists.offer(context, &points, &rows, read_points(spec.dim, &sections)?)?;
+            wants.add(context, &sections, adopted, |_| other)?;
         }
     }
+    wants.send(context, Kind::HomeWants)?;
 
     let limit = |row| if may_change(&lists, row) { lists.limit_squared(row) } else { -1.0 };
     let limits: Vec<f64> = (0..points.len()).into_par_iter().map(limit).collect();
@@ -106,7 +106,7 @@ fn settle_home(
 /// When a region is redone but its settled rows survive on two hosts, only its open points need a search.
 /// That is what makes a late failure cheap. `None` means search them all.
 fn still_open(context: Context, count: usize) -> Result<Option<Vec<bool>>> {
-    if context.files.wants(Kind::HomeRows) {
+    if context.files.wants(Kind::HomeRows) || context.files.wants(Kind::HomeWants) {
         return Ok(None);
     }
     let bits = joined::<U8>(&context.files.read(Kind::Settled, 0)?, "settled")?;

@@ -7,6 +7,7 @@
 //! 3  absorb  the region merges them, and asks again in full    absorb.rs
 //!    reach   other regions lend the nearest points             support.rs
 //! 4  finish  the region merges those                           absorb.rs
+//!    scores  if asked for, the Local Outlier Factor            scores/
 //! ```
 //!
 //! Why the answer is exact: a point's radius is its k-th distance among some real points, so it bounds the
@@ -22,6 +23,7 @@ mod messages;
 mod repeats;
 mod route;
 mod rows;
+mod scores;
 mod state;
 mod support;
 
@@ -39,7 +41,10 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Absorb => absorb::absorb(context),
         Stage::Reach => support::reach(context),
         Stage::Finish => absorb::finish(context),
-        _ => kestrel_plan::run(task, spec, files),
+        Stage::Radii => scores::radii(context),
+        Stage::Spreads => scores::spreads(context),
+        Stage::Scores => scores::scores(context),
+        Stage::Sample | Stage::Survey | Stage::Probe | Stage::Plan => kestrel_plan::run(task, spec, files),
     }
 }
 

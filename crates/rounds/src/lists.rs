@@ -46,12 +46,12 @@ impl Neighbourhoods {
     }
 
     /// Lets points of other regions compete for a place in the lists of `rows` of `points`.
-    /// Offering a point twice is harmless.
-    pub fn offer(&mut self, context: Context, points: &Points, rows: &[u32], foreign: Points) -> Result<()> {
+    /// Offering a point twice is harmless. Returns the ids that were near enough to compete.
+    pub fn offer(&mut self, context: Context, points: &Points, rows: &[u32], foreign: Points) -> Result<&[u64]> {
         if foreign.is_empty() {
-            return Ok(());
+            return Ok(&[]);
         }
-        let (k, index) = (self.lists.k, Index::build(foreign));
+        let (k, index, known) = (self.lists.k, Index::build(foreign), self.ids.len());
         let mut slots = vec![UNUSED; index.points().len()];
         for rows in rows.chunks(queries_at_once(k, points.dim)) {
             let limits: Vec<f64> = rows.iter().map(|&row| self.limit_squared(row as usize)).collect();
@@ -64,7 +64,7 @@ impl Neighbourhoods {
             }
             self.merge(rows, &found);
         }
-        Ok(())
+        Ok(&self.ids[known..])
     }
 
     /// `found` has one list of slots for each of `rows`, which ascend.

@@ -7,9 +7,10 @@
 use std::collections::HashMap;
 
 use kestrel_search::Points;
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_task::{Facts, Kind, PileFinding, Result};
 
 use crate::Context;
+use crate::scores::write_scores;
 use crate::rows::{Group, group_rows, write_groups};
 use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
 
@@ -109,9 +110,17 @@ pub fn answer(context: Context) -> Result<Facts> {
         }
     }
     let groups: Vec<_> = surplus.chunks(group_rows(k)).collect();
-    write_groups(context, Kind::RepeatRows, &dictionary, &groups, |surplus| Group {
+    let mut facts = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |surplus| Group {
         ids: surplus.iter().map(|point| point.0).collect(),
         slots: surplus.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
         distances: vec![0.0; surplus.len() * k],
-    })
+    })?;
+    if context.spec.scores.is_some() {
+        // All of a surplus point's neighbours are its equals.
+        let scores: Vec<_> = groups.iter().map(|group| vec![1.0; group.len()]).collect();
+        write_scores(context, Kind::RepeatRows, &scores)?;
+        let finding = |pile: &[(u64, u32)]| PileFinding::members(dictionary[pile[0].1 as usize], pile.len() as u64);
+        facts.piles = PileFinding::largest(surplus.chunk_by(|a, b| a.1 == b.1).map(finding).collect());
+    }
+    Ok(facts)
 }

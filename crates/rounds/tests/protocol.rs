@@ -40,6 +40,10 @@ impl Files for Attempt<'_> {
         Ok(sections.collect())
     }
 
+    fn read_rows(&self, _: Kind) -> Result<Option<bytes::Bytes>> {
+        unreachable!("these jobs have no scores")
+    }
+
     fn wants(&self, kind: Kind) -> bool {
         !self.unwanted.contains(&kind)
     }
@@ -77,6 +81,7 @@ impl Job {
             regions: Some(regions),
             max_replication: None,
             deadline_seconds: None,
+            scores: None,
             workers: 1,
             worker_threads: 1,
             worker_memory_bytes: 1 << 32,
@@ -148,7 +153,7 @@ fn cloud_with_bot(bot: usize, width: f32) -> Points {
 fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
     let job = Job::run(cloud_with_bot(3000, 1e-4), 6);
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let stored = [Kind::HomeRows, Kind::Settled, Kind::AbsorbRows];
+    let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::AbsorbRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in task.stage.spec().outputs.iter().filter(|kind| !unwanted.contains(kind)) {

@@ -3,6 +3,7 @@
 use std::io::Write;
 
 use arrow_array::RecordBatch;
+use bytes::Bytes;
 use kestrel_search::Points;
 
 use crate::{Kind, Result};
@@ -25,6 +26,9 @@ pub trait Files: Sync {
 
     /// Every batch filed under `key` in this task's inputs of `kind`, ordered by writer and then as written.
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>>;
+
+    /// This task's own [`crate::Class::Result`] input of `kind`, if there is one.
+    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>>;
 
     /// False for an output that an earlier attempt stored safely. The task may then skip the work
     /// behind it; if it writes it anyway, the executor discards it.

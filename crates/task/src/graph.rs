@@ -32,6 +32,12 @@ pub enum Stage {
     Reach,
     /// Merges those, and stores the last lists.
     Finish,
+    /// With scores only: tells other regions the k-th distances of the points that they borrowed.
+    Radii,
+    /// And then their mean reachability distances.
+    Spreads,
+    /// Stores each row's Local Outlier Factor.
+    Scores,
 }
 
 /// What a file holds. Exactly one stage writes each kind, one file at most for each task.
@@ -62,6 +68,17 @@ pub enum Kind {
     Queries,
     Answers,
     FinishRows,
+    HomeWants,
+    AbsorbWants,
+    FinishWants,
+    Radii,
+    OwnRadii,
+    Spreads,
+    OwnSpreads,
+    HomeScores,
+    RepeatScores,
+    AbsorbScores,
+    FinishScores,
 }
 
 /// How a file's bytes are counted.
@@ -126,6 +143,9 @@ impl Stage {
         Stage::Absorb,
         Stage::Reach,
         Stage::Finish,
+        Stage::Radii,
+        Stage::Spreads,
+        Stage::Scores,
     ];
 
     #[rustfmt::skip]
@@ -141,13 +161,22 @@ impl Stage {
             Stage::Route    => (1, Shards,    &[Own(K::Shard), Every(K::Plan)],       &[K::Points, K::Ids, K::Surplus], None),
             Stage::CheckIds => (1, IdBuckets, &[Every(K::Ids)],                       &[],              None),
             Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
-                                &[K::HomeRows, K::Settled, K::Index, K::HomeOpen, K::Sketches, K::Piles], None),
-            Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows], Some(K::Surplus)),
+                                &[K::HomeRows, K::Settled, K::Index, K::HomeOpen, K::Sketches, K::Piles, K::HomeWants], None),
+            Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows, K::RepeatScores], Some(K::Surplus)),
             Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches)],    &[K::Support],    Some(K::Sketches)),
             Stage::Absorb   => (3, Regions,   &[Own(K::HomeOpen), Mail(K::Support)],
-                                &[K::AbsorbRows, K::AbsorbOpen, K::Queries],                            Some(K::HomeOpen)),
+                                &[K::AbsorbRows, K::AbsorbOpen, K::Queries, K::AbsorbWants],            Some(K::HomeOpen)),
             Stage::Reach    => (3, Regions,   &[Own(K::Index), Mail(K::Queries)],     &[K::Answers],    Some(K::Queries)),
-            Stage::Finish   => (4, Regions,   &[Own(K::AbsorbOpen), Mail(K::Answers)], &[K::FinishRows], Some(K::AbsorbOpen)),
+            Stage::Finish   => (4, Regions,   &[Own(K::AbsorbOpen), Mail(K::Answers)], &[K::FinishRows, K::FinishWants], Some(K::AbsorbOpen)),
+            Stage::Radii    => (4, Regions,   &[Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows),
+                                                Mail(K::HomeWants), Mail(K::AbsorbWants), Mail(K::FinishWants)],
+                                &[K::Radii, K::OwnRadii],                                               Some(K::HomeWants)),
+            Stage::Spreads  => (4, Regions,   &[Own(K::OwnRadii), Mail(K::Radii),
+                                                Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows)],
+                                &[K::Spreads, K::OwnSpreads],                                           Some(K::OwnRadii)),
+            Stage::Scores   => (4, Regions,   &[Own(K::OwnSpreads), Mail(K::Spreads),
+                                                Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows)],
+                                &[K::HomeScores, K::AbsorbScores, K::FinishScores],                     Some(K::OwnSpreads)),
         };
         StageSpec { round, width, inputs, outputs, idle_without }
     }
@@ -162,7 +191,9 @@ impl Kind {
             K::Points | K::Ids | K::Piles | K::Sketches | K::Support | K::Queries | K::Answers => {
                 Class::Exchange
             }
-            K::Surplus | K::Index | K::HomeOpen | K::AbsorbOpen => Class::State,
+            K::HomeWants | K::AbsorbWants | K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
+            K::Surplus | K::Index | K::HomeOpen | K::AbsorbOpen | K::OwnRadii | K::OwnSpreads => Class::State,
+            K::HomeScores | K::RepeatScores | K::AbsorbScores | K::FinishScores => Class::Result,
             K::HomeRows | K::RepeatRows | K::AbsorbRows | K::FinishRows => Class::Result,
         }
     }
@@ -170,6 +201,19 @@ impl Kind {
     /// Whether a cluster fsyncs it on two hosts. All else has one copy, and is rebuilt if lost.
     pub const fn is_durable(self) -> bool {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
+            // These are small, and rebuilding one would mean repeating a search.
+            || matches!(self, Kind::HomeWants | Kind::AbsorbWants | Kind::FinishWants)
+    }
+
+    /// For result rows, the kind of file that holds their scores, row for row.
+    pub const fn scores(self) -> Option<Kind> {
+        match self {
+            Kind::HomeRows => Some(Kind::HomeScores),
+            Kind::RepeatRows => Some(Kind::RepeatScores),
+            Kind::AbsorbRows => Some(Kind::AbsorbScores),
+            Kind::FinishRows => Some(Kind::FinishScores),
+            _ => None,
+        }
     }
 
     /// `None` for the job's input.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{PileFinding, Scoring};
+
 /// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
@@ -15,6 +17,9 @@ pub struct JobSpec {
     /// `None` is no limit.
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
+    /// Whether to compute outlier scores too, and how.
+    #[serde(default)]
+    pub scores: Option<Scoring>,
     /// A cluster's nodes, or 1 in one process.
     pub workers: u32,
     /// A worker's tasks share its threads, and one task can use them all.
@@ -55,6 +60,9 @@ pub struct Facts {
     pub copies: u64,
     /// From the task that fixes the plan.
     pub plan: Option<PlanSummary>,
+    /// From the tasks that write scores.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub piles: Vec<PileFinding>,
 }
 
 /// The plan without its geometry: enough to schedule the job and to explain it.

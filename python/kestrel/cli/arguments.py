@@ -4,7 +4,7 @@ import argparse
 
 from kestrel import units
 from kestrel.errors import InputError
-from kestrel.options import JobOptions
+from kestrel.options import SCORINGS, JobOptions
 
 
 def _argument_type(parse):
@@ -35,10 +35,13 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
         help="limit on bytes exchanged over input bytes, or inf (default: %(default)s)",
     )
     add("--deadline", type=duration, metavar="TIME", help="plan to finish within this, such as 1h")
+    add("--scores", action="store_true", help="add each point's Local Outlier Factor, as the column lof")
+    add("--scoring", choices=SCORINGS, help="--scores, with this treatment of duplicates (default: robust)")
 
 
 def job_options(arguments: argparse.Namespace) -> JobOptions:
-    return JobOptions(arguments.k, arguments.regions, arguments.max_replication, arguments.deadline)
+    scores = arguments.scoring or arguments.scores
+    return JobOptions(arguments.k, arguments.regions, arguments.max_replication, arguments.deadline, scores)
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:

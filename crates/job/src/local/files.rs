@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use arrow_array::RecordBatch;
+use bytes::Bytes;
 use kestrel_search::Points;
 use kestrel_task::{FileId, Files, Kind, Result, Section, TaskError, TaskId};
 
@@ -68,6 +69,11 @@ impl Files for TaskFiles<'_> {
         Ok(sections)
     }
 
+    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>> {
+        let rows = read_result(self.job.folder, FileId { kind, index: self.task.index })?;
+        Ok(rows.inspect(|rows| self.read.add(kind, rows.len() as u64)))
+    }
+
     fn wants(&self, _: Kind) -> bool {
         true
     }
@@ -107,6 +113,27 @@ impl Write for ResultFile<'_> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn read_result(folder: &Path, file: FileId) -> Result<Option<Bytes>> {
+    match std::fs::read(folder.join(file.to_string())) {
+        Ok(bytes) => Ok(Some(bytes.into())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(TaskError::Unreadable { file, reason: error.to_string() }),
+    }
+}
+
+/// Moves the scores of a result file, if it has any, into that file.
+pub(super) fn attach_scores(folder: &Path, rows: FileId) -> Result<()> {
+    let Some(scores) = rows.kind.scores().map(|kind| FileId { kind, ..rows }) else { return Ok(()) };
+    let (Some(score_bytes), Some(row_bytes)) = (read_result(folder, scores)?, read_result(folder, rows)?) else {
+        return Ok(());
+    };
+    let path = folder.join(rows.to_string());
+    File::create(&path)
+        .and_then(|file| kestrel_tables::attach_scores(&row_bytes, &score_bytes, BufWriter::with_capacity(1 << 20, file)))
+        .and_then(|()| std::fs::remove_file(folder.join(scores.to_string())))
+        .map_err(|error| TaskError::Storage(explain(&path, &error)))
 }
 
 /// A failed write, worded for the user.

@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
-use kestrel_task::{Input, JobSpec, Kind, PlanSummary, Result, Stage, TaskError, TaskId, Width};
+use kestrel_task::{FileId, Input, JobSpec, Kind, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::Receipt;
@@ -31,6 +31,8 @@ pub struct Options {
     pub regions: Option<u32>,
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
+    #[serde(default)]
+    pub scores: Option<Scoring>,
     pub threads: usize,
     pub memory_bytes: u64,
     pub disk_bytes: Option<u64>,
@@ -65,6 +67,7 @@ pub fn run(
         regions: options.regions,
         max_replication: options.max_replication,
         deadline_seconds: options.deadline_seconds,
+        scores: options.scores,
         workers: 1,
         worker_threads: options.threads as u32,
         worker_memory_bytes: budget.task_bytes,
@@ -181,7 +184,8 @@ impl Job<'_> {
         let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, &self.spec, &files)))
             .unwrap_or_else(|_| {
                 Err(TaskError::Malformed(format!("state in {task}: this is a bug in Kestrel")))
-            });
+            })
+            .and_then(|facts| self.attach_scores(task).map(|()| facts));
         self.failed.fetch_or(outcome.is_err(), Relaxed);
         for input in last_inputs(task.stage) {
             if let Input::Own(kind) = input {
@@ -203,6 +207,15 @@ impl Job<'_> {
             seconds: self.started.elapsed().as_secs_f64() - start,
             cpu_seconds: 0.0,
         }
+    }
+
+    /// A user's folder has the scores in the same files as the lists.
+    fn attach_scores(&self, task: TaskId) -> Result<()> {
+        let outputs = if self.spec.scores.is_some() { task.stage.spec().outputs } else { &[] };
+        let kinds = Stage::ALL.iter().flat_map(|stage| stage.spec().outputs);
+        kinds
+            .filter(|kind| kind.scores().is_some_and(|scores| outputs.contains(&scores)))
+            .try_for_each(|&kind| files::attach_scores(self.folder, FileId { kind, index: task.index }))
     }
 
     /// Fails with the first error that did not merely follow from another.

@@ -187,7 +187,8 @@ impl Lineage {
             return Ok(());
         }
         for written in &receipt.written {
-            let mut file = File::new(written.bytes, written.checksum.clone(), facts.rows);
+            let rows = if written.kind.scores().is_some() { facts.rows } else { 0 };
+            let mut file = File::new(written.bytes, written.checksum.clone(), rows);
             let inboxes = &mut self.inboxes[written.kind as usize];
             for &key in &written.keys {
                 inboxes.resize(inboxes.len().max(key as usize + 1), Vec::new());

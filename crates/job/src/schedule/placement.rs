@@ -161,7 +161,10 @@ impl Schedule {
     }
 
     fn state_holders(&self, task: TaskId) -> &[NodeId] {
-        self.own_holders(task, |kind| kind.class() == Class::State)
+        match self.own_holders(task, |kind| kind.class() == Class::State) {
+            [] => self.own_holders(task, |kind| kind.class() == Class::Result),
+            holders => holders,
+        }
     }
 
     /// Who holds the largest of those of the task's own inputs that count.

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::slice;
 use std::sync::{Mutex, MutexGuard};
 
+use bytes::Bytes;
 use kestrel_search::Points;
-use kestrel_store::{ErrorKind, Name, Sections, StoreError};
+use kestrel_store::{Checksum, ErrorKind, Name, Sections, StoreError};
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError};
 
 use super::{Attempt, malformed_assignment};
@@ -62,31 +63,37 @@ impl Attempt<'_> {
         let file = FileId { kind: Kind::Shard, index: self.assignment.task.index };
         let name = Name::new(&shard.path).map_err(malformed_assignment)?;
         let checksum = Some(shard.checksum.parse().map_err(malformed_assignment)?);
+        let points = kestrel_tables::decode_shard(self.read_blob(file, &name, checksum, &shard.holders)?)?;
+        if (points.len() as u64, points.dim) != (shard.rows, self.assignment.spec.dim) {
+            return Err(TaskError::Malformed(format!("{name}: its rows are not those that were recorded")));
+        }
+        Ok(points)
+    }
+
+    pub(super) fn read_result(&self, kind: Kind) -> Result<Option<Bytes>> {
+        let source = self.assignment.inputs.get(&kind).and_then(|sources| sources.first());
+        let Some(Source(index, holders)) = source else { return Ok(None) };
+        let file = FileId { kind, index: *index };
+        self.read_blob(file, &self.name(file)?, None, holders).map(Some)
+    }
+
+    fn read_blob(&self, file: FileId, name: &Name, checksum: Option<Checksum>, holders: &[NodeId]) -> Result<Bytes> {
         let mut failures = Vec::new();
-        for holder in self.nearest_first(&shard.holders) {
+        for holder in self.nearest_first(holders) {
             let blob = if holder == self.assignment.node {
-                self.worker.folder.read_blob(&name, checksum)
+                self.worker.folder.read_blob(name, checksum)
             } else {
                 let peer = self.peer(holder)?;
-                let fetch =
-                    || self.worker.client.get_blob(slice::from_ref(&peer), &name, checksum, self.stop);
+                let fetch = || self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop);
                 self.worker.turn.without(fetch)
             };
-            let blob = match blob {
-                Ok(blob) => blob,
-                Err(error) => {
-                    failures.push(self.note_failure(file, holder, error)?);
-                    continue;
+            match blob {
+                Ok(blob) => {
+                    self.count(file.kind, holder, blob.len() as u64);
+                    return Ok(blob.into());
                 }
-            };
-            self.count(Kind::Shard, holder, blob.len() as u64);
-            let points = kestrel_tables::decode_shard(blob.into())?;
-            if (points.len() as u64, points.dim) != (shard.rows, self.assignment.spec.dim) {
-                return Err(TaskError::Malformed(format!(
-                    "{name}: its rows are not those that were recorded"
-                )));
+                Err(error) => failures.push(self.note_failure(file, holder, error)?),
             }
-            return Ok(points);
         }
         Err(unreadable(file, &failures))
     }

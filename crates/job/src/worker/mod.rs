@@ -185,6 +185,10 @@ impl Files for Attempt<'_> {
         self.read_sections(kind, key)
     }
 
+    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>> {
+        self.read_result(kind)
+    }
+
     fn wants(&self, kind: Kind) -> bool {
         self.assignment.wanted.contains(&kind)
     }

@@ -46,7 +46,8 @@ pub struct Model {
 impl Model {
     pub fn new(seed: u64, workers: u32, shards: u32, regions: u32) -> Model {
         let spec = serde_json::json!({
-            "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards, "scores": seed % 2 == 1,
+            "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards,
+            "scores": (seed % 2 == 1).then_some("robust"),
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
         let spec = serde_json::from_value(spec).unwrap();
@@ -108,6 +109,10 @@ impl Model {
 
     /// Files that can leave a task idle are sometimes not written.
     fn exists(&self, id: FileId) -> bool {
+        use Kind::{AbsorbWants, FinishWants, HomeWants, RepeatScores};
+        if self.spec.scores.is_none() && [HomeWants, AbsorbWants, FinishWants, RepeatScores].contains(&id.kind) {
+            return false;
+        }
         let may_idle = Stage::ALL.iter().any(|stage| stage.spec().idle_without == Some(id.kind));
         !may_idle || !hash((self.seed, id)).is_multiple_of(4)
     }
@@ -139,6 +144,11 @@ impl Model {
         self.truth.iter().filter(|(id, _)| id.kind.class() == Class::Result)
     }
 
+    /// The results that hold lists, and not scores.
+    pub fn rows(&self) -> impl Iterator<Item = FileId> {
+        self.truth.keys().copied().filter(|id| id.kind.scores().is_some())
+    }
+
     fn region_seconds(&self, index: u32) -> f64 {
         Dice(hash((self.seed, index))).between(1.4, 1.8)
     }
@@ -162,10 +172,10 @@ impl Model {
         let written = |kind: &Kind| {
             Some(FileId { kind: *kind, index: task.index }).filter(|id| self.truth.contains_key(id))
         };
-        if let Some(id) = wanted.iter().filter(|kind| kind.class() == Class::Result).find_map(written) {
+        if let Some(id) = wanted.iter().filter(|kind| kind.scores().is_some()).find_map(written) {
             // One row in each file, and all the others in the first.
-            let is_first = self.results().next().is_some_and(|(first, _)| *first == id);
-            facts.rows = if is_first { self.spec.points + 1 - self.results().count() as u64 } else { 1 };
+            let is_first = self.rows().next() == Some(id);
+            facts.rows = if is_first { self.spec.points + 1 - self.rows().count() as u64 } else { 1 };
             facts.digest = [hash(id), 0];
         }
         if task.stage.spec().outputs.contains(&Kind::Plan) {

@@ -38,6 +38,10 @@ impl Files for Task<'_> {
         Ok(sections.collect())
     }
 
+    fn read_rows(&self, _: Kind) -> Result<Option<bytes::Bytes>> {
+        unreachable!("these jobs have no scores")
+    }
+
     fn wants(&self, _: Kind) -> bool {
         true
     }
@@ -94,6 +98,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         regions: None,
         max_replication: Some(2.0),
         deadline_seconds: None,
+        scores: None,
         workers,
         worker_threads: 1,
         worker_memory_bytes: 4 << 30,

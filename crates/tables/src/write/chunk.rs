@@ -8,7 +8,7 @@ use parquet::basic::{Compression, Encoding};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
@@ -137,6 +137,14 @@ pub(super) struct Chunk {
     rows: usize,
 }
 
+impl Chunk {
+    /// The chunks of one row group of a whole `file`.
+    pub fn all_of(file: &Bytes, group: &RowGroupMetaData) -> impl Iterator<Item = Self> {
+        let rows = group.num_rows() as usize;
+        group.columns().iter().map(move |metadata| Self { bytes: file.clone(), metadata: metadata.clone(), rows })
+    }
+}
+
 pub(super) struct FileWriter<W: Write + Send>(SerializedFileWriter<W>);
 
 impl<W: Write + Send> FileWriter<W> {
@@ -151,7 +159,7 @@ impl<W: Write + Send> FileWriter<W> {
         let mut group = self.0.next_row_group().map_err(io_error)?;
         for Chunk { bytes, metadata, rows } in chunks {
             let summary = ColumnCloseResult {
-                bytes_written: bytes.len() as u64,
+                bytes_written: metadata.compressed_size() as u64,
                 rows_written: rows as u64,
                 metadata,
                 bloom_filter: None,
@@ -169,7 +177,7 @@ impl<W: Write + Send> FileWriter<W> {
 }
 
 /// Recovers the sink's own error, so that a full disk is still seen as one.
-fn io_error(error: ParquetError) -> io::Error {
+pub(super) fn io_error(error: ParquetError) -> io::Error {
     match error {
         ParquetError::External(cause) => cause.downcast().map_or_else(io::Error::other, |error| *error),
         other => io::Error::other(other),

@@ -4,7 +4,11 @@ mod chunk;
 mod dictionary;
 mod levels;
 mod results;
+mod scores;
 mod shard;
+mod stored;
 
 pub use results::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
+pub use scores::{attach_scores, write_scores};
 pub use shard::encode_shard;
+pub use stored::{StoredNeighbours, StoredRows};

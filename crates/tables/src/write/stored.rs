@@ -1,0 +1,89 @@
+//! Reads back what `results.rs` wrote, and only that. It leaves the neighbours dictionary-encoded, so that
+//! scoring looks up each distinct neighbour once, and not once for every list that it is in.
+
+use bytemuck::pod_collect_to_vec;
+use bytes::Bytes;
+use parquet::column::page::Page;
+use parquet::errors::{ParquetError, Result};
+use parquet::file::reader::{FileReader, SerializedFileReader};
+
+pub struct StoredRows(SerializedFileReader<Bytes>);
+
+/// A neighbour's id is `dictionary[slot]`. There are k slots for each row.
+pub struct StoredNeighbours {
+    pub dictionary: Vec<u64>,
+    pub slots: Vec<u32>,
+}
+
+impl StoredRows {
+    pub fn open(file: Bytes) -> Result<Self> {
+        SerializedFileReader::new(file).map(Self)
+    }
+
+    /// The rows of each group.
+    pub fn groups(&self) -> Vec<usize> {
+        self.0.metadata().row_groups().iter().map(|group| group.num_rows() as usize).collect()
+    }
+
+    pub fn ids(&self, group: usize) -> Result<Vec<u64>> {
+        let mut ids = Vec::new();
+        self.each_page(group, 0, |page| {
+            ids.append(&mut pod_collect_to_vec(page.buffer()));
+            Some(())
+        })?;
+        Ok(ids)
+    }
+
+    /// Lists must not be empty.
+    pub fn neighbours(&self, group: usize) -> Result<StoredNeighbours> {
+        let (mut dictionary, mut slots) = (Vec::new(), Vec::with_capacity(self.entries(group)));
+        self.each_page(group, 1, |page| {
+            if page.is_dictionary_page() {
+                dictionary = pod_collect_to_vec(page.buffer());
+                return Some(());
+            }
+            let (&width, run) = values(page)?.split_first()?;
+            let header = run.iter().position(|byte| byte & 0x80 == 0)? + 1;
+            let (packed, count) = ([&run[header..], &[0; 8]].concat(), page.num_values() as usize);
+            let width = usize::from(width);
+            (width <= 32 && count * width <= (packed.len() - 8) * 8).then(|| {
+                slots.extend((0..count).map(|at| {
+                    let word: u64 = bytemuck::pod_read_unaligned(&packed[at * width / 8..][..8]);
+                    (word >> (at * width % 8) & ((1 << width) - 1)) as u32
+                }));
+            })
+        })?;
+        Ok(StoredNeighbours { dictionary, slots })
+    }
+
+    /// k for each row. Lists must not be empty.
+    pub fn distances(&self, group: usize) -> Result<Vec<f32>> {
+        let mut distances = Vec::with_capacity(self.entries(group));
+        self.each_page(group, 2, |page| {
+            let mut planes = values(page)?.chunks_exact((page.num_values() as usize).max(1));
+            let [a, b, c, d] = [planes.next()?, planes.next()?, planes.next()?, planes.next()?];
+            let bytes = a.iter().zip(b).zip(c).zip(d);
+            distances.extend(bytes.map(|(((&a, &b), &c), &d)| f32::from_le_bytes([a, b, c, d])));
+            Some(())
+        })?;
+        Ok(distances)
+    }
+
+    fn entries(&self, group: usize) -> usize {
+        self.0.metadata().row_group(group).column(1).num_values() as usize
+    }
+
+    fn each_page(&self, group: usize, column: usize, mut read: impl FnMut(&Page) -> Option<()>) -> Result<()> {
+        self.0.get_row_group(group)?.get_column_page_reader(column)?.try_for_each(|page| {
+            read(&page?).ok_or_else(|| ParquetError::General("a page is not laid out as a result's".into()))
+        })
+    }
+}
+
+/// What follows the two kinds of level, each of which starts with its length.
+fn values(page: &Page) -> Option<&[u8]> {
+    (0..2).try_fold(&page.buffer()[..], |bytes, _| {
+        let (length, rest) = bytes.split_first_chunk()?;
+        rest.get(u32::from_le_bytes(*length) as usize..)
+    })
+}
