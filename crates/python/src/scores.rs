@@ -9,7 +9,11 @@ use pyo3::types::PyBytes;
 fn attach_scores<'py>(py: Python<'py>, rows: &[u8], scores: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
     let mut joined = Vec::with_capacity(rows.len() + scores.len());
     py.detach(|| {
-        kestrel_tables::attach_scores(&Bytes::copy_from_slice(rows), &Bytes::copy_from_slice(scores), &mut joined)
+        kestrel_tables::attach_scores(
+            &Bytes::copy_from_slice(rows),
+            &Bytes::copy_from_slice(scores),
+            &mut joined,
+        )
     })?;
     Ok(PyBytes::new(py, &joined))
 }

@@ -47,7 +47,13 @@ impl Neighbourhoods {
 
     /// Lets points of other regions compete for a place in the lists of `rows` of `points`.
     /// Offering a point twice is harmless. Returns the ids that were near enough to compete.
-    pub fn offer(&mut self, context: Context, points: &Points, rows: &[u32], foreign: Points) -> Result<&[u64]> {
+    pub fn offer(
+        &mut self,
+        context: Context,
+        points: &Points,
+        rows: &[u32],
+        foreign: Points,
+    ) -> Result<&[u64]> {
         if foreign.is_empty() {
             return Ok(&[]);
         }

@@ -10,8 +10,8 @@ use kestrel_search::Points;
 use kestrel_task::{Facts, Kind, PileFinding, Result};
 
 use crate::Context;
-use crate::scores::write_scores;
 use crate::rows::{Group, group_rows, write_groups};
+use crate::scores::write_scores;
 use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
 
 pub struct Pile {
@@ -119,7 +119,8 @@ pub fn answer(context: Context) -> Result<Facts> {
         // All of a surplus point's neighbours are its equals.
         let scores: Vec<_> = groups.iter().map(|group| vec![1.0; group.len()]).collect();
         write_scores(context, Kind::RepeatRows, &scores)?;
-        let finding = |pile: &[(u64, u32)]| PileFinding::members(dictionary[pile[0].1 as usize], pile.len() as u64);
+        let finding =
+            |pile: &[(u64, u32)]| PileFinding::members(dictionary[pile[0].1 as usize], pile.len() as u64);
         facts.piles = PileFinding::largest(surplus.chunk_by(|a, b| a.1 == b.1).map(finding).collect());
     }
     Ok(facts)

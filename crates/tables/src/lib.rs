@@ -10,5 +10,5 @@ mod write;
 
 pub use error::{Problem, TableError};
 pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard};
-pub use write::{StoredNeighbours, StoredRows, attach_scores, write_scores};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard};
+pub use write::{StoredNeighbours, StoredRows, attach_scores, write_scores};

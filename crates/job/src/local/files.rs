@@ -126,12 +126,15 @@ fn read_result(folder: &Path, file: FileId) -> Result<Option<Bytes>> {
 /// Moves the scores of a result file, if it has any, into that file.
 pub(super) fn attach_scores(folder: &Path, rows: FileId) -> Result<()> {
     let Some(scores) = rows.kind.scores().map(|kind| FileId { kind, ..rows }) else { return Ok(()) };
-    let (Some(score_bytes), Some(row_bytes)) = (read_result(folder, scores)?, read_result(folder, rows)?) else {
+    let (Some(score_bytes), Some(row_bytes)) = (read_result(folder, scores)?, read_result(folder, rows)?)
+    else {
         return Ok(());
     };
     let path = folder.join(rows.to_string());
     File::create(&path)
-        .and_then(|file| kestrel_tables::attach_scores(&row_bytes, &score_bytes, BufWriter::with_capacity(1 << 20, file)))
+        .and_then(|file| {
+            kestrel_tables::attach_scores(&row_bytes, &score_bytes, BufWriter::with_capacity(1 << 20, file))
+        })
         .and_then(|()| std::fs::remove_file(folder.join(scores.to_string())))
         .map_err(|error| TaskError::Storage(explain(&path, &error)))
 }

@@ -16,7 +16,9 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
-use kestrel_task::{FileId, Input, JobSpec, Kind, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width};
+use kestrel_task::{
+    FileId, Input, JobSpec, Kind, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::Receipt;

@@ -77,7 +77,13 @@ impl Attempt<'_> {
         self.read_blob(file, &self.name(file)?, None, holders).map(Some)
     }
 
-    fn read_blob(&self, file: FileId, name: &Name, checksum: Option<Checksum>, holders: &[NodeId]) -> Result<Bytes> {
+    fn read_blob(
+        &self,
+        file: FileId,
+        name: &Name,
+        checksum: Option<Checksum>,
+        holders: &[NodeId],
+    ) -> Result<Bytes> {
         let mut failures = Vec::new();
         for holder in self.nearest_first(holders) {
             let blob = if holder == self.assignment.node {

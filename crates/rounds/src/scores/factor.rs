@@ -25,7 +25,8 @@ pub fn scores(context: Context) -> Result<Facts> {
         0 => Ok((vec![1.0; group.rows.len()], Vec::new())),
         _ => score_group(context, group, numbers, &spreads),
     };
-    let (scores, piles): (Vec<_>, Vec<_>) = groups.par_iter().zip(numbers).map(score).collect::<Result<_>>()?;
+    let (scores, piles): (Vec<_>, Vec<_>) =
+        groups.par_iter().zip(numbers).map(score).collect::<Result<_>>()?;
     let mut scores = scores.into_iter();
     for kind in ROWS {
         let count = groups.iter().filter(|group| group.kind == kind).count();
@@ -35,7 +36,12 @@ pub fn scores(context: Context) -> Result<Facts> {
 }
 
 /// `numbers` says where in `spreads` each entry of the group's dictionary is.
-fn score_group(context: Context, group: &Group, numbers: &[u32], spreads: &[f32]) -> Result<(Vec<f32>, Vec<PileFinding>)> {
+fn score_group(
+    context: Context,
+    group: &Group,
+    numbers: &[u32],
+    spreads: &[f32],
+) -> Result<(Vec<f32>, Vec<PileFinding>)> {
     let k = context.spec.list_length();
     let neighbours = group.file.neighbours(group.number).map_err(damaged)?;
     // A spread of zero means a pile: more than k equal points. Its density is a matter of the floor alone,
@@ -50,9 +56,10 @@ fn score_group(context: Context, group: &Group, numbers: &[u32], spreads: &[f32]
 
     let (mut scores, mut at_piles) = (Vec::with_capacity(group.rows.len()), Vec::new());
     for (row, (slots, &spread)) in neighbours.slots.chunks(k).zip(&spreads[group.rows.clone()]).enumerate() {
-        let (sum, ignored) = slots.iter().map(|&slot| densities[slot as usize]).fold((0.0, 0), |(sum, ignored), density| {
-            (sum + density, ignored + u32::from(density == 0.0))
-        });
+        let (sum, ignored) = slots
+            .iter()
+            .map(|&slot| densities[slot as usize])
+            .fold((0.0, 0), |(sum, ignored), density| (sum + density, ignored + u32::from(density == 0.0)));
         let score = (sum * (f64::from(spread) + SPREAD_FLOOR) + f64::from(ignored)) / k as f64;
         scores.push((score as f32).min(f32::MAX));
         if slots.iter().all(is_pile) {
@@ -73,5 +80,6 @@ pub fn write_scores(context: Context, rows: Kind, groups: &[Vec<f32>]) -> Result
     if groups.is_empty() || !context.files.wants(kind) {
         return Ok(());
     }
-    kestrel_tables::write_scores(context.files.create(kind)?, groups).map_err(|error| TaskError::Storage(error.to_string()))
+    kestrel_tables::write_scores(context.files.create(kind)?, groups)
+        .map_err(|error| TaskError::Storage(error.to_string()))
 }

@@ -15,7 +15,13 @@ pub fn radii(context: Context) -> Result<Facts> {
     let read = |group: &Group| {
         let radii = match k {
             0 => vec![0.0; group.rows.len()],
-            _ => group.file.distances(group.number).map_err(damaged)?.chunks(k).map(|list| list[k - 1]).collect(),
+            _ => group
+                .file
+                .distances(group.number)
+                .map_err(damaged)?
+                .chunks(k)
+                .map(|list| list[k - 1])
+                .collect(),
         };
         Ok((group.file.ids(group.number).map_err(damaged)?, radii))
     };
@@ -57,7 +63,10 @@ fn wanted_rows(context: Context, ids: &[u64]) -> Result<BTreeMap<u32, Vec<u32>>>
     }
     let mut wanted = BTreeMap::<u32, Vec<u32>>::new();
     for (asker, id) in wants {
-        wanted.entry(asker).or_default().push(rows[&id].ok_or_else(|| damaged(format!("id {id} is missing")))?);
+        wanted
+            .entry(asker)
+            .or_default()
+            .push(rows[&id].ok_or_else(|| damaged(format!("id {id} is missing")))?);
     }
     Ok(wanted)
 }

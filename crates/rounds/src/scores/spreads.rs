@@ -14,7 +14,8 @@ pub fn spreads(context: Context) -> Result<Facts> {
     let mut sections = context.files.read(Kind::OwnRadii, 0)?;
     let (askers, asked) = (joined::<U32>(&sections, "askers")?, joined::<U32>(&sections, "asked")?);
     sections.extend(context.files.read(Kind::Radii, context.index)?);
-    let (numbers, radii) = (Numbers::of(&joined::<U64>(&sections, "ids")?), joined::<F32>(&sections, "radii")?);
+    let (numbers, radii) =
+        (Numbers::of(&joined::<U64>(&sections, "ids")?), joined::<F32>(&sections, "radii")?);
 
     let measure = |group: &Group| {
         if k == 0 {
@@ -22,16 +23,19 @@ pub fn spreads(context: Context) -> Result<Facts> {
         }
         let neighbours = group.file.neighbours(group.number).map_err(damaged)?;
         let distances = group.file.distances(group.number).map_err(damaged)?;
-        let numbers = neighbours.dictionary.iter().map(|&id| numbers.get(id)).collect::<Result<Vec<u32>>>()?;
+        let numbers =
+            neighbours.dictionary.iter().map(|&id| numbers.get(id)).collect::<Result<Vec<u32>>>()?;
         let radii: Vec<f32> = numbers.iter().map(|&number| radii[number as usize]).collect();
         let spreads = neighbours.slots.chunks(k).zip(distances.chunks(k)).map(|(slots, distances)| {
-            let reaches = slots.iter().zip(distances).map(|(&slot, distance)| distance.max(radii[slot as usize]));
+            let reaches =
+                slots.iter().zip(distances).map(|(&slot, distance)| distance.max(radii[slot as usize]));
             // A distance can be too large for a float32, but a ratio of infinities would be no score.
             ((reaches.map(f64::from).sum::<f64>() / k as f64) as f32).min(f32::MAX)
         });
         Ok((spreads.collect(), numbers))
     };
-    let (spreads, numbers): (Vec<Vec<f32>>, Vec<_>) = groups(&files).par_iter().map(measure).collect::<Result<_>>()?;
+    let (spreads, numbers): (Vec<Vec<f32>>, Vec<_>) =
+        groups(&files).par_iter().map(measure).collect::<Result<_>>()?;
     let spreads = spreads.concat();
 
     let (mut mail, mut rows) = (Vec::new(), asked.iter());

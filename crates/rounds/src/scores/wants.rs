@@ -14,7 +14,13 @@ pub struct Wants(BTreeMap<u32, Vec<u64>>);
 
 impl Wants {
     /// Notes the ids of `sections` that are among `adopted`. `owner` maps a section's writer to its region.
-    pub fn add(&mut self, context: Context, sections: &[Section], adopted: &[u64], owner: impl Fn(u32) -> u32) -> Result<()> {
+    pub fn add(
+        &mut self,
+        context: Context,
+        sections: &[Section],
+        adopted: &[u64],
+        owner: impl Fn(u32) -> u32,
+    ) -> Result<()> {
         if context.spec.scores.is_none() {
             return Ok(());
         }
@@ -32,7 +38,8 @@ impl Wants {
         if kind == Kind::HomeWants && context.spec.scores.is_some() {
             self.0.insert(context.index, Vec::new());
         }
-        let sections = self.0.into_iter().flat_map(|(region, ids)| spread(region, [("ids", list::<U64>(ids))]));
+        let sections =
+            self.0.into_iter().flat_map(|(region, ids)| spread(region, [("ids", list::<U64>(ids))]));
         context.files.write(kind, sections.collect())
     }
 }

@@ -141,7 +141,11 @@ impl Chunk {
     /// The chunks of one row group of a whole `file`.
     pub fn all_of(file: &Bytes, group: &RowGroupMetaData) -> impl Iterator<Item = Self> {
         let rows = group.num_rows() as usize;
-        group.columns().iter().map(move |metadata| Self { bytes: file.clone(), metadata: metadata.clone(), rows })
+        group.columns().iter().map(move |metadata| Self {
+            bytes: file.clone(),
+            metadata: metadata.clone(),
+            rows,
+        })
     }
 }
 

@@ -32,7 +32,8 @@ pub fn attach_scores(rows: &Bytes, scores: &Bytes, sink: impl Write + Send) -> i
     let footer = |file| ParquetMetaDataReader::new().parse_and_finish(file).map_err(io_error);
     let (rows_footer, scores_footer) = (footer(rows)?, footer(scores)?);
     let (row_groups, score_groups) = (rows_footer.row_groups(), scores_footer.row_groups());
-    if !row_groups.iter().map(|group| group.num_rows()).eq(score_groups.iter().map(|group| group.num_rows())) {
+    if !row_groups.iter().map(|group| group.num_rows()).eq(score_groups.iter().map(|group| group.num_rows()))
+    {
         return Err(io::Error::other("the scores belong to other rows"));
     }
     let fields = [&rows_footer, &scores_footer].map(|footer| footer.file_metadata().schema().get_fields());

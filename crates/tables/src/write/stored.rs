@@ -73,7 +73,12 @@ impl StoredRows {
         self.0.metadata().row_group(group).column(1).num_values() as usize
     }
 
-    fn each_page(&self, group: usize, column: usize, mut read: impl FnMut(&Page) -> Option<()>) -> Result<()> {
+    fn each_page(
+        &self,
+        group: usize,
+        column: usize,
+        mut read: impl FnMut(&Page) -> Option<()>,
+    ) -> Result<()> {
         self.0.get_row_group(group)?.get_column_page_reader(column)?.try_for_each(|page| {
             read(&page?).ok_or_else(|| ParquetError::General("a page is not laid out as a result's".into()))
         })
