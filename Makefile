@@ -52,4 +52,4 @@ cluster-tools:
 	@scripts/require etcd:etcd-server
 
 test-tools:
-	@scripts/require ip:iproute2 nft:nftables
+	@scripts/require ip:iproute2 nft:nftables strace:strace mkfs.ext4:e2fsprogs

@@ -1,0 +1,175 @@
+"""The faults themselves. Each is a generator that breaks something, yields, and mends it."""
+
+import contextlib
+import os
+import signal
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from random import Random
+
+from .cluster import Cluster
+from .machines import CLIENTS_ADDRESS, Host, signal_all
+
+
+@dataclass(frozen=True)
+class Victim:
+    hosts: list[Host]
+    pid: int | None = None
+    """The one process that is meant, where an action takes less than whole hosts."""
+
+
+ACTIONS: dict[str, Callable[[Cluster, Victim, Random], contextlib.AbstractContextManager]] = {}
+
+
+def action(name: str):
+    def register(function):
+        ACTIONS[name] = contextlib.contextmanager(function)
+        return ACTIONS[name]
+
+    return register
+
+
+def group_of(victim: Victim) -> list[int]:
+    """The victim's process group, as a negative pid; nothing, if another fault has ended it already."""
+    with contextlib.suppress(ProcessLookupError):
+        return [-os.getpgid(victim.pid)] if victim.pid else []
+    return []
+
+
+@action("kill node")
+def kill_node(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    signal_all(group_of(victim), signal.SIGKILL)
+    yield
+
+
+@action("kill process")
+def kill_process(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    signal_all([victim.pid] if victim.pid else [], signal.SIGKILL)
+    yield
+
+
+@action("pause node")
+def pause_node(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    group = group_of(victim)
+    signal_all(group, signal.SIGSTOP)
+    yield
+    signal_all(group, signal.SIGCONT)
+
+
+@action("pause host")
+def pause_host(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    for host in victim.hosts:
+        host.freeze()
+    yield
+    for host in victim.hosts:
+        host.thaw()
+
+
+@action("kill host")
+def kill_host(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    for host in victim.hosts:
+        host.freeze()
+    for host in victim.hosts:
+        host.kill()
+    yield
+
+
+@action("power loss")
+def power_loss(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Unsynced writes are dropped, and no connection is closed politely."""
+    with contextlib.ExitStack() as silence:
+        for host in victim.hosts:
+            host.freeze()
+        for host in victim.hosts:
+            cluster.before_reboot(host)
+            host.disk.lose_power()
+            silence.enter_context(host.dropping(incoming="", outgoing=""))
+            host.kill()
+            host.disk.unmount()
+            host.disk.mount()
+        yield
+
+
+@contextlib.contextmanager
+def disk_out(cluster: Cluster, host: Host) -> Iterator[None]:
+    host.kill()
+    cluster.before_reboot(host)
+    host.disk.unmount()
+    yield
+    host.disk.mount()
+
+
+@action("empty disk")
+def empty_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with disk_out(cluster, victim.hosts[0]):
+        victim.hosts[0].disk.format()
+    yield
+
+
+@action("old disk")
+def old_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with disk_out(cluster, victim.hosts[0]):
+        victim.hosts[0].disk.restore()
+    yield
+
+
+@action("flip bits")
+def flip_bits(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """One bit in every file that the host's nodes store."""
+    for path in cluster.stored_files(victim.hosts[0]):
+        with contextlib.suppress(OSError, ValueError), path.open("r+b") as file:
+            offset = rng.randrange(path.stat().st_size)
+            byte = os.pread(file.fileno(), 1, offset)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 1 << rng.randrange(8)]), offset)
+    yield
+
+
+@action("full disk")
+def full_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with victim.hosts[0].disk.full():
+        yield
+
+
+@action("failed fsync")
+def failed_fsync(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with victim.hosts[0].tampering_with_syncs(cluster.writers(victim.hosts[0]), "error=EIO"):
+        yield
+
+
+@action("slow disk")
+def slow_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with victim.hosts[0].tampering_with_syncs(cluster.writers(victim.hosts[0]), "delay_enter=700ms"):
+        yield
+
+
+@action("clock jump")
+def clock_jump(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    victim.hosts[0].set_clock(rng.choice([-1, 1]) * rng.choice([30, 3600, 86400]))
+    yield
+    victim.hosts[0].set_clock(0)
+
+
+@action("partition")
+def partition(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Each victim is alone. Half of the time clients still reach it, and may be told stale news."""
+    spared = rng.choice(["0.0.0.0", CLIENTS_ADDRESS])
+    with contextlib.ExitStack() as cuts:
+        for host in victim.hosts:
+            cuts.enter_context(host.dropping(f"ip saddr != {spared}", f"ip daddr != {spared}"))
+        yield
+
+
+@action("one-way partition")
+def one_way_partition(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The victim is deaf or mute; or it can be called but not call, or the reverse."""
+    way, match = rng.choice(["incoming", "outgoing"]), rng.choice(["", "ct direction original"])
+    with victim.hosts[0].dropping(**{way: match}):
+        yield
+
+
+@action("cut link")
+def cut_link(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Two hosts cannot reach each other, while everyone else reaches both."""
+    other = rng.choice([host for host in cluster.hosts if host is not victim.hosts[0]])
+    with victim.hosts[0].dropping(f"ip saddr {other.address}", f"ip daddr {other.address}"):
+        yield

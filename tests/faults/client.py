@@ -1,0 +1,140 @@
+"""A client of the `kestrel` command that records everything it sends and gets."""
+
+import json
+import shutil
+import signal
+import subprocess
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from .history import History, Op, Outcome
+from .points import Points, Rows
+
+OUTCOMES = {
+    0: Outcome.OK,
+    1: Outcome.UNKNOWN,
+    3: Outcome.REFUSED,
+    4: Outcome.REFUSED,
+    5: Outcome.REFUSED,
+    6: Outcome.NOT_COMMITTED,
+    7: Outcome.UNKNOWN,
+    8: Outcome.FAILED,
+    9: Outcome.UNKNOWN,
+    10: Outcome.LOST,
+    -signal.SIGKILL: Outcome.UNKNOWN,  # killing a client is one of the faults
+}
+
+
+@dataclass(frozen=True)
+class Client:
+    name: str
+    kestrel: Path
+    environment: dict[str, str] = field(repr=False)
+    dataset: str
+    points: Points
+    history: History
+    patience_seconds: float
+
+    def ingest(self, batch: int) -> Op:
+        ids, vectors = self.points.batch(batch)
+        column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), self.points.dim)
+        with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
+            pq.write_table(pa.table({"id": ids, "vector": column}), file.name)
+            return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}"])
+
+    def drop(self, batch: int) -> Op:
+        return self._call("drop", batch, [self.dataset, f"b{batch}"])
+
+    def batches(self) -> Op:
+        def parse(stdout: str) -> dict:
+            return {"batches": [int(batch["name"][1:]) for batch in json.loads(stdout)]}
+
+        return self._call("batches", None, [self.dataset, "--json"], parse)
+
+    def run(self, job: str, options: dict) -> Op:
+        flags = [f"--{name}={value}" for name, value in options.items()]
+        return self._call("run", job, [self.dataset, "--job", job, *flags], sent=options)
+
+    def cancel(self, job: str) -> Op:
+        return self._call("cancel", job, [job])
+
+    def delete(self, job: str) -> Op:
+        return self._call("delete", job, [job])
+
+    def export(self, job: str) -> Op:
+        out = Path(tempfile.mkdtemp()) / "out"
+
+        def parse(_: str) -> dict:
+            try:
+                report = json.loads((out / "_report.json").read_text())
+                return {"rows": self.history.keep_rows(read_rows(out)), "digest": report["digest"]}
+            except (OSError, ValueError, KeyError) as error:
+                return {"malformed": repr(error)}
+
+        try:
+            return self._call("export", job, [job, str(out)], parse)
+        finally:
+            shutil.rmtree(out.parent)
+
+    def neighbors(self, job: str, point: int) -> Op:
+        return self._call("neighbors", job, [job, str(point), "--json"], json.loads, sent={"id": point})
+
+    def status(self) -> dict | None:
+        """The whole reply. The history keeps what it says of this dataset's jobs."""
+        reply = {}
+
+        def parse(stdout: str) -> dict:
+            reply.update(json.loads(stdout))
+            return {"jobs": {job["id"]: job["state"] for job in reply["jobs"]}}
+
+        self._call("status", None, ["--json"], parse)
+        return reply or None
+
+    def _call(
+        self,
+        kind: str,
+        subject: int | str | None,
+        arguments: list[str],
+        parse: Callable[[str], dict] = lambda _: {},
+        sent: dict | None = None,
+    ) -> Op:
+        op = Op(kind, subject, self.history.now(), 0, sent=sent or {}, client=self.name)
+        try:
+            done = subprocess.run(
+                [self.kestrel, kind, *arguments],
+                env=self.environment,
+                stdin=subprocess.DEVNULL,
+                capture_output=True,
+                text=True,
+                process_group=0,
+                timeout=self.patience_seconds,
+            )
+        except subprocess.TimeoutExpired as timeout:
+            op.end, op.outcome, op.stderr = self.history.now(), Outcome.HUNG, (timeout.stderr or b"").decode()
+            return self.history.add(op)
+        op.end, op.stderr = self.history.now(), done.stderr[-2000:]
+        op.outcome = OUTCOMES.get(done.returncode, Outcome.CRASHED)
+        if done.returncode > 0 and ("Traceback" in done.stderr or not done.stderr):
+            op.outcome = Outcome.CRASHED
+        op.got = parse(done.stdout) if op.ok else {"exit": done.returncode}
+        return self.history.add(op)
+
+
+def read_rows(folder: Path) -> Rows:
+    table = pq.read_table(folder)
+
+    def matrix(name: str, dtype: type) -> np.ndarray:
+        column = table[name].combine_chunks()
+        values = column.flatten().to_numpy()
+        if values.dtype != dtype or len(set(pc.list_value_length(column).to_pylist())) != 1:
+            raise ValueError(f"{name} is not a column of equally long lists of {dtype.__name__}")
+        return values.reshape(len(table), -1)
+
+    return Rows(table["id"].to_numpy(), matrix("neighbors", np.uint64), matrix("distances", np.float32))

@@ -1,0 +1,126 @@
+"""A Kestrel cluster on simulated hosts, set up and started as on separate machines."""
+
+import os
+import re
+import shutil
+import subprocess
+from collections import defaultdict
+from pathlib import Path
+from random import Random
+
+from .failpoints import Failpoints
+from .machines import SCRATCH, Host, sh
+
+LEASE_SECONDS = 3
+SETTINGS = {
+    "run_dir": SCRATCH,
+    "lease_seconds": LEASE_SECONDS,
+    # Eager, so that repair and collection take part in a run of under a minute.
+    "repair_after_seconds": 3,
+    "upkeep_seconds": 1,
+}
+
+# Parts of the command lines by which processes are found.
+NODE, ETCD, RAY_HEAD = "kestrel node", "bin/etcd ", "gcs/gcs_server --"
+
+
+class Cluster:
+    """Three or four hosts. One of them runs two nodes, which must never count as two machines."""
+
+    def __init__(self, kestrel: Path, logs: Path, rng: Random):
+        self.hosts = [Host(number) for number in range(rng.choice([3, 4, 4]))]
+        self.shared_host = rng.choice(self.hosts)
+        self.failpoints = Failpoints(SCRATCH / "failpoints")
+        self._kestrel = kestrel
+        self._logs = logs
+        self._keepers: dict[Host, subprocess.Popen] = {}
+        self.environment = {
+            **os.environ,
+            "KESTREL_CLUSTER": str(self._write_config()),
+            "KESTREL_FAILPOINTS": str(self.failpoints.folder),
+        }
+
+    def _write_config(self) -> Path:
+        hosts = [f"{host.name}={host.address}" for host in self.hosts]
+        settings = [f"--set={name}={value}" for name, value in SETTINGS.items()]
+        file = SCRATCH / "config" / "cluster.toml"
+        sh(self._kestrel, "init", file.parent, "--nodes-per-host=2", *settings, "--host", *hosts)
+        text = re.sub(r'dir = "/var/lib/kestrel/(h\d)', rf'dir = "{SCRATCH}/\1/disk/\1', file.read_text())
+        unwanted = [f'name = "{host.name}-1"' for host in self.hosts if host is not self.shared_host]
+        tables = (table for table in text.split("\n\n") if not any(name in table for name in unwanted))
+        file.write_text("\n\n".join(tables))
+        return file
+
+    def start(self, hosts: list[Host]) -> None:
+        """Runs `kestrel host` wherever it is not running."""
+        for host in hosts:
+            if host in self._keepers and self._keepers[host].poll() is None:
+                continue
+            (self._logs / host.name).mkdir(parents=True, exist_ok=True)
+            with (self._logs / host.name / "host.log").open("a") as log:
+                self._keepers[host] = subprocess.Popen(
+                    [*host.enter, self._kestrel, "host", "--name", host.name],
+                    env={**self.environment, **host.environment},
+                    stdout=log,
+                    stderr=log,
+                    start_new_session=True,
+                )
+
+    def before_reboot(self, host: Host) -> None:
+        """Saves the host's logs, which its disk may not, and clears what a real machine has in memory."""
+        self.keep_logs(host)
+        for folder in SCRATCH.glob(f"kestrel-*-{host.name}"):
+            shutil.rmtree(folder, ignore_errors=True)
+
+    def keep_logs(self, host: Host) -> None:
+        saved = self._logs / host.name
+        life = saved / f"life-{len(list(saved.glob('life-*')))}"
+        life.mkdir()
+        for log in (host.disk.path / host.name / "logs").glob("*"):
+            shutil.copyfile(log, life / log.name)
+
+    def stored_files(self, host: Host) -> list[Path]:
+        return sorted(path for path in host.disk.path.glob("*/files/*/**/*") if path.is_file())
+
+    def holders(self) -> dict[str, set[Host]]:
+        """The hosts that hold each stored file, by its name."""
+        holders = defaultdict(set)
+        for host in self.hosts:
+            for path in self.stored_files(host):
+                holders[str(path).partition("/files/")[2]].add(host)
+        return holders
+
+    def writers(self, host: Host) -> list[int]:
+        """The processes that sync files: nodes, their workers, and etcd."""
+        return [pid for command in (NODE, "ray::", ETCD) for pid in host.pids(command)]
+
+    def named(self, name: str) -> Host:
+        return next(host for host in self.hosts if host.name == name)
+
+    def etcd_hosts(self, status: dict) -> list[Host]:
+        return [self.named(member["host"]) for member in status["etcd"]]
+
+    def etcd_leader(self, status: dict) -> Host | None:
+        return next((self.named(member["host"]) for member in status["etcd"] if member["leader"]), None)
+
+    def coordinator(self, status: dict) -> tuple[Host, int] | None:
+        """The host and the pid of the node that coordinates the newest job."""
+        names = [job["coordinator"] for job in status["jobs"] if job["state"] == "running"]
+        names = [name for name in (*names, *(job["coordinator"] for job in status["jobs"][::-1])) if name]
+        nodes = [node for node in status["nodes"] if node["name"] in names[:1]]
+        return (self.named(nodes[0]["host"]), nodes[0]["pid"]) if nodes else None
+
+
+def ails(status: dict | None) -> str | None:
+    """What keeps the cluster from being whole, by its own account."""
+    if status is None:
+        return "status does not answer"
+    if down := [node["name"] for node in status["nodes"] if node["state"] != "up" or not node["worker_pid"]]:
+        return f"nodes not up: {down}"
+    if sum(member["healthy"] and member["voter"] for member in status["etcd"]) < 3:
+        return "fewer than three etcd members are healthy voters"
+    if not (status["ray"] or {}).get("head"):
+        return "Ray has no head"
+    if status["short_of_copies"]:
+        return f"{status['short_of_copies']} files are short of a copy"
+    return None

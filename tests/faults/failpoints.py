@@ -1,0 +1,66 @@
+"""Stops a Kestrel process at a named place, so that a fault can strike exactly there.
+
+A process that reaches failpoint NAME renames the file NAME, if there is one, to NAME.<its pid>,
+and waits until that is removed.
+"""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+POLL_SECONDS = 0.002
+
+
+class Failpoints:
+    def __init__(self, folder: Path):
+        self.folder = folder
+        folder.mkdir()
+
+    def held(self, name: str) -> list[int]:
+        suffixes = (path.suffix[1:] for path in self.folder.glob(f"{name}.*"))
+        return [int(suffix) for suffix in suffixes if suffix.isdigit()]
+
+    def release(self, name: str, pid: int) -> None:
+        (self.folder / f"{name}.{pid}").unlink(missing_ok=True)
+
+    def release_all(self, name: str) -> None:
+        (self.folder / name).unlink(missing_ok=True)
+        for pid in self.held(name):
+            self.release(name, pid)
+
+    def catch(self, name: str, provoke: Callable[[], object], seconds: float) -> int | None:
+        """The first process to reach the failpoint, now held there; or None if none comes in time."""
+        (self.folder / name).touch()
+        provoke()
+        deadline = time.monotonic() + seconds
+        while (self.folder / name).exists() and time.monotonic() < deadline:
+            time.sleep(5 * POLL_SECONDS)
+        (self.folder / name).unlink(missing_ok=True)
+        return next(iter(self.held(name)), None)
+
+    @contextlib.contextmanager
+    def gate(self, name: str, one_through_every: float = float("inf")) -> Iterator[None]:
+        """Holds every process that comes, and lets them go one by one at the given pace."""
+        opened = threading.Event()
+
+        def keep_shut() -> None:
+            since = time.monotonic()
+            while not opened.wait(POLL_SECONDS):
+                (self.folder / name).touch()
+                if not (held := self.held(name)):
+                    since = time.monotonic()
+                elif time.monotonic() > since + one_through_every:
+                    self.release(name, held[0])
+                    since = time.monotonic()
+
+        (self.folder / name).touch()
+        keeper = threading.Thread(target=keep_shut, daemon=True)
+        keeper.start()
+        try:
+            yield
+        finally:
+            opened.set()
+            keeper.join()
+            self.release_all(name)

@@ -1,0 +1,229 @@
+"""Carries out a schedule: provokes work, catches it at a failpoint, strikes, mends, and records it all."""
+
+import contextlib
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from random import Random
+
+from . import actions
+from .actions import ACTIONS, Victim
+from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, Cluster, ails
+from .history import Op
+from .machines import Host
+from .schedule import DESTRUCTIVE, SCRIPTS, Fault, Schedule
+from .workload import Workload
+
+CATCH_SECONDS = 8
+RECOVERY_SECONDS = 120
+POLL_SECONDS = 1
+
+
+class Stuck(Exception):
+    """With no fault left, the cluster did not become whole again."""
+
+
+class Nemesis:
+    def __init__(self, cluster: Cluster, workload: Workload):
+        self.cluster = cluster
+        self.workload = workload
+        self.client = replace(workload.client, name="nemesis")
+        self.history = self.client.history
+        self.failpoints = cluster.failpoints
+        self._status: dict = {}
+        self._failpoint_locks = defaultdict(threading.Lock)
+        # Kestrel survives the loss of one host's data. So once a host has lost some, only that host
+        # may lose more, until Kestrel says that all is repaired. Flipped bits may lie unseen for good.
+        self._doomed: Host | None = None
+        self._bits_flipped = False
+
+    def carry_out(self, schedule: Schedule) -> None:
+        with ThreadPoolExecutor(len(schedule.faults)) as pool:
+            striking = []
+            for fault in schedule.faults:
+                striking.append(pool.submit(self.strike, fault))
+                if schedule.one_at_a_time:
+                    striking.pop().result()
+                    self.recover()
+                else:
+                    time.sleep(fault.gap)
+            for strike in striking:
+                strike.result()
+
+    def recover(self) -> None:
+        """Restarts what has stopped, as a service manager would, until the cluster says it is whole."""
+        since = self.history.now()
+        while True:
+            self.cluster.start(self.cluster.hosts)
+            status = self.client.status()
+            if not (why := ails(status)):
+                break
+            if self.history.now() > since + RECOVERY_SECONDS:
+                self.history.note("stuck", since=since, why=why, status=status)
+                raise Stuck(why)
+            time.sleep(POLL_SECONDS)
+        self._status = status
+        self._doomed = self._doomed if self._bits_flipped else None
+        self.history.note("recovery", since=since)
+
+    def destroy_a_host(self, rng: Random) -> None:
+        """For good: whatever is read from here on must have had a copy elsewhere."""
+        host = self._doomed or rng.choice(self.cluster.hosts)
+        with actions.empty_disk(self.cluster, Victim([host]), rng):
+            self.history.note("fault", "destroy host", hosts=[host.name], phase="at rest")
+
+    def strike(self, fault: Fault) -> None:
+        rng = Random(fault.seed)
+        if fault.action in SCRIPTS:
+            script = self.depose if fault.action == "depose a coordinator" else self.ambush
+            return script(fault, rng)
+        with contextlib.ExitStack() as mend:
+            with self._failpoint_locks[fault.failpoint]:
+                holder = self.failpoints.catch(
+                    fault.failpoint, lambda: self.provoke(fault, rng), CATCH_SECONDS
+                )
+                victim = self.aim(fault, holder, rng)
+                mend.enter_context(self.having(victim.hosts))
+                caught = {"failpoint": fault.failpoint, "phase": fault.phase} if holder else {}
+                mend.enter_context(self.recording(fault, victim.hosts, **caught))
+                mend.enter_context(ACTIONS[fault.action](self.cluster, victim, rng))
+                self.failpoints.release_all(fault.failpoint)
+            time.sleep(fault.seconds)
+
+    @contextlib.contextmanager
+    def having(self, hosts: list[Host]) -> Iterator[None]:
+        """One fault at a time has a host, and leaves it running."""
+        with contextlib.ExitStack() as locks:
+            for host in sorted(hosts, key=lambda host: host.name):
+                locks.enter_context(host.busy)
+            yield
+            self.cluster.start(hosts)
+
+    @contextlib.contextmanager
+    def recording(self, fault: Fault, hosts: list[Host], **details) -> Iterator[None]:
+        since = self.history.now()
+        yield
+        names = [host.name for host in hosts]
+        self.history.note("fault", fault.action, since, target=fault.target, hosts=names, **details)
+
+    def provoke(self, fault: Fault, rng: Random) -> None:
+        """Starts work that will pass the fault's failpoint."""
+        if fault.phase == "repair":
+            host = self.doom(rng.choice(self.cluster.hosts))
+            with self.having([host]), actions.empty_disk(self.cluster, Victim([host]), rng):
+                self.history.note("fault", "empty disk", hosts=[host.name])
+        else:
+            acts = {"ingest": self.workload.ingest, "collection": self.workload.ingest_and_drop}
+            self.workload.spawn(f"bait-{fault.seed}", acts.get(fault.phase, self.workload.submit))
+
+    def doom(self, host: Host) -> Host:
+        self._doomed = self._doomed or host
+        return self._doomed
+
+    def aim(self, fault: Fault, holder: int | None, rng: Random) -> Victim:
+        cluster = self.cluster
+        host, command = rng.choice(cluster.hosts), NODE
+        if fault.target == "everything":
+            return Victim(cluster.hosts)
+        if fault.target == "etcd quorum":
+            return Victim(rng.sample(cluster.etcd_hosts(self._status), 2))
+        if fault.target == "holder" and holder:
+            host = next((host for host in cluster.hosts if host.owns(holder)), host)
+        elif fault.target == "shared host":
+            host = cluster.shared_host
+        elif fault.target == "etcd member":
+            host = rng.choice(cluster.etcd_hosts(self._status))
+        elif fault.target == "ray head":
+            command = RAY_HEAD
+            host = next((host for host in cluster.hosts if host.pids(command)), host)
+        elif fault.target == "etcd leader":
+            command = ETCD
+            host = cluster.etcd_leader(self.look()) or rng.choice(cluster.etcd_hosts(self._status))
+        elif fault.target == "coordinator":
+            host, holder = cluster.coordinator(self.look()) or (host, None)
+        if fault.action in DESTRUCTIVE:
+            host = self.doom(host)
+            self._bits_flipped |= fault.action == "flip bits"
+        # The holder may be a client. Then it is the client that is killed or paused.
+        pid = holder if fault.target in ("holder", "coordinator") else None
+        return Victim([host], pid or next(iter(host.pids(command)), None))
+
+    def look(self) -> dict:
+        """The cluster's status; or the last one known, while other faults keep it from answering."""
+        self._status = self.client.status() or self._status
+        return self._status
+
+    def ambush(self, fault: Fault, rng: Random) -> None:
+        """Cuts all power the moment Kestrel says "stored", then destroys the disk it can least spare.
+
+        Writes are let through one by one, so one that the answer did not wait for is still unfinished.
+        """
+        cluster, workload = self.cluster, self.workload
+        if fault.phase == "ingest":
+            batch = workload.new_batch()
+            store, pace = (lambda: self.client.ingest(batch)), 0.8
+        else:
+            job = workload.new_job(rng, regions=2)
+            store, pace = (lambda: self.client.run(job, workload.jobs[job])), 0.2
+        everything = Victim(cluster.hosts)
+        with self._failpoint_locks["store.before_sync"], self.having(cluster.hosts):
+            with contextlib.ExitStack() as mend:
+                with self.alone(), self.failpoints.gate("store.before_sync", pace):
+                    before = cluster.holders()
+                    stored: Op = workload.persist(store)
+                    since = self.history.now()
+                    mend.enter_context(actions.power_loss(cluster, everything, rng))
+                host = self.doom(self.least_spared(before) or rng.choice(cluster.hosts))
+                mend.enter_context(actions.empty_disk(cluster, Victim([host]), rng))
+            phase = {"phase": fault.phase} if stored.ok else {}
+            self.history.note("fault", fault.action, since, hosts=[host.name], **phase)
+
+    def least_spared(self, old_files: dict) -> Host | None:
+        """A host with the only copy of a new batch or result file, if there is one."""
+        for name, hosts in self.cluster.holders().items():
+            if name not in old_files and name.endswith(".parquet") and len(hosts) == 1:
+                return hosts.pop()
+        return None
+
+    def depose(self, fault: Fault, rng: Random) -> None:
+        """Pauses a coordinator on the brink of its commit until another takes over, then lets it try.
+
+        Everyone else is held short of the commit, so a job that commits now was committed by the old one.
+        """
+        name, cluster = "commit.before", self.cluster
+        with self._failpoint_locks[name], self.having(cluster.hosts), self.alone():
+            job = self.workload.new_job(rng)
+            with self.failpoints.gate(name):
+                self.workload.spawn(f"bait-{fault.seed}", lambda client, _: self.workload.run(client, job))
+                if not (held := wait_for(lambda: self.failpoints.held(name), RECOVERY_SECONDS / 2)):
+                    return
+                old, since = held[0], self.history.now()
+                hosts = [host for host in cluster.hosts if host.owns(old)]
+                with self.recording(fault, hosts, failpoint=name, phase=fault.phase):
+                    with actions.pause_node(cluster, Victim(hosts, old), rng):
+                        others = wait_for(lambda: set(self.failpoints.held(name)) - {old}, LEASE_SECONDS * 8)
+                        self.failpoints.release(name, old)
+                    if others and self.workload.only_open(job):
+                        for _ in range(3):
+                            time.sleep(0.3)
+                            self.client.export(job)
+                            self.client.status()
+                        self.history.note("fence", job, since)
+
+    @contextlib.contextmanager
+    def alone(self) -> Iterator[None]:
+        """Keeps the steady clients from submitting, and lets their jobs end."""
+        self.workload.submitting.clear()
+        wait_for(self.workload.only_open, CATCH_SECONDS)
+        yield
+        self.workload.submitting.set()
+
+
+def wait_for(probe: Callable, seconds: float):
+    deadline = time.monotonic() + seconds
+    while not (found := probe()) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return found

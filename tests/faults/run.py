@@ -1,0 +1,63 @@
+"""One seeded run, from empty hosts to a recorded history."""
+
+import time
+from pathlib import Path
+from random import Random
+
+from . import schedule
+from .client import Client
+from .cluster import LEASE_SECONDS, Cluster
+from .history import History
+from .machines import prepare_sandbox
+from .nemesis import Nemesis, Stuck
+from .points import Points
+from .workload import Workload
+
+PATIENCE_SECONDS = 180
+"""A command that takes longer has hung: no fault lasts a tenth of this, and no job a fiftieth."""
+
+
+def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
+    plan, rng = schedule.draw(seed, LEASE_SECONDS), Random(seed)
+    points = Points(seed, dim=rng.choice([3, 8, 24, 24]), batch_points=500)
+    history = History(folder)
+    faults = [vars(fault) for fault in plan.faults]
+    history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
+
+    prepare_sandbox()
+    cluster = Cluster(kestrel, folder / "logs", rng)
+    workload = Workload(
+        Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
+    )
+    nemesis = Nemesis(cluster, workload)
+    try:
+        nemesis.recover()
+        workload.begin()
+        for host in cluster.hosts:
+            host.disk.back_up()
+        workload.start()
+        nemesis.carry_out(plan)
+        if not plan.one_at_a_time:
+            nemesis.recover()
+        workload.stop()
+        nemesis.recover()
+        nemesis.destroy_a_host(rng)
+        history.note("healed")
+        workload.settle()
+    except Stuck:
+        pass  # it is in the history
+    finally:
+        for host in cluster.hosts:
+            cluster.keep_logs(host)
+
+
+def run_against(client: Client, seconds: float, one_at_a_time: bool) -> None:
+    """The same clients on a cluster that someone else runs, and breaks, and heals within `seconds`."""
+    client.history.note("setup", points=vars(client.points), one_at_a_time=one_at_a_time)
+    workload = Workload(client, client.points.seed)
+    workload.begin()
+    workload.start()
+    time.sleep(seconds)
+    workload.stop()
+    client.history.note("healed")
+    workload.settle()

@@ -1,0 +1,102 @@
+"""Which faults strike, whom and when. The seed fixes all of it."""
+
+from dataclasses import dataclass
+from random import Random
+
+ROUNDS = {
+    "round 0": ["sample", "plan"],
+    "round 1": ["route", "home"],
+    "round 2": ["support", "absorb"],
+    "round 3": ["reach"],
+    "round 4": ["finish"],
+}
+WRITE = ["store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
+
+PHASES = {
+    **{
+        name: [f"task.{stage}.{side}" for stage in stages for side in ("start", "end")]
+        for name, stages in ROUNDS.items()
+    },
+    "result write": [*WRITE, "store.between_copies"],
+    "commit": ["submit.after_record", *["commit.before", "commit.after"] * 2],
+    "ingest": [*WRITE, "ingest.before_record", "ingest.after_record"],
+    "collection": ["collect.before_delete"],
+    "repair": ["repair.before_copy", "repair.after_copy"],
+}
+"""The failpoints at which a fault can strike in each phase."""
+
+ONE = ["holder", "holder", "holder", "coordinator", "ray head", "etcd leader", "shared host"]
+MANY = ["etcd quorum", "everything"]
+ETCD = ["holder", "etcd leader", "etcd member"]
+
+TARGETS = {
+    "kill node": ["holder", "holder", "coordinator"],
+    "kill process": ["holder", "ray head", "etcd leader"],
+    "kill host": ONE + MANY,
+    "power loss": [*ONE, *MANY, "everything"],
+    "pause node": ["holder", "coordinator"],
+    "pause host": ONE + MANY,
+    "partition": [*ONE, "etcd quorum"],
+    "one-way partition": ONE,
+    "cut link": ONE,
+    "empty disk": ETCD,
+    "old disk": ETCD,
+    "flip bits": ["holder"],
+    "full disk": ETCD,
+    "failed fsync": ETCD,
+    "slow disk": ETCD,
+    "clock jump": ONE,
+}
+"""Whom each action may strike. The holder is the process that was caught at the failpoint."""
+
+SCRIPTS = {
+    "ambush an acknowledgement": "ingest",
+    "ambush a commit": "commit",
+    "depose a coordinator": "commit",
+}
+"""Faults in several steps, each aimed at one promise, and their phases."""
+
+DESTRUCTIVE = {"empty disk", "old disk", "flip bits", "ambush an acknowledgement", "ambush a commit"}
+
+
+@dataclass(frozen=True)
+class Fault:
+    action: str
+    target: str
+    phase: str
+    failpoint: str
+    seconds: float
+    """How long it lasts. Pauses and partitions always outlast a lease."""
+    gap: float
+    """The wait before the next fault, where faults overlap."""
+    seed: int
+
+
+@dataclass(frozen=True)
+class Schedule:
+    one_at_a_time: bool
+    faults: list[Fault]
+
+
+def draw(seed: int, lease_seconds: float) -> Schedule:
+    """Even seeds let the cluster recover after each fault. Odd seeds pile faults on one another."""
+    rng = Random(f"{seed} faults")
+    one_at_a_time = seed % 2 == 0
+    faults = []
+    for _ in range(5 if one_at_a_time else 8):
+        action = rng.choice([*TARGETS, *SCRIPTS])
+        # To strike during a repair takes an earlier loss, and that makes two faults.
+        phases = [phase for phase in PHASES if phase != "repair" or not one_at_a_time]
+        phase = SCRIPTS.get(action) or rng.choice([*phases, "ingest", "commit"])
+        outlasts = "pause" in action or "partition" in action or action == "cut link"
+        fault = Fault(
+            action=action,
+            target=rng.choice(TARGETS.get(action, [""])),
+            phase=phase,
+            failpoint="" if action in SCRIPTS else rng.choice(PHASES[phase]),
+            seconds=round(rng.uniform(0.5, 3) * rng.choice([1, 1, 1, 4]) + lease_seconds * outlasts, 1),
+            gap=round(rng.uniform(0, 3), 1),
+            seed=rng.getrandbits(32),
+        )
+        faults.append(fault)
+    return Schedule(one_at_a_time, faults)

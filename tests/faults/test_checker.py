@@ -1,0 +1,173 @@
+"""The checker, held against histories made by hand: it must catch each bad one, and pass each legal one."""
+
+import numpy as np
+import pytest
+
+from .checker import Checker
+from .history import History, Op, Outcome
+from .points import Points, Rows
+
+POINTS = Points(seed=1, dim=5, batch_points=40)
+K = 4
+
+
+class Story:
+    """Operations that follow one another, a second apart, unless given a `span` of their own."""
+
+    def __init__(self, folder, one_at_a_time=True):
+        self.history = History(folder)
+        self.clock = 0
+        self.op("setup", got={"points": vars(POINTS), "one_at_a_time": one_at_a_time})
+        self.op("healed")
+
+    def op(self, kind, subject=None, outcome=Outcome.OK, span=None, **fields):
+        self.clock += 1
+        self.history.add(Op(kind, subject, *(span or (self.clock, self.clock + 0.5)), outcome, **fields))
+        return self
+
+    def ingest(self, batch, outcome=Outcome.OK, span=None):
+        return self.op("ingest", batch, outcome, span)
+
+    def run(self, outcome=Outcome.OK, job="j", k=K, span=None):
+        return self.op("run", job, outcome, span, sent={"k": k})
+
+    def export(self, *batches, job="j", edit=lambda rows: rows, span=None):
+        rows = edit(POINTS.brute_force(frozenset(batches), K))
+        return self.op("export", job, span=span, got={"rows": self.history.keep_rows(rows)})
+
+    def status(self, state):
+        return self.op("status", got={"jobs": {"j": state}})
+
+    def broken(self):
+        return {violation.promise for violation in Checker(self.history).violations()}
+
+
+@pytest.fixture
+def story(tmp_path):
+    return Story(tmp_path).ingest(0)
+
+
+def test_brute_force_is_the_contract_written_out():
+    points = Points(seed=3, dim=3, batch_points=60)
+    cloud = [pair for n in (0, 1) for pair in zip(*(part.tolist() for part in points.batch(n)), strict=True)]
+    truth = points.brute_force(frozenset({0, 1}), 7)
+    assert (truth.distances[:, -1] == 0).any(), "the data should have more than k repeats"
+    for row, (id_, a) in enumerate(sorted(cloud)):
+        others = ((sum((x - y) * (x - y) for x, y in zip(a, b, strict=True)), other) for other, b in cloud)
+        nearest = sorted(pair for pair in others if pair[1] != id_)[:7]
+        assert truth.neighbors[row].tolist() == [other for _, other in nearest]
+        assert truth.distances[row].tolist() == [np.float32(np.sqrt(squared)) for squared, _ in nearest]
+
+
+def swap_a_tie(rows):
+    row = np.flatnonzero(rows.distances[:, 0] == rows.distances[:, 1])[0]
+    rows.neighbors[row, :2] = rows.neighbors[row, [1, 0]]
+    return rows
+
+
+def nudge_a_distance(rows):
+    rows.distances[-1, -1] = np.nextafter(rows.distances[-1, -1], np.float32(np.inf))
+    return rows
+
+
+def take(index):
+    return lambda rows: Rows(rows.ids[index], rows.neighbors[index], rows.distances[index])
+
+
+def shorten(rows):
+    return Rows(rows.ids, rows.neighbors[:, 1:], rows.distances[:, 1:])
+
+
+@pytest.mark.parametrize("edit", [swap_a_tie, nudge_a_distance, take(np.s_[1:]), take([0, 0]), shorten])
+def test_any_wrong_row_is_caught(story, edit):
+    assert story.run().export(0, edit=edit).broken() == {"exact"}
+
+
+def test_a_wrong_lookup_is_caught(story):
+    truth = POINTS.brute_force(frozenset({0}), K)
+    got = {"neighbors": truth.neighbors[0].tolist(), "distances": truth.distances[0].tolist()}
+    story.run().export(0).op("neighbors", "j", sent={"id": int(truth.ids[0])}, got=got)
+    assert not story.broken()
+    assert story.op("neighbors", "j", sent={"id": int(truth.ids[-1])}, got=got).broken() == {"exact"}
+
+
+UNKNOWN, FAILED, REFUSED = Outcome.UNKNOWN, Outcome.FAILED, Outcome.REFUSED
+
+BAD = {
+    "an acknowledged batch is left out": ("included", lambda s: s.ingest(1).run().export(0)),
+    "a batch that was seen once is left out": (
+        "included",
+        lambda s: s.ingest(1, UNKNOWN).run(job="a").export(0, 1, job="a").run().export(0),
+    ),
+    "a listing forgets a batch": ("included", lambda s: s.op("batches", got={"batches": []})),
+    "a listing has a batch twice": ("once", lambda s: s.op("batches", got={"batches": [0, 0]})),
+    "a refused batch is used": ("pinned", lambda s: s.ingest(1, REFUSED).run().export(0, 1)),
+    "a dropped batch is used": ("pinned", lambda s: s.ingest(1).op("drop", 0).run().export(0, 1)),
+    "a retry takes a new snapshot": (
+        "pinned",
+        lambda s: s.run(UNKNOWN).status("running").op("cancel", "j").ingest(1).run().export(0, 1),
+    ),
+    "a drop changes a pinned job": (
+        "included",
+        lambda s: s.ingest(1).run(UNKNOWN).status("running").op("drop", 0).run().export(1),
+    ),
+    "a result is read while the job runs": ("atomic", lambda s: s.run(UNKNOWN).export(0).status("running")),
+    "a result is read before submission": ("atomic", lambda s: s.export(0).run()),
+    "a commit is not yet readable": (
+        "atomic",
+        lambda s: s.run().op("export", "j", Outcome.NOT_COMMITTED).export(0),
+    ),
+    "a committed job is forgotten": ("atomic", lambda s: s.run().export(0).op("export", "j", REFUSED)),
+    "a deleted job is read": ("atomic", lambda s: s.run().op("delete", "j").export(0)),
+    "a deposed coordinator commits": (
+        "fenced",
+        lambda s: s.run(span=(4, 20)).op("fence", "j", span=(10, 30)).export(0, span=(40, 41)),
+    ),
+    "a cancelled job commits": (
+        "stays stopped",
+        lambda s: s.run(FAILED, span=(4, 9)).op("cancel", "j", span=(5, 6)).export(0, span=(10, 11)),
+    ),
+    "a rerun changes the output": (
+        "repeatable",
+        lambda s: s.ingest(1, UNKNOWN).run(span=(0, 99)).export(0).export(0, 1),
+    ),
+    "other parameters are accepted": ("repeatable", lambda s: s.run().export(0).run(k=K + 1)),
+    "a result never comes back": ("durable", lambda s: s.run().op("export", "j", UNKNOWN)),
+    "both copies are gone": ("durable", lambda s: s.run().export(0).op("export", "j", Outcome.LOST)),
+    "one fault fails a job": ("survives one fault", lambda s: s.run(FAILED).run().export(0)),
+    "a job never finishes": ("finishes", lambda s: s.run(UNKNOWN)),
+    "a command hangs": ("never hangs", lambda s: s.ingest(1, Outcome.HUNG)),
+    "a command ends in a traceback": ("explicit", lambda s: s.ingest(1, Outcome.CRASHED)),
+    "the cluster does not recover": ("recovers", lambda s: s.op("stuck", got={"why": "no Ray head"})),
+}
+
+LEGAL = {
+    "nothing goes wrong": lambda s: s.ingest(1).run().export(0, 1).ingest(2).run().export(0, 1),
+    "an unknown ingest happens late": lambda s: (
+        s.ingest(1, UNKNOWN).run(job="a").export(0, job="a").run().export(0, 1)
+    ),
+    "a concurrent ingest is left out": lambda s: s.ingest(1, span=(4, 9)).run().export(0),
+    "a concurrent ingest is used": lambda s: s.ingest(1, span=(4, 9)).run().export(0, 1),
+    "an unknown submission happens late": lambda s: s.run(UNKNOWN).ingest(1).run().export(0, 1),
+    "a job commits after its client dies": lambda s: s.run(UNKNOWN).status("running").export(0),
+    "a slow read misses the commit": lambda s: (
+        s.op("export", "j", Outcome.NOT_COMMITTED, span=(4, 9)).run().export(0)
+    ),
+    "a cancelled job is run again": lambda s: s.run(FAILED).op("cancel", "j").run().export(0),
+    "a deleted job is gone": lambda s: s.run().export(0).op("delete", "j").op("export", "j", REFUSED),
+}
+
+
+@pytest.mark.parametrize("case", BAD)
+def test_a_bad_history_is_caught(story, case):
+    promise, tell = BAD[case]
+    assert tell(story).broken() == {promise}
+
+
+@pytest.mark.parametrize("case", LEGAL)
+def test_a_legal_history_passes(story, case):
+    assert not LEGAL[case](story).broken()
+
+
+def test_overlapping_faults_may_fail_a_job(tmp_path):
+    assert not Story(tmp_path, one_at_a_time=False).ingest(0).run(FAILED).run().export(0).broken()

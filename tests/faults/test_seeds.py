@@ -1,0 +1,17 @@
+"""A few fixed seeds of the promise check. `make faults` runs many more."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from .campaign import can_make_sandboxes, run_seed
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
+def test_no_fault_breaks_a_promise(seed, tmp_path):
+    if not can_make_sandboxes():
+        pytest.skip("needs root, for namespaces and loop devices")
+    verdict = run_seed(seed, Path(sys.executable).with_name("kestrel"), tmp_path, slot=seed)
+    assert not verdict.violations, f"history and logs are in {tmp_path}\n{verdict}"
+    assert verdict.counts["fault: destroy host"] == 1, "the run should have reached its end"
