@@ -61,7 +61,7 @@ def sandboxed(args: argparse.Namespace) -> None:
     """Leaves without waiting for clients that are still blocked: the sandbox ends them."""
     try:
         run_in_sandbox(args.seed, args.kestrel, args.folder)
-    except Exception:
+    except Exception:  # noqa: BLE001
         traceback.print_exc()
         os._exit(1)
     os._exit(0)

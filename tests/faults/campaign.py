@@ -41,7 +41,9 @@ def judge(folder: Path) -> Verdict:
     for fault in checker.of("fault"):
         counts.update([f"{mode}: faults", f"fault: {fault.subject}"])
         counts[f"phase: {fault.got.get('phase', 'no failpoint reached')}"] += 1
-        counts.update(f"{key}: {fault.got[key]}" for key in ("target", "failpoint") if fault.got.get(key))
+        counts.update(
+            f"{key}: {fault.got[key]}" for key in ("target", "failpoint", "missed") if fault.got.get(key)
+        )
     return Verdict(checker.violations(), counts)
 
 

@@ -179,7 +179,7 @@ class Checker:
                 if op.outcome == Outcome.FAILED:
                     yield Violation("survives one fault", f"{op}: {op.stderr}")
         healed = first_end(self.of("healed"))
-        if job.deleted == math.inf and not any(op.start > healed for op in job.exports):
+        if healed < job.deleted == math.inf and not any(op.start > healed for op in job.exports):
             last = job.of("run", "export")[-1]
             promise = "durable" if job.committed else "finishes"
             yield Violation(promise, f"{job.name} cannot be read after healing: {last} {last.stderr}")

@@ -17,7 +17,8 @@ from .machines import Host
 from .schedule import DESTRUCTIVE, SCRIPTS, Fault, Schedule
 from .workload import Workload
 
-CATCH_SECONDS = 8
+CATCH_SECONDS = 10
+HOLD_SECONDS = 5
 RECOVERY_SECONDS = 120
 POLL_SECONDS = 1
 
@@ -86,8 +87,14 @@ class Nemesis:
                     fault.failpoint, lambda: self.provoke(fault, rng), CATCH_SECONDS
                 )
                 victim = self.aim(fault, holder, rng)
+                # Another fault may have these hosts, and be waiting for the very work that is held.
+                impatience = threading.Timer(HOLD_SECONDS, self.failpoints.release_all, [fault.failpoint])
+                impatience.start()
                 mend.enter_context(self.having(victim.hosts))
-                caught = {"failpoint": fault.failpoint, "phase": fault.phase} if holder else {}
+                impatience.cancel()
+                caught = {"missed": fault.failpoint}
+                if self.failpoints.held(fault.failpoint):
+                    caught = {"failpoint": fault.failpoint, "phase": fault.phase}
                 mend.enter_context(self.recording(fault, victim.hosts, **caught))
                 mend.enter_context(ACTIONS[fault.action](self.cluster, victim, rng))
                 self.failpoints.release_all(fault.failpoint)
