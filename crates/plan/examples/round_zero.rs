@@ -5,7 +5,7 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use std::time::Instant;
+use cpu_time::ProcessTime;
 
 use kestrel_tables::{Input, InputOptions};
 
@@ -51,7 +51,7 @@ fn main() {
     let longest = summary.region_seconds.iter().copied().fold(0.0, f32::max);
     let mean = summary.region_seconds.iter().sum::<f32>() / plan.regions() as f32;
     let points = shard(0);
-    let start = Instant::now();
+    let start = ProcessTime::now();
     std::hint::black_box(plan.assign(&points));
     let nanoseconds = start.elapsed().as_nanos() as usize / points.len();
     println!(

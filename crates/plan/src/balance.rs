@@ -1,7 +1,7 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
 use crate::diagram::voronoi_biases;
-use crate::lanes::{Columns, Podium, dot, padded, vectorized};
+use crate::lanes::{Columns, Podium, dot, padded, widely};
 use crate::stats::grouped;
 
 /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
@@ -39,7 +39,7 @@ impl Cloud<'_> {
         let few = few.iter().map(|&row| self.row(row)).filter(|row| !is_stray(row));
         let offsets: Vec<f32> = few.flat_map(|row| row.iter().zip(&mean).map(|(a, b)| a - b)).collect();
         let (mut axis, mut length) = (offsets.get(..self.dim).map_or(mean, <[f32]>::to_vec), 0.0);
-        vectorized(
+        widely(
             #[inline(always)]
             || {
                 for _ in 0..8 {
@@ -65,7 +65,7 @@ impl Cloud<'_> {
     pub fn sort_lengthwise(&self, rows: &mut [u32]) {
         let (axis, _) = self.long_axis(rows.iter().copied());
         let mut keyed = Vec::with_capacity(rows.len());
-        vectorized(
+        widely(
             #[inline(always)]
             || {
                 for &row in rows.iter() {
@@ -114,7 +114,7 @@ impl Cloud<'_> {
             let mut biases = voronoi_biases(self.dim, &pivots);
             biases.iter_mut().zip(&bonuses).for_each(|(bias, bonus)| *bias += bonus);
             let padded = padded(biases.iter().copied(), f32::NEG_INFINITY);
-            let podiums = columns.podiums(&Columns::from_rows(self.dim, &pivots), &padded);
+            let podiums = columns.podiums::<true>(&Columns::from_rows(self.dim, &pivots), &padded);
             parts = podiums.iter().map(|podium| podium.first).collect();
             let excess = self.rebalance(&podiums, targets, &mut bonuses);
             if round + 1 >= SHAPING_ROUNDS && excess < best.0 {
@@ -154,5 +154,5 @@ impl Cloud<'_> {
 }
 
 fn is_stray(row: &[f32]) -> bool {
-    row.iter().map(|value| value * value).sum::<f32>() > STRAY_LENGTH * STRAY_LENGTH
+    dot(row, row) > STRAY_LENGTH * STRAY_LENGTH
 }

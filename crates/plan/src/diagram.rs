@@ -2,10 +2,11 @@
 
 use std::sync::OnceLock;
 
+use kestrel_search::simd::Floats;
 use kestrel_search::{Points, squared_distance};
 
 use crate::frame::Frame;
-use crate::lanes::{Columns, Lanes, dot, padded};
+use crate::lanes::{Columns, dot, flat, padded};
 
 /// A point belongs to the pivot with the highest *computed* score, `pivot · local + bias`.
 /// With `bias = −|pivot|² / 2` that is its nearest pivot, rounding apart.
@@ -16,11 +17,12 @@ pub struct Diagram {
     pub pivots: Vec<f32>,
     pub columns: Columns,
     /// Minus infinity in the spare lanes.
-    pub biases: Vec<Lanes>,
+    pub biases: Vec<Floats>,
     /// Each pivot's length, or a little more.
-    pub lengths: Vec<Lanes>,
+    pub lengths: Vec<Floats>,
     /// A task needs few rows of this table, so each is made when first asked for.
-    spans: Vec<OnceLock<Vec<Lanes>>>,
+    spans: Vec<OnceLock<Vec<Floats>>>,
+    havens: Vec<OnceLock<f32>>,
 }
 
 /// Added to lengths and errors, to cover all underflow. Its square is still a normal float32.
@@ -35,6 +37,7 @@ impl Diagram {
             biases: padded(biases.iter().copied(), f32::NEG_INFINITY),
             lengths: padded(pivots.chunks_exact(dim).map(length_above), 0.0),
             spans: vec![OnceLock::new(); biases.len()],
+            havens: vec![OnceLock::new(); biases.len()],
             frame,
             pivots,
         }
@@ -54,18 +57,44 @@ impl Diagram {
     pub fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
         let mut chosen = Vec::with_capacity(rows.len());
         for rows in rows.chunks(128) {
-            let local = Columns::from_rows(points.dim, &self.frame.place_rows(points, rows));
-            chosen.extend(local.podiums(&self.columns, &self.biases).iter().map(|podium| podium.first));
+            let local = self.frame.place_columns(points, rows);
+            chosen.extend(
+                local.podiums::<false>(&self.columns, &self.biases).iter().map(|podium| podium.first),
+            );
         }
         chosen
     }
 
     /// The distance from pivot `from` to every pivot, or a little more. Never zero.
     #[inline(always)]
-    pub fn spans(&self, from: usize) -> &[Lanes] {
+    pub fn spans(&self, from: usize) -> &[Floats] {
         self.spans[from].get_or_init(|| {
             let span = |to| squared_distance(self.pivot(from), self.pivot(to)).sqrt() as f32;
             padded((0..self.len()).map(|to| span(to).next_up() + TINY), 1.0)
+        })
+    }
+
+    /// The radius of a ball about a pivot that lies well inside its part: so far inside that the
+    /// bisector test of `view.rs`, errors and all, rules out every other part for any ball within it.
+    ///
+    /// At a distance `t` from the pivot, its exact lead over another is at least `lead − t × span`.
+    /// The test gives up less than twice the sum of its two errors, and this gives up four times.
+    #[inline(always)]
+    pub fn haven(&self, index: usize) -> f32 {
+        *self.havens[index].get_or_init(|| {
+            let (own, slack) = (self.pivot(index), f64::from(slack(self.columns.dim)));
+            let (lengths, biases, spans) = (flat(&self.lengths), flat(&self.biases), flat(self.spans(index)));
+            let score = |at: usize| f64::from(dot(self.pivot(at), own) + biases[at]);
+            let room = |other: usize| {
+                let (span, both) = (f64::from(spans[other]), f64::from(lengths[index] + lengths[other]));
+                let sizes = both * (f64::from(lengths[index]) + span)
+                    + f64::from(biases[index].abs() + biases[other].abs());
+                let lead = score(index) - score(other) - 8.0 * (slack * sizes + 2.0 * f64::from(TINY));
+                (lead / (span + slack * both)).min(span)
+            };
+            // No haven lies so far out that the test would give up.
+            let most = if lengths[index] < 1e6 { 1e6 } else { 0.0 };
+            (0.99 * (0..self.len()).filter(|&other| other != index).map(room).fold(most, f64::min)) as f32
         })
     }
 }

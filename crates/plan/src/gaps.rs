@@ -1,6 +1,8 @@
 //! Finds clusters with empty space between them. A boundary that runs through a gap costs nothing.
 
-use crate::lanes::{Columns, LANES, add_squares, largest, padded, pick, vectorized};
+use kestrel_search::simd::{Floats, Kernel, Simd, vectorised, with_simd};
+
+use crate::lanes::{Columns, Largest, dot, flat, padded, squares};
 
 const PIVOTS_MAX: usize = 1024;
 const ROWS_MAX: usize = 6144;
@@ -22,46 +24,25 @@ pub fn find_clusters(dim: usize, local: &[f32]) -> Option<Clusters> {
     let stride = (local.len() / dim).div_ceil(ROWS_MAX.min(ROWS_MAX * 64 / dim)).max(1);
     let local: Vec<f32> = local.chunks_exact(dim).step_by(stride).flatten().copied().collect();
     let rows = local.len() / dim;
-    let columns = Columns::from_rows(dim, &local);
-    // Spare lanes are never farthest, and never snug.
-    let mut nearest = padded(vec![f32::INFINITY; rows], 0.0);
-    let mut next = nearest.clone();
-    let mut owners = vec![[0u32; LANES]; nearest.len()];
-    let central = columns.blocks().map(|block| add_squares(block, &vec![0.0; dim], [0.0; LANES]));
-    let central = central.flatten().take(rows).enumerate().min_by(|a, b| a.1.total_cmp(&b.1));
-    let mut seed = central?.0;
+    let mut seeding = Seeding::new(dim, &local);
+    let lengths = local.chunks_exact(dim).map(|row| dot(row, row));
+    let mut seed = lengths.enumerate().min_by(|a, b| a.1.total_cmp(&b.1))?.0;
     let mut best: Option<(f64, f64, Vec<u32>, usize)> = None;
     for seeds in 1..=PIVOTS_MAX.min(rows / 3) {
         let vector = &local[seed * dim..][..dim];
-        let (snug, farthest) = vectorized(
-            #[inline(always)]
-            || {
-                let mut snug = [0u32; LANES];
-                let states = nearest.iter_mut().zip(&mut next).zip(&mut owners);
-                for (block, ((nearest, next), owners)) in columns.blocks().zip(states) {
-                    let squares = add_squares(block, vector, [0.0; LANES]);
-                    for at in 0..LANES {
-                        let wins = squares[at] < nearest[at];
-                        next[at] =
-                            pick(wins, nearest[at], pick(squares[at] < next[at], squares[at], next[at]));
-                        owners[at] = pick(wins, seeds as u32 - 1, owners[at]);
-                        nearest[at] = pick(wins, squares[at], nearest[at]);
-                        snug[at] += u32::from(nearest[at] < SNUG_RATIO * next[at]);
-                    }
-                }
-                (snug.iter().sum::<u32>() as usize, largest(nearest.iter().copied()))
-            },
-        );
+        let (snug, farthest) =
+            with_simd!(Kernel::chosen(), simd => vectorised!(simd, seeding.add(simd, vector, seeds - 1)));
         let snug = snug.saturating_sub(seeds) as f64 / (rows - seeds) as f64;
         if snug >= SNUG_SHARE_MIN && best.as_ref().is_none_or(|best| snug > best.0) {
-            let owners = &owners.as_flattened()[..rows];
-            let shares = sizes(owners, seeds).into_iter().map(|size| size as f64 / rows as f64);
+            let owners: Vec<u32> = flat(&seeding.owners)[..rows].iter().map(|&owner| owner as u32).collect();
+            let shares = sizes(&owners, seeds).into_iter().map(|size| size as f64 / rows as f64);
             let parted = 1.0 - shares.map(|share| share * share).sum::<f64>();
             if parted >= PARTED_SHARE_MIN && best.as_ref().is_none_or(|best| snug * parted > best.0) {
-                best = Some((snug * parted, snug, owners.to_vec(), seeds));
+                best = Some((snug * parted, snug, owners, seeds));
             }
         }
-        if farthest.1 <= 0.0 {
+        // Past the count of clusters, seeds only split them.
+        if farthest.1 <= 0.0 || best.as_ref().is_some_and(|best| snug < 0.8 * best.1 && seeds > 2 * best.3) {
             break;
         }
         seed = farthest.0;
@@ -76,6 +57,39 @@ pub fn find_clusters(dim: usize, local: &[f32]) -> Option<Clusters> {
     // Clusters seen once tell how much lies in clusters not seen at all (Good and Turing).
     let unseen = sizes.iter().filter(|&&size| size == 1).count() as f64 / rows as f64;
     Some(Clusters { pivots, clean: snug - unseen > 0.97 })
+}
+
+/// Each row's squared distances to its two nearest seeds, and the number of the nearest.
+struct Seeding {
+    rows: Columns,
+    nearest: Vec<Floats>,
+    next: Vec<Floats>,
+    owners: Vec<Floats>,
+}
+
+impl Seeding {
+    fn new(dim: usize, local: &[f32]) -> Self {
+        let rows = Columns::from_rows(dim, local);
+        // Spare lanes are never farthest, and never snug.
+        let nearest = padded(vec![f32::INFINITY; rows.len], 0.0);
+        Self { rows, next: nearest.clone(), owners: vec![Floats::default(); nearest.len()], nearest }
+    }
+
+    /// Returns how many rows are now snug, and which is farthest from every seed, and how far.
+    #[inline(always)]
+    fn add<S: Simd>(&mut self, simd: S, seed: &[f32], number: usize) -> (usize, (usize, f32)) {
+        let (mut snug, mut farthest) = (0, Largest::new());
+        for (at, block) in self.rows.blocks().enumerate() {
+            let (squares, nearest) = (squares(simd, block, seed), self.nearest[at]);
+            self.owners[at] = simd.if_above(nearest, squares, simd.splat(number as f32), self.owners[at]);
+            self.next[at] = simd.min(self.next[at], simd.max(nearest, squares));
+            self.nearest[at] = simd.min(nearest, squares);
+            snug +=
+                simd.above(simd.mul(simd.splat(SNUG_RATIO), self.next[at]), self.nearest[at]).count_ones();
+            farthest.offer(simd, at, self.nearest[at]);
+        }
+        (snug as usize, farthest.get(simd))
+    }
 }
 
 fn sizes(owners: &[u32], seeds: usize) -> Vec<u32> {

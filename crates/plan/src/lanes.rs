@@ -1,46 +1,18 @@
 //! Arithmetic on sixteen vectors at a time.
 //!
 //! Each lane does the same IEEE operations in the same order whatever the instruction set, and no
-//! sum crosses lanes, so every processor gets the same bits. The compiler does the vectorising.
+//! sum crosses lanes, so every processor gets the same bits.
 
 use std::array::from_fn;
 
-pub const LANES: usize = 16;
-pub type Lanes = [f32; LANES];
+use kestrel_search::simd::{Floats, Kernel, LANES, Lanes, Simd, gather_tile, vectorised, with_simd};
 
-/// Runs `work`, compiled for the widest instructions that this processor has.
-/// Only what is inlined into `work` benefits, so mark it and its callees `#[inline(always)]`.
-#[inline]
-#[allow(unsafe_code)]
-pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
-    #[cfg(target_arch = "x86_64")]
-    {
-        #[target_feature(enable = "avx512f,avx512vl,avx2,fma")]
-        fn wide<R>(work: impl FnOnce() -> R) -> R {
-            work()
-        }
-        #[target_feature(enable = "avx2,fma")]
-        fn narrow<R>(work: impl FnOnce() -> R) -> R {
-            work()
-        }
-        if is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma") {
-            if is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512vl") {
-                // SAFETY: all four features were just detected.
-                return unsafe { wide(work) };
-            }
-            // SAFETY: both features were just detected.
-            return unsafe { narrow(work) };
-        }
-    }
-    work()
-}
-
-/// Vectors in blocks of sixteen, each block stored axis by axis. Spare lanes hold zeros.
-#[derive(Clone, Debug, PartialEq)]
+/// Vectors in blocks of sixteen, each block stored axis by axis. Spare lanes repeat the last vector.
+#[derive(Clone, Debug)]
 pub struct Columns {
-    dim: usize,
-    len: usize,
-    lanes: Vec<Lanes>,
+    pub dim: usize,
+    pub len: usize,
+    pub lanes: Vec<Floats>,
 }
 
 /// The two highest scores of one point. Of equal scores, the first pivot wins.
@@ -51,150 +23,220 @@ pub struct Podium {
     pub lead: f32,
 }
 
+/// Pivots scored together.
+const TILE: usize = 4;
+
 impl Columns {
-    pub fn from_rows(dim: usize, rows: &[f32]) -> Self {
-        let len = rows.len() / dim;
-        let mut lanes = vec![[0.0; LANES]; len.div_ceil(LANES) * dim];
-        for (block, rows) in lanes.chunks_exact_mut(dim).zip(rows.chunks(LANES * dim)) {
-            for (lane, row) in (0..LANES).zip(rows.chunks_exact(dim)) {
-                for (axis, &value) in block.iter_mut().zip(row) {
-                    axis[lane] = value;
-                }
+    /// These rows of a row-major matrix.
+    pub fn gather(dim: usize, coords: &[f32], rows: &[u32]) -> Self {
+        let mut lanes = vec![Floats::default(); rows.len().div_ceil(LANES) * dim];
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
+            for (block, rows) in lanes.chunks_exact_mut(dim).zip(rows.chunks(LANES)) {
+                gather_tile(simd, coords, rows, block);
             }
-        }
-        Self { dim, len, lanes }
+        }));
+        Self { dim, len: rows.len(), lanes }
+    }
+
+    pub fn from_rows(dim: usize, coords: &[f32]) -> Self {
+        Self::gather(dim, coords, &Vec::from_iter(0..(coords.len() / dim) as u32))
     }
 
     #[inline(always)]
-    pub fn blocks(&self) -> std::slice::ChunksExact<'_, Lanes> {
+    pub fn blocks(&self) -> std::slice::ChunksExact<'_, Floats> {
         self.lanes.chunks_exact(self.dim)
     }
 
     /// Adds to each lane of `totals` the dot product of its vector with `vector`.
     #[inline(always)]
-    pub fn add_dots(&self, vector: &[f32], totals: &mut [Lanes]) {
-        for (block, total) in self.blocks().zip(totals) {
+    pub fn add_dots<S: Simd>(&self, simd: S, vector: &[f32], totals: &mut [Floats]) {
+        let (dim, (quads, rest)) = (vector.len(), totals.as_chunks_mut::<4>());
+        for (blocks, totals) in self.lanes.chunks_exact(4 * dim).zip(quads.iter_mut()) {
+            let (mut sums, blocks): (_, [_; 4]) = (*totals, from_fn(|at| &blocks[at * dim..][..dim]));
+            for (axis, &value) in vector.iter().enumerate() {
+                for (sum, block) in sums.iter_mut().zip(blocks) {
+                    *sum = simd.fused(block[axis], simd.splat(value), *sum);
+                }
+            }
+            *totals = sums;
+        }
+        for (block, total) in self.lanes[quads.len() * 4 * dim..].chunks_exact(dim).zip(rest) {
             let mut sum = *total;
-            for (axis, &value) in block.iter().zip(vector) {
-                sum = from_fn(|lane| axis[lane].mul_add(value, sum[lane]));
+            for (&axis, &value) in block.iter().zip(vector) {
+                sum = simd.fused(axis, simd.splat(value), sum);
             }
             *total = sum;
         }
     }
 
-    /// Scores each of these vectors against every pivot, as `pivot · vector + bias`.
-    /// `biases` fills whole blocks, with minus infinity in the spare lanes.
-    pub fn podiums(&self, pivots: &Columns, biases: &[Lanes]) -> Vec<Podium> {
+    /// Scores each of these vectors against every pivot, as `pivot · vector + bias`. `biases` fills
+    /// whole blocks, with minus infinity in the spare lanes. Without `RUNNER_UP`, only `first` is set.
+    pub fn podiums<const RUNNER_UP: bool>(&self, pivots: &Columns, biases: &[Floats]) -> Vec<Podium> {
         let mut podiums = Vec::with_capacity(self.len + LANES);
-        vectorized(
-            #[inline(always)]
-            || {
-                for block in self.blocks() {
-                    podiums.extend(block_podiums(block, pivots, biases));
-                }
-            },
-        );
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
+            self.rank::<_, RUNNER_UP>(simd, pivots, biases, &mut podiums);
+        }));
         podiums.truncate(self.len);
         podiums
     }
+
+    #[inline(always)]
+    fn rank<S: Simd, const RUNNER_UP: bool>(
+        &self,
+        simd: S,
+        pivots: &Columns,
+        biases: &[Floats],
+        out: &mut Vec<Podium>,
+    ) {
+        let mut rest = &self.lanes[..];
+        while S::QUERIES >= 4
+            && let Some(blocks) = rest.split_off(..4 * self.dim)
+        {
+            rank_blocks::<S, 4, RUNNER_UP>(simd, blocks, pivots, biases, out);
+        }
+        for block in rest.chunks_exact(self.dim) {
+            rank_blocks::<S, 1, RUNNER_UP>(simd, block, pivots, biases, out);
+        }
+    }
 }
 
 #[inline(always)]
-fn block_podiums(points: &[Lanes], pivots: &Columns, biases: &[Lanes]) -> [Podium; LANES] {
-    const TILE: usize = 4;
-    let (mut best, mut next) = ([f32::NEG_INFINITY; LANES], [f32::NEG_INFINITY; LANES]);
-    let (mut first, mut second) = ([0u32; LANES], [0u32; LANES]);
+fn rank_blocks<S: Simd, const BLOCKS: usize, const RUNNER_UP: bool>(
+    simd: S,
+    points: &[Floats],
+    pivots: &Columns,
+    biases: &[Floats],
+    out: &mut Vec<Podium>,
+) {
+    let dim = pivots.dim;
+    let points: [&[Floats]; BLOCKS] = from_fn(|block| &points[block * dim..][..dim]);
+    let (mut best, mut first) = ([simd.splat(f32::NEG_INFINITY); BLOCKS], [simd.splat(0.0); BLOCKS]);
+    let (mut next, mut second) = (best, first);
     for start in (0..pivots.len).step_by(TILE) {
-        let block = &pivots.lanes[start / LANES * pivots.dim..][..pivots.dim];
-        let offset = start % LANES / TILE * TILE;
-        let mut scores: [Lanes; TILE] = from_fn(|pivot| [biases[start / LANES][offset + pivot]; LANES]);
-        for (axis, weights) in points.iter().zip(block) {
-            for pivot in 0..TILE {
-                let weight = weights[offset + pivot];
-                scores[pivot] = from_fn(|lane| axis[lane].mul_add(weight, scores[pivot][lane]));
+        let (weights, offset) = (&pivots.lanes[start / LANES * dim..][..dim], start % LANES / TILE * TILE);
+        let mut scores = [best; TILE];
+        for (pivot, scores) in scores.iter_mut().enumerate() {
+            *scores = [simd.splat(biases[start / LANES].0[offset + pivot]); BLOCKS];
+        }
+        for (axis, weights) in weights.iter().enumerate() {
+            for (pivot, scores) in scores.iter_mut().enumerate() {
+                for (score, points) in scores.iter_mut().zip(points) {
+                    *score = simd.fused(points[axis], simd.splat(weights.0[offset + pivot]), *score);
+                }
             }
         }
-        for (pivot, score) in (start as u32..).zip(scores) {
-            for lane in 0..LANES {
-                let (wins, places) = (score[lane] > best[lane], score[lane] > next[lane]);
-                second[lane] = pick(wins, first[lane], pick(places, pivot, second[lane]));
-                next[lane] = pick(wins, best[lane], pick(places, score[lane], next[lane]));
-                first[lane] = pick(wins, pivot, first[lane]);
-                best[lane] = pick(wins, score[lane], best[lane]);
+        for (pivot, scores) in scores.into_iter().enumerate() {
+            let pivot = simd.splat((start + pivot) as f32);
+            for (at, score) in scores.into_iter().enumerate() {
+                if RUNNER_UP {
+                    let placed = simd.if_above(score, next[at], pivot, second[at]);
+                    second[at] = simd.if_above(score, best[at], first[at], placed);
+                    next[at] = simd.max(next[at], simd.min(score, best[at]));
+                }
+                first[at] = simd.if_above(score, best[at], pivot, first[at]);
+                best[at] = simd.max(score, best[at]);
             }
         }
     }
-    from_fn(|lane| Podium { first: first[lane], second: second[lane], lead: best[lane] - next[lane] })
-}
-
-/// A choice with both sides evaluated, which compiles to a blend and not a branch.
-#[inline(always)]
-pub fn pick<T>(condition: bool, yes: T, no: T) -> T {
-    std::hint::select_unpredictable(condition, yes, no)
-}
-
-/// Adds to `sum` the squared distances, over these axes, from `vector` to a block's vectors.
-#[inline(always)]
-pub fn add_squares(block: &[Lanes], vector: &[f32], mut sum: Lanes) -> Lanes {
-    for (axis, &value) in block.iter().zip(vector) {
-        sum = from_fn(|lane| (axis[lane] - value).mul_add(axis[lane] - value, sum[lane]));
+    for at in 0..BLOCKS {
+        let (first, second, lead) =
+            (simd.truncate(first[at]).0, simd.truncate(second[at]).0, simd.sub(best[at], next[at]).0);
+        out.extend((0..LANES).map(|lane| Podium {
+            first: first[lane] as u32,
+            second: second[lane] as u32,
+            lead: lead[lane],
+        }));
     }
-    sum
+}
+
+/// Runs plain loops compiled for the widest instructions. `work` must be `#[inline(always)]`.
+#[inline]
+pub fn widely<R>(work: impl FnOnce() -> R) -> R {
+    with_simd!(Kernel::chosen(), simd => simd.enter(work))
+}
+
+/// The squared distances from `vector` to a block's vectors.
+#[inline(always)]
+pub fn squares<S: Simd>(simd: S, block: &[Floats], vector: &[f32]) -> Floats {
+    let ((block, block_rest), (vector, vector_rest)) = (block.as_chunks::<2>(), vector.as_chunks::<2>());
+    let mut sums = [simd.splat(0.0); 2];
+    for (axes, values) in block.iter().zip(vector) {
+        for at in 0..2 {
+            let difference = simd.sub(axes[at], simd.splat(values[at]));
+            sums[at] = simd.fused(difference, difference, sums[at]);
+        }
+    }
+    if let ([axis], [value]) = (block_rest, vector_rest) {
+        let difference = simd.sub(*axis, simd.splat(*value));
+        sums[0] = simd.fused(difference, difference, sums[0]);
+    }
+    simd.add(sums[0], sums[1])
 }
 
 /// Cuts `values` into whole blocks.
-pub fn padded(values: impl IntoIterator<Item = f32>, spare: f32) -> Vec<Lanes> {
+pub fn padded(values: impl IntoIterator<Item = f32>, spare: f32) -> Vec<Floats> {
     let mut values: Vec<f32> = values.into_iter().collect();
     values.resize(values.len().next_multiple_of(LANES), spare);
-    values.as_chunks().0.to_vec()
+    values.as_chunks().0.iter().copied().map(Lanes).collect()
 }
 
-/// The position and value of the largest of `blocks` blocks of values. NaN never wins.
 #[inline(always)]
-pub fn largest(blocks: impl Iterator<Item = Lanes>) -> (usize, f32) {
-    let (mut best, mut at) = ([f32::NEG_INFINITY; LANES], [0u32; LANES]);
-    for (index, block) in (0u32..).zip(blocks) {
-        for lane in 0..LANES {
-            let wins = block[lane] > best[lane];
-            at[lane] = pick(wins, index, at[lane]);
-            best[lane] = pick(wins, block[lane], best[lane]);
-        }
+pub fn flat(blocks: &[Floats]) -> &[f32] {
+    bytemuck::cast_slice(blocks)
+}
+
+/// The largest of the values offered so far, block by block. NaN never wins.
+pub struct Largest {
+    values: Floats,
+    blocks: Floats,
+}
+
+impl Largest {
+    #[inline(always)]
+    pub fn new() -> Self {
+        Self { values: Lanes([f32::NEG_INFINITY; LANES]), blocks: Floats::default() }
     }
-    let (mut winner, mut value) = (0, best[0]);
-    for (lane, &candidate) in best.iter().enumerate() {
-        (winner, value) = pick(candidate > value, (lane, candidate), (winner, value));
+
+    #[inline(always)]
+    pub fn offer<S: Simd>(&mut self, simd: S, block: usize, values: Floats) {
+        self.blocks = simd.if_above(values, self.values, simd.splat(block as i32 as f32), self.blocks);
+        self.values = simd.max(values, self.values);
     }
-    (at[winner] as usize * LANES + winner, value)
+
+    /// Its position and value.
+    #[inline(always)]
+    pub fn get<S: Simd>(&self, simd: S) -> (usize, f32) {
+        let max = |a: f32, b: f32| if a > b { a } else { b };
+        let eight: [f32; 8] = from_fn(|at| max(self.values.0[at], self.values.0[at + 8]));
+        let four: [f32; 4] = from_fn(|at| max(eight[at], eight[at + 4]));
+        let value = max(max(four[0], four[2]), max(four[1], four[3]));
+        let lane = simd.above(simd.splat(value), self.values).trailing_ones() as usize % LANES;
+        (self.blocks.0[lane] as u32 as usize * LANES + lane, value)
+    }
 }
 
 /// A dot product, summed in a fixed order that vectorises.
 #[inline(always)]
 pub fn dot(a: &[f32], b: &[f32]) -> f32 {
+    sum_of(a, b, |a, b| a * b)
+}
+
+/// A squared distance, likewise.
+#[inline(always)]
+pub fn square(a: &[f32], b: &[f32]) -> f32 {
+    sum_of(a, b, |a, b| (a - b) * (a - b))
+}
+
+#[inline(always)]
+fn sum_of(a: &[f32], b: &[f32], term: impl Fn(f32, f32) -> f32) -> f32 {
     let ((a, a_rest), (b, b_rest)) = (a.as_chunks::<8>(), b.as_chunks::<8>());
     let mut sum = [0.0f32; 8];
     for (a, b) in a.iter().zip(b) {
-        sum = from_fn(|lane| a[lane].mul_add(b[lane], sum[lane]));
+        sum = from_fn(|lane| term(a[lane], b[lane]) + sum[lane]);
     }
+    // Hidden from the optimiser, which would otherwise shuffle inside the loop to suit the last sums.
+    let sum = std::hint::black_box(sum);
     let halves: [f32; 4] = from_fn(|lane| sum[lane] + sum[lane + 4]);
     let total = (halves[0] + halves[2]) + (halves[1] + halves[3]);
-    a_rest.iter().zip(b_rest).fold(total, |total, (a, &b)| a.mul_add(b, total))
-}
-
-/// A bit for each lane that passes.
-#[inline(always)]
-pub fn mask(passes: impl Fn(usize) -> bool) -> u16 {
-    let mut mask = 0;
-    for lane in 0..LANES {
-        mask |= u16::from(passes(lane)) << lane;
-    }
-    mask
-}
-
-#[inline(always)]
-pub fn set_bits(mut mask: u16) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let lane = (mask != 0).then(|| mask.trailing_zeros() as usize);
-        mask &= mask.wrapping_sub(1);
-        lane
-    })
+    a_rest.iter().zip(b_rest).fold(total, |total, (&a, &b)| term(a, b) + total)
 }

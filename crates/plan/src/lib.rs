@@ -9,7 +9,7 @@
 //! ```
 //!
 //! All of that only estimates: a bad guess costs time or bytes, never a neighbour. Exactness rests on
-//! [`Plan::assign`] being a function of the vector, and on the bounds in `visits.rs` and `wall.rs`.
+//! [`Plan::assign`] being a function of the vector, and on the bounds in `view.rs` and `wall.rs`.
 //! Everything gives the same bits on any processor, hence `libm` in place of the system's library.
 
 mod balance;
@@ -27,6 +27,7 @@ mod stats;
 mod storage;
 mod survey;
 mod terrain;
+mod view;
 mod visits;
 mod wall;
 

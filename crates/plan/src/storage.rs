@@ -5,6 +5,7 @@ use kestrel_task::{Files, Kind, Result};
 
 use crate::diagram::Diagram;
 use crate::frame::Frame;
+use crate::lanes::flat;
 use crate::plan::{Child, Node, Plan};
 
 /// Marks a child that is a node, not a cell.
@@ -29,7 +30,7 @@ impl Plan {
             ("scales", list::<F64>(scales.collect())),
             ("centres", floats(|diagram| &diagram.frame.centre)),
             ("pivots", floats(|diagram| &diagram.pivots)),
-            ("biases", floats(|diagram| &diagram.biases.as_flattened()[..diagram.len()])),
+            ("biases", floats(|diagram| &flat(&diagram.biases)[..diagram.len()])),
         ];
         files.write(Kind::Plan, spread(0, columns))
     }

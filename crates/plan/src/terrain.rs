@@ -158,12 +158,8 @@ fn cost_probes(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &m
         .map(|&at| (reaches[at as usize] * survey.frame.scale) as f32)
         .map(|reach| reach * reach)
         .collect();
-    let counts = scan::count(
-        spec.dim,
-        &survey.frame.place_rows(&survey.sample, &wide),
-        &limits,
-        &survey.local(pool.clone()),
-    );
+    let counts =
+        scan::count(&survey.frame.place_columns(&survey.sample, &wide), &limits, &survey.local(pool.clone()));
     let mut crowds: Vec<f64> = (profiles.iter().zip(&reaches))
         .map(|(profile, &reach)| profile.iter().take_while(|near| near.0 < reach).map(|near| near.1).sum())
         .collect();
@@ -195,8 +191,8 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
         (0..).zip(&survey.neighbours).map(|(at, near)| 3.0 * square(at, near[near.len() - 1])).collect();
     let pivots = survey.frame.place_rows(sample, &searching);
     let biases = padded(voronoi_biases(dim, &pivots), f32::NEG_INFINITY);
-    let local = Columns::from_rows(dim, &survey.frame.place_rows(sample, rows));
-    let podiums = local.podiums(&Columns::from_rows(dim, &pivots), &biases);
+    let local = survey.frame.place_columns(sample, rows);
+    let podiums = local.podiums::<true>(&Columns::from_rows(dim, &pivots), &biases);
     let blend = |(podium, &row): (crate::lanes::Podium, &u32)| {
         let near = [podium.first, podium.second].map(|at| searching[at as usize]);
         let near = near.map(|at| (square(at, row) <= ranges[at as usize]).then(|| &probes[at as usize]));

@@ -66,7 +66,7 @@ impl Wall {
         // scaling below move the normal by under 8 × 2⁻²⁴, before scaling. That goes into the tilt.
         let step = new / face.span;
         for ((normal, inner), outer) in self.normal.iter_mut().zip(face.inner).zip(face.outer) {
-            *normal = (inner - outer).mul_add(step, *normal * old);
+            *normal = (inner - outer) * step + *normal * old;
         }
         let slack = slack(self.normal.len());
         let tilt = (old * self.tilt + new * face.tilt) * (1.0 + slack) + slack;

@@ -3,10 +3,10 @@
 // Each test and example uses a part of this.
 #![allow(dead_code)]
 
+use cpu_time::ProcessTime;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Mutex;
-use std::time::Instant;
 
 use arrow_array::RecordBatch;
 use kestrel_plan::Plan;
@@ -64,7 +64,7 @@ pub struct Planned {
     pub plan: Plan,
     pub summary: PlanSummary,
     pub files: Shelf,
-    /// The wall time of each stage.
+    /// The CPU time of each stage.
     pub seconds: Vec<(Stage, f64)>,
 }
 
@@ -77,7 +77,7 @@ pub fn run_round_zero(spec: &JobSpec, shard: &(dyn Fn(u32) -> Points + Sync)) ->
         let width = if stage.spec().width == Width::Shards { spec.shards } else { 1 };
         let busy: Vec<u32> =
             (0..width).filter(|&at| stage.spec().idle_without.is_none_or(|kind| has(kind, at))).collect();
-        let start = Instant::now();
+        let start = ProcessTime::now();
         let run = |&index: &u32| {
             kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index)).unwrap().plan
         };
