@@ -43,12 +43,20 @@ def test_a_rolling_window_stays_spread(rig):
 
 
 def test_the_same_points_are_one_batch_in_any_order_and_from_racing_clients(rig):
-    points = rig.points(5000)
-    orders = [points.take(np.random.default_rng(seed).permutation(5000)) for seed in range(6)]
-    with ThreadPoolExecutor(6) as pool:
-        acknowledged = set(pool.map(lambda table: rig.client.ingest("twins", table).folder, orders))
-    assert acknowledged == {batch.folder for batch in rig.client.batches("twins")} and len(acknowledged) == 1
-    rig.until(lambda: {name for name in rig.folders_on_disks() if "twins" in name} == acknowledged)
+    earlier = rig.client.ingest("twins", rig.points(10, 5000))
+    rig.arm("ingest.before_record")
+    with rig.cluster.popen("ingest", "twins", rig.parquet(5000), "--json") as loser:
+        held = rig.caught("ingest.before_record")
+        winner = rig.client.ingest("twins", rig.points(5000).take(np.arange(5000)[::-1]), batch="named")
+        held.unlink()
+        told = json.loads(loser.communicate()[0])
+    assert (told["name"], told["new"]) == ("named", False)
+    assert [batch.folder for batch in rig.client.batches("twins")] == [earlier.folder, winner.folder]
+    rig.until(
+        lambda: (
+            {name for name in rig.folders_on_disks() if "twins" in name} == {earlier.folder, winner.folder}
+        )
+    )
 
 
 def test_what_does_not_fit_is_refused_and_changes_nothing(rig):
