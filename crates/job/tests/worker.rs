@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::UInt32Type;
@@ -31,7 +31,7 @@ struct Nodes {
     peers: BTreeMap<NodeId, (String, String)>,
     client: Client,
     silent: TcpListener,
-    _servers: Vec<Server>,
+    servers: Vec<Server>,
     _root: TempDir,
 }
 
@@ -54,14 +54,7 @@ impl Nodes {
         let ports = servers.iter().map(Server::port).chain([1, silent.local_addr().unwrap().port()]);
         let peers =
             (0..).zip(ports).map(|(n, port)| (n, (format!("n{n}"), format!("127.0.0.1:{port}")))).collect();
-        Self {
-            folders,
-            peers,
-            client: Client::new(credentials).unwrap(),
-            silent,
-            _servers: servers,
-            _root: root,
-        }
+        Self { folders, peers, client: Client::new(credentials).unwrap(), silent, servers, _root: root }
     }
 
     /// On node 1, with one thread.
@@ -124,6 +117,14 @@ fn write_outputs(_: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
     files.write(Kind::Sketches, vec![(2, digit(1)), (2, digit(2)), (5, digit(3))])?;
     files.write(Kind::Piles, Vec::new())?;
     Ok(Facts::default())
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let only_a_hang = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < only_a_hang);
+        thread::sleep(Duration::from_millis(5));
+    }
 }
 
 fn rows(receipt: &Receipt) -> u64 {
@@ -210,9 +211,7 @@ fn durable_outputs_go_to_the_first_mirror_that_answers_and_the_rest_stay_here() 
         serde_json::from_slice::<Receipt>(&nodes.folders[1].read_blob(&kept, None).unwrap()).unwrap(),
         receipt
     );
-    while nodes.folders.iter().filter(|folder| folder.verify(&kept).is_ok()).count() < 2 {
-        thread::sleep(Duration::from_millis(5));
-    }
+    wait_until(|| nodes.folders.iter().filter(|folder| folder.verify(&kept).is_ok()).count() == 2);
 
     let again = worker.run(&Assignment { attempt: 2, mirrors: vec![DEAD], ..assignment });
     assert!(again.outcome.is_ok());
@@ -266,4 +265,30 @@ fn a_cancel_that_overtakes_its_attempt_still_stops_it() {
     worker.cancel("job", Some(1));
     assert_eq!(worker.run(&assignment).outcome, Err(TaskError::Cancelled));
     assert!(worker.run(&Assignment { attempt: 2, ..assignment }).outcome.is_ok());
+}
+
+#[test]
+fn a_task_fetches_its_input_while_another_has_the_core_but_does_not_compute() {
+    static IS_COMPUTING: AtomicBool = AtomicBool::new(false);
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Points, 1);
+    let worker = nodes.worker(|task, spec, files| {
+        read_digits(task, spec, files)?;
+        assert!(!IS_COMPUTING.swap(true, Ordering::SeqCst));
+        wait_until(|| files.cancelled());
+        Err(TaskError::Cancelled)
+    });
+    let first = nodes.assignment(Stage::Home, &[]);
+    let second = Assignment { attempt: 2, ..nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[0])]) };
+    thread::scope(|scope| {
+        scope.spawn(|| worker.run(&first));
+        wait_until(|| IS_COMPUTING.load(Ordering::SeqCst));
+        let waiting = scope.spawn(|| worker.run(&second));
+        wait_until(|| nodes.servers[0].counters().contains(&("requests", 1)));
+        thread::sleep(Duration::from_millis(200));
+        worker.cancel("job", Some(2));
+        let outcome = waiting.join().unwrap().outcome;
+        worker.cancel("job", None);
+        assert_eq!(outcome, Err(TaskError::Cancelled));
+    });
 }

@@ -90,13 +90,13 @@ impl Attempt<'_> {
                 self.worker.folder.read_blob(name, checksum)
             } else {
                 let peer = self.peer(holder)?;
-                let fetch = || self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop);
-                self.worker.turn.without(fetch)
+                self.turn.give();
+                self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop)
             };
             match blob {
                 Ok(blob) => {
                     self.count(file.kind, holder, blob.len() as u64);
-                    return Ok(blob.into());
+                    return self.turn.take(self.stop).map(|()| blob.into());
                 }
                 Err(error) => failures.push(self.note_failure(file, holder, error)?),
             }
@@ -119,6 +119,8 @@ impl Attempt<'_> {
     /// Tries every file's best holder, then the next best of those that failed, and so on. It goes on
     /// past a lost file, so that one receipt names them all.
     fn gather(&self, kind: Kind, key: u32, sources: &[Source]) -> Result<Vec<Section>> {
+        // A task's work begins when its points are here. The plan may come before they are asked for.
+        let is_at_work = self.turn.is_held() || kind.class() != Class::Control;
         let mut wanted = Vec::with_capacity(sources.len());
         for Source(index, holders) in sources {
             let (file, holders) = (FileId { kind, index: *index }, self.nearest_first(holders).into());
@@ -141,6 +143,9 @@ impl Attempt<'_> {
             let batches = found.ok_or_else(|| unreadable(file, &failures))?.batches;
             sections.extend(batches.into_iter().map(|batch| Section { from: file.index, batch }));
         }
+        if is_at_work {
+            self.turn.take(self.stop)?;
+        }
         Ok(sections)
     }
 
@@ -154,8 +159,12 @@ impl Attempt<'_> {
             requests.push((self.peer(*holder)?, files.iter().map(|file| file.name.clone()).collect()));
         }
         if !requests.is_empty() {
-            let fetch = || self.worker.client.get_sections(&requests, key, self.stop);
-            let answers = self.worker.turn.without(fetch).map_err(|_| TaskError::Cancelled)?;
+            self.turn.give();
+            let answers = self
+                .worker
+                .client
+                .get_sections(&requests, key, self.stop)
+                .map_err(|_| TaskError::Cancelled)?;
             for ((holder, files), answers) in remote.into_iter().zip(answers) {
                 for (file, answer) in files.into_iter().zip(answers) {
                     self.receive(file, holder, answer)?;

@@ -25,7 +25,7 @@ use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Section, TaskErr
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
-use self::turn::Turn;
+use self::turn::{Core, Turn};
 use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Written};
 
 /// Short, because another mirror will do as well.
@@ -43,13 +43,13 @@ pub struct Worker {
     program: Program,
     attempts: Attempts,
     plans: PlanCache,
-    turn: Turn,
+    core: Core,
 }
 
 impl Worker {
     pub fn new(node: String, folder: Folder, client: Client, threads: usize, program: Program) -> Self {
         let (attempts, plans, threads) = (Attempts::default(), PlanCache::default(), threads.max(1));
-        Self { node, folder, client, threads, program, attempts, plans, turn: Turn::new(threads) }
+        Self { node, folder, client, threads, program, attempts, plans, core: Core::default() }
     }
 
     /// Every failure, a panic included, comes back in the receipt.
@@ -57,7 +57,8 @@ impl Worker {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt);
         let (reads, outputs) = Default::default();
-        let attempt = Attempt { worker: self, assignment, stop: running.stop(), reads, outputs };
+        let turn = Turn::new(&self.core, self.threads);
+        let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs };
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
         let outcome = attempt.perform(&mut cpu_seconds, &mut written);
@@ -92,6 +93,7 @@ struct Attempt<'a> {
     worker: &'a Worker,
     assignment: &'a Assignment,
     stop: &'a AtomicBool,
+    turn: Turn<'a>,
     reads: Mutex<Reads>,
     outputs: Mutex<Outputs>,
 }
@@ -107,7 +109,8 @@ impl Attempt<'_> {
             rayon::ThreadPoolBuilder::new().num_threads(self.worker.threads).thread_name(|_| "task".into());
         let pool =
             pool.build().map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
-        let facts = self.worker.turn.with(|| pool.install(|| self.compute()));
+        let facts = pool.install(|| self.compute());
+        self.turn.give();
         *cpu_seconds = pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
         // If an output failed, that is the cause of whatever the task made of it.
         let facts = self.finish_outputs(facts.is_ok(), written).and(facts)?;

@@ -1,52 +1,57 @@
 //! Handing a worker's only core from task to task.
 //!
-//! Left to the kernel, two tasks would share the core, finish together, and then wait for the network
-//! together while it idles. Taking turns staggers them.
+//! Left to the kernel, two tasks would share the core, hold their memory at once, finish together, and
+//! then wait for the network together while it idles. So a task fetches its input as soon as it
+//! arrives, computes only in its turn, and gives the turn up whenever it waits for a peer.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
+use std::time::Duration;
 
-pub struct Turn {
-    /// With several threads, a task has serial stretches that another may as well fill, and one of its
-    /// threads may wait for the network while the rest compute. So they do not take turns.
-    is_exclusive: bool,
+use kestrel_task::{Result, TaskError};
+
+const CANCEL_POLL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Core {
     is_taken: Mutex<bool>,
     freed: Condvar,
 }
 
-/// Runs a step when it is dropped, on a panic too.
-struct Then<F: Fn()>(F);
-
-impl<F: Fn()> Drop for Then<F> {
-    fn drop(&mut self) {
-        self.0();
-    }
+/// One attempt's claim on the core. Taking it twice, or giving it twice, is harmless.
+pub struct Turn<'a> {
+    /// `None` with several threads: a task then has serial stretches that another may as well fill.
+    core: Option<&'a Core>,
+    is_held: AtomicBool,
 }
 
-impl Turn {
-    pub fn new(threads: usize) -> Self {
-        Self { is_exclusive: threads == 1, is_taken: Mutex::new(false), freed: Condvar::new() }
+impl<'a> Turn<'a> {
+    pub fn new(core: &'a Core, threads: usize) -> Self {
+        Self { core: (threads == 1).then_some(core), is_held: AtomicBool::new(false) }
     }
 
-    pub fn with<T>(&self, compute: impl FnOnce() -> T) -> T {
-        self.take();
-        let _then = Then(|| self.give());
-        compute()
+    pub fn is_held(&self) -> bool {
+        self.is_held.load(Ordering::Relaxed)
     }
 
-    /// Inside [`Self::with`], lets another task compute meanwhile.
-    pub fn without<T>(&self, wait: impl FnOnce() -> T) -> T {
-        self.give();
-        let _then = Then(|| self.take());
-        wait()
+    pub fn take(&self, stop: &AtomicBool) -> Result<()> {
+        let Some(core) = self.core.filter(|_| !self.is_held()) else { return Ok(()) };
+        let mut is_taken = core.is_taken.lock().unwrap();
+        while *is_taken {
+            if stop.load(Ordering::Relaxed) {
+                return Err(TaskError::Cancelled);
+            }
+            is_taken = core.freed.wait_timeout(is_taken, CANCEL_POLL).unwrap().0;
+        }
+        *is_taken = true;
+        self.is_held.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
-    fn take(&self) {
-        let is_taken = self.freed.wait_while(self.is_taken.lock().unwrap(), |is_taken| *is_taken);
-        *is_taken.unwrap() = self.is_exclusive;
-    }
-
-    fn give(&self) {
-        *self.is_taken.lock().unwrap() = false;
-        self.freed.notify_one();
+    pub fn give(&self) {
+        if let Some(core) = self.core.filter(|_| self.is_held.swap(false, Ordering::Relaxed)) {
+            *core.is_taken.lock().unwrap() = false;
+            core.freed.notify_one();
+        }
     }
 }
