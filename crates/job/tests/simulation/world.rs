@@ -160,9 +160,6 @@ impl<'a> World<'a> {
     }
 
     fn stored_bytes(&self) -> u64 {
-        if self.machines.all.len() > 100 {
-            return 0; // Too slow to add up so often.
-        }
         self.machines
             .all
             .iter()

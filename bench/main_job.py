@@ -1,0 +1,148 @@
+#!/usr/bin/env python3
+"""The main job: seconds from submit to commit, on a cluster that may lose a node in round three.
+
+    .venv/bin/python bench/main_job.py WORK_DIR --points 50e6 --nodes 32 --kill
+
+It uses only the public commands, so the same file can time any commit: see --kestrel. Every run is
+verified. The last line of the output is the median time, in seconds.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+
+class Cluster:
+    def __init__(self, kestrel: Path, folder: Path) -> None:
+        self._kestrel = kestrel
+        self._env = {**os.environ, "KESTREL_CLUSTER": str(folder / "cluster.toml")}
+        self.folder = folder
+
+    def start(self, *arguments, stderr=None) -> subprocess.Popen:
+        command = [self._kestrel, *map(str, arguments)]
+        return subprocess.Popen(command, env=self._env, stdout=subprocess.PIPE, stderr=stderr, text=True)
+
+    def call(self, *arguments) -> str:
+        process = self.start(*arguments)
+        output, _ = process.communicate()
+        if process.returncode:
+            sys.exit(f"kestrel {arguments[0]} failed with exit code {process.returncode}\n{output}")
+        return output
+
+    def status(self) -> dict:
+        return json.loads(self.call("status", "--json"))
+
+
+def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen) -> str | None:
+    """Kills the last node that is not the coordinator, and returns its name.
+
+    The cue is the line with which `run` ends round two: round three can be over before `status` starts.
+    """
+    victim, is_killed = None, False
+    for line in client.stderr:
+        if victim is None:
+            status = cluster.status()
+            coordinator = next(job["coordinator"] for job in status["jobs"] if job["id"] == job_id)
+            victim = [node for node in status["nodes"] if node["name"] != coordinator][-1]
+        if not is_killed and re.match(r"round [23] .* done", line):
+            os.killpg(victim["pid"], signal.SIGKILL)
+            is_killed = True
+        if line.startswith("kestrel:"):
+            print(line, end="", file=sys.stderr)
+    return victim["name"] if is_killed else None
+
+
+def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace) -> float:
+    command = ["run", "points", "--job", job_id, *options.job_option]
+    started = time.monotonic()
+    client = (
+        cluster.start(*command, stderr=subprocess.PIPE)
+        if options.kill
+        else cluster.start(*command, "--quiet")
+    )
+    killed = kill_in_round_three(cluster, job_id, client) if options.kill else None
+    if client.wait():
+        sys.exit(f"job {job_id} did not commit")
+    seconds = time.monotonic() - started
+
+    cluster.call("verify", job_id)
+    out = cluster.folder.with_name("out")
+    cluster.call("export", job_id, out)
+    report = json.loads((out / "_report.json").read_text())
+    shutil.move(out / "_report.json", out.with_name(f"{job_id}.json"))
+    if options.verifier:
+        subprocess.run([*options.verifier.split(), options.data, out], check=True)
+    shutil.rmtree(out)
+    if options.kill and not (killed and report["faults"]):
+        sys.exit(f"job {job_id} committed before it could miss a node: use more points")
+    print(
+        f"{job_id}: {seconds:.2f} s, {report['cpu_seconds']:.1f} CPU s, {report['regions']} regions, "
+        f"replication {report['replication']:.3f}, straggler ratio {report['straggler_ratio']:.2f}, "
+        f"{report['tasks_redone']} of {report['tasks_run']} tasks redone, killed {killed or 'nothing'}, "
+        f"digest {report['digest']}, verified",
+        flush=True,
+    )
+    return seconds
+
+
+def settle(cluster: Cluster) -> None:
+    """Brings back any killed node, and waits until no repair or write-back is left to disturb a run."""
+    cluster.call("up", cluster.folder)
+    time.sleep(5)
+    while cluster.status()["short_of_copies"]:
+        time.sleep(0.5)
+    subprocess.run(["sync", "--file-system", cluster.folder], check=True)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("work", type=Path, metavar="WORK_DIR", help="a new folder; only the jobs' reports are left in it")
+    add("--data", type=Path, help="a folder of Parquet files (default: make card-like data)")
+    add("--points", type=float, default=50e6, help="how many to make")
+    add("--seed", type=int, default=0)
+    add("--nodes", type=int, default=32, help="of one core and 4 GiB each")
+    add("--kill", action="store_true", help="SIGKILL one node's process group when round three begins")
+    add("--repeats", type=int, default=3)
+    add("--job-option", action="append", default=[], help="such as --job-option=--regions=64")
+    add("--verifier", help="another checker, run as: VERIFIER DATA_DIR RESULT_DIR")
+    add("--kestrel", type=Path, default=Path(sys.executable).with_name("kestrel"), help="the build to time")
+    return parser.parse_args()
+
+
+def main() -> None:
+    options = parse_options()
+    options.work.mkdir(parents=True)
+    made = options.work / "data"
+    if not options.data:
+        make = ["-m", "kestrel.cards", str(options.points), made, f"--seed={options.seed}"]
+        subprocess.run([sys.executable, *make], check=True)
+        options.data = made
+    cluster = Cluster(options.kestrel, options.work.absolute() / "cluster")
+    times = []
+    try:
+        cluster.call("up", cluster.folder, "--nodes", options.nodes, "--cores", 1, "--memory", "4GiB")
+        started = time.monotonic()
+        cluster.call("ingest", "points", options.data)
+        print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)
+        for repeat in range(options.repeats):
+            settle(cluster)
+            times.append(time_job(cluster, f"run-{repeat}", options))
+            cluster.call("delete", f"run-{repeat}")
+    finally:
+        cluster.call("down", cluster.folder)
+        for folder in (cluster.folder, made):
+            shutil.rmtree(folder, ignore_errors=True)
+    print(f"{statistics.median(times):.2f}")
+
+
+if __name__ == "__main__":
+    main()

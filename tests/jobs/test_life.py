@@ -1,0 +1,135 @@
+"""What `run`, `plan`, `jobs`, `cancel` and `delete` promise, on a real cluster."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from kestrel import errors
+
+
+@pytest.fixture(scope="module")
+def cluster(start_module_cluster, module_failpoints, points):
+    cluster = start_module_cluster(3, env=module_failpoints.env, stall_seconds=8)
+    cluster.kestrel("ingest", "cards", *points.files)
+    return cluster
+
+
+def job(cluster, job_id: str) -> dict:
+    return next(each for each in json.loads(cluster.kestrel("jobs", "--json").stdout) if each["id"] == job_id)
+
+
+def wait_for_round(cluster, job_id: str, number: int) -> None:
+    cluster.wait_for(lambda status: any(j["id"] == job_id and j["round"] == number for j in status["jobs"]))
+
+
+def refusal(cluster, error: type[errors.KestrelError], *arguments) -> str:
+    reply = cluster.kestrel(*arguments, check=False)
+    assert reply.returncode == error.exit_code, reply.stderr
+    return reply.stderr
+
+
+def ingest_ids(cluster, folder, dataset: str, batch: str, ids: range) -> None:
+    vectors = np.random.default_rng(ids.start).random((len(ids), 3), np.float32)
+    table = pa.table({"id": pa.array(ids, pa.uint64()), "vector": list(vectors)})
+    pq.write_table(table, folder / f"{batch}.parquet")
+    cluster.kestrel("ingest", dataset, folder / f"{batch}.parquet", "--batch", batch)
+
+
+def exported(cluster, job_id: str, folder) -> tuple[dict, pa.Table]:
+    cluster.kestrel("export", job_id, folder)
+    return json.loads((folder / "_report.json").read_text()), pq.read_table(folder).sort_by("id")
+
+
+def test_a_cluster_gives_the_answer_and_the_report_of_one_process(cluster, points, tmp_path):
+    cluster.kestrel("run", "cards", "--job=plain", *points.options)
+    cluster.kestrel("knn", *points.files, tmp_path / "local", *points.options)
+    report, rows = exported(cluster, "plain", tmp_path / "out")
+    assert rows == pq.read_table(tmp_path / "local").sort_by("id")
+    assert report["digest"] == job(cluster, "plain")["digest"] == points.digest
+    assert report.keys() >= json.loads((tmp_path / "local/_report.json").read_text()).keys()
+    assert report["replication"] == pytest.approx(sum(each["replication"] for each in report["rounds"]))
+    assert (job(cluster, "plain")["state"], job(cluster, "plain")["round"]) == ("committed", 4)
+
+
+def test_a_committed_id_keeps_its_output_and_its_parameters(cluster, tmp_path):
+    ingest_ids(cluster, tmp_path, "nights", "monday", range(500))
+    cluster.kestrel("run", "nights", "--job=first")
+    before = exported(cluster, "first", tmp_path / "before")
+    ingest_ids(cluster, tmp_path, "nights", "tuesday", range(500, 800))
+    cluster.kestrel("run", "nights", "--job=first")
+    assert exported(cluster, "first", tmp_path / "after") == before
+    assert "k 20, not 5" in refusal(cluster, errors.ConflictError, "run", "nights", "--job=first", "--k=5")
+    assert "dataset nights" in refusal(cluster, errors.ConflictError, "run", "cards", "--job=first")
+    refusal(cluster, errors.ConflictError, "cancel", "first")
+
+    cluster.kestrel("delete", "first")
+    assert cluster.kestrel("export", "first", tmp_path / "gone", check=False).returncode != 0
+    cluster.kestrel("run", "nights", "--job=first", "--k=5")
+    assert exported(cluster, "first", tmp_path / "new")[0]["batches"] == ["monday", "tuesday"]
+
+
+def test_a_job_outlives_its_client_and_others_queue_behind_it(cluster, failpoints, points):
+    failpoints.arm("task.absorb.start", "always hold")
+    with cluster.popen("run", "cards", "--job=orphan", *points.options) as client:
+        wait_for_round(cluster, "orphan", 3)
+        client.kill()
+    cluster.kestrel("run", "cards", "--job=second", "--detach")
+    assert [job(cluster, name)["state"] for name in ("orphan", "second")] == ["running", "queued"]
+    assert job(cluster, "orphan")["replication"] > 0.5
+    failpoints.release()
+    cluster.kestrel("run", "cards", "--job=second")
+    assert job(cluster, "orphan")["digest"] == job(cluster, "second")["digest"] == points.digest
+
+
+def test_a_cancelled_job_is_retried_on_the_batches_that_it_pinned(cluster, failpoints, tmp_path):
+    ingest_ids(cluster, tmp_path, "window", "old", range(300))
+    failpoints.arm("commit.before")
+    failpoints.arm("commit.after", "sleep 0")
+    with cluster.popen("run", "window", "--job=retried") as client:
+        failpoints.wait("commit.before")
+        cluster.kestrel("cancel", "retried")
+        assert client.wait(60) == errors.JobFailedError.exit_code
+    next(failpoints.folder.glob("commit.before.*")).unlink()
+    failpoints.wait("commit.after")
+    refusal(cluster, errors.NotCommittedError, "export", "retried", tmp_path / "out")
+
+    ingest_ids(cluster, tmp_path, "window", "new", range(300, 400))
+    cluster.kestrel("drop", "window", "old")
+    cluster.kestrel("run", "window", "--job=retried")
+    assert exported(cluster, "retried", tmp_path / "out")[1]["id"].to_pylist() == list(range(300))
+
+
+def test_an_id_in_two_batches_fails_the_job_and_names_both(cluster, tmp_path):
+    ingest_ids(cluster, tmp_path, "twice", "left", range(100))
+    ingest_ids(cluster, tmp_path, "twice", "right", range(99, 200))
+    message = refusal(cluster, errors.JobFailedError, "run", "twice", "--job=twice")
+    assert all(part in message for part in ("id 99 ", "batch left", "batch right", "kestrel drop twice"))
+    assert job(cluster, "twice")["state"] == "failed"
+
+
+def test_a_job_that_cannot_go_on_says_why_and_can_be_retried(cluster, failpoints, points):
+    failpoints.arm("task.home.start", "always enospc")
+    message = refusal(cluster, errors.JobFailedError, "run", "cards", "--job=stuck", *points.options)
+    assert "cannot store" in message
+    failpoints.release()
+    cluster.kestrel("run", "cards", "--job=stuck", *points.options)
+    assert job(cluster, "stuck")["digest"] == points.digest
+
+
+def test_plan_forecasts_without_making_a_job(cluster):
+    before = cluster.kestrel("jobs").stdout
+    plan = json.loads(cluster.kestrel("plan", "cards", "--regions=12", "--json").stdout)
+    assert (plan["points"], plan["chosen"]["regions"]) == (60_000, 12)
+    assert "<- chosen" in cluster.kestrel("plan", "cards").stdout
+    assert cluster.kestrel("jobs").stdout == before
+
+
+def test_unknown_names_are_refused(cluster):
+    refusal(cluster, errors.NotFoundError, "run", "nothing", "--job=never")
+    refusal(cluster, errors.NotFoundError, "plan", "nothing")
+    refusal(cluster, errors.NotFoundError, "cancel", "never")
+    refusal(cluster, errors.NotFoundError, "delete", "never")
+    refusal(cluster, errors.InputError, "run", "cards", "--job=../up")
