@@ -48,7 +48,7 @@ def judge(folder: Path) -> Verdict:
 
 
 def can_make_sandboxes() -> bool:
-    return subprocess.run([*SANDBOX, "test", "-w", "/dev/loop-control"], capture_output=True).returncode == 0
+    return subprocess.call([*SANDBOX, "test", "-w", "/dev/loop-control"], stderr=subprocess.DEVNULL) == 0
 
 
 def run_seed(seed: int, kestrel: Path, folder: Path, slot: int = 0) -> Verdict:
@@ -67,6 +67,7 @@ def run_seed(seed: int, kestrel: Path, folder: Path, slot: int = 0) -> Verdict:
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
+            check=False,
         )
     verdict = judge(folder) if (folder / "history.jsonl").exists() else Verdict([], Counter())
     if done.returncode:

@@ -114,6 +114,7 @@ class Client:
                 capture_output=True,
                 text=True,
                 process_group=0,
+                check=False,
                 timeout=self.patience_seconds,
             )
         except subprocess.TimeoutExpired as timeout:

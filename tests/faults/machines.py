@@ -24,7 +24,7 @@ EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 
 
 def sh(*command: object, stdin: str | None = None) -> None:
-    done = subprocess.run(list(map(str, command)), input=stdin, text=True, capture_output=True)
+    done = subprocess.run(list(map(str, command)), input=stdin, text=True, capture_output=True, check=False)
     if done.returncode:
         raise OSError(f"{' '.join(done.args)}: {done.stderr}")
 

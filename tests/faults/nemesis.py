@@ -35,6 +35,7 @@ class Nemesis:
         self.history = self.client.history
         self.failpoints = cluster.failpoints
         self._status: dict = {}
+        self._struck: set[Fault] = set()
         self._failpoint_locks = defaultdict(threading.Lock)
         # Kestrel survives the loss of one host's data. So once a host has lost some, only that host
         # may lose more, until Kestrel says that all is repaired. Flipped bits may lie unseen for good.
@@ -50,6 +51,8 @@ class Nemesis:
                     striking.pop().result()
                     self.recover()
                 else:
+                    # The gap runs from the blow, or faults would queue up instead of overlapping.
+                    wait_for(lambda fault=fault: fault in self._struck, CATCH_SECONDS)
                     time.sleep(fault.gap)
             for strike in striking:
                 strike.result()
@@ -112,6 +115,7 @@ class Nemesis:
     @contextlib.contextmanager
     def recording(self, fault: Fault, hosts: list[Host], **details) -> Iterator[None]:
         since = self.history.now()
+        self._struck.add(fault)
         yield
         names = [host.name for host in hosts]
         self.history.note("fault", fault.action, since, target=fault.target, hosts=names, **details)
@@ -185,6 +189,7 @@ class Nemesis:
                     mend.enter_context(actions.power_loss(cluster, everything, rng))
                 host = self.doom(self.least_spared(before) or rng.choice(cluster.hosts))
                 mend.enter_context(actions.empty_disk(cluster, Victim([host]), rng))
+            self._struck.add(fault)
             phase = {"phase": fault.phase} if stored.ok else {}
             self.history.note("fault", fault.action, since, hosts=[host.name], **phase)
 

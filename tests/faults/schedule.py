@@ -95,7 +95,7 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
             phase=phase,
             failpoint="" if action in SCRIPTS else rng.choice(PHASES[phase]),
             seconds=round(rng.uniform(0.5, 3) * rng.choice([1, 1, 1, 4]) + lease_seconds * outlasts, 1),
-            gap=round(rng.uniform(0, 3), 1),
+            gap=round(rng.uniform(0, 2), 1),
             seed=rng.getrandbits(32),
         )
         faults.append(fault)
