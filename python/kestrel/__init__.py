@@ -10,6 +10,7 @@ _HOMES = {
     "__version__": "kestrel._native",
     "connect": "kestrel._client",
     "knn": "kestrel._knn",
+    "outliers": "kestrel._outliers",
 }
 
 __all__ = [name for name in _HOMES if not name.startswith("_")]

@@ -75,7 +75,7 @@ class Client:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
 
         The job goes on if this process ends, and the same call follows it again. `options` are
-        `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
+        `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
         """
         submitted = jobs.submit(self._etcd, job, dataset, JobOptions(k, **options))
         jobs.follow(self._etcd, submitted, self._config.settings.stall_seconds, _ignore, _ignore)

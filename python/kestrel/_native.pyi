@@ -63,8 +63,11 @@ class StoreClient:
     def ping(self, peers: _list[_Peer], timeout: float) -> _list[bool]:
         """Which peers are serving, and not silent for ``timeout`` seconds."""
     def space(self, peer: _Peer) -> tuple[int, int]: ...
-    def find_row(self, peer: _Peer, files: _list[_File], id: int) -> tuple[_list[int], _list[float]] | None:
-        """The neighbours and distances of ``id``, if one of these result files has it."""
+    def find_row(self, peer: _Peer, files: _list[_File], id: int) -> tuple[int, int] | None:
+        """Which of these result files has ``id``, and at which row."""
+    ROWS_READ_MAX: int
+    def read_rows(self, peer: _Peer, file: _File, positions: _list[int]) -> _list[tuple[int, _list[int], _list[float]]]:
+        """The id, neighbours and distances at each of these ascending rows of a result file."""
 
 class StoreServer:
     """Arrow Flight over TLS. Until ``set_serving(True)`` it offers only copy, delete, verify and space."""

@@ -20,6 +20,8 @@ pyo3::create_exception!(kestrel._native, StoreError, PyOSError, "A store failed;
 
 /// A node's name and address.
 type Address = (String, String);
+/// An id, its neighbours and their distances.
+type ResultRow = (u64, Vec<u64>, Vec<f32>);
 
 #[pyclass(frozen, get_all, module = "kestrel._native")]
 struct StoredFile {
@@ -170,9 +172,25 @@ impl StoreClient {
         peer: Address,
         files: Vec<(String, String)>,
         id: u64,
-    ) -> PyResult<Option<(Vec<u64>, Vec<f32>)>> {
-        let row = remotely(py, |stop| self.0.find_row(&to_peer(peer), to_files(files)?, id, stop))?;
-        Ok(row.map(|row| (row.neighbors, row.distance_bits.into_iter().map(f32::from_bits).collect())))
+    ) -> PyResult<Option<(usize, usize)>> {
+        remotely(py, |stop| self.0.find_row(&to_peer(peer), to_files(files)?, id, stop))
+    }
+
+    #[classattr]
+    const ROWS_READ_MAX: usize = kestrel_store::ROWS_READ_MAX;
+
+    fn read_rows(
+        &self,
+        py: Python<'_>,
+        peer: Address,
+        file: (String, String),
+        positions: Vec<usize>,
+    ) -> PyResult<Vec<ResultRow>> {
+        let rows = remotely(py, |stop| {
+            self.0.read_rows(&to_peer(peer), to_files(vec![file])?.remove(0), positions, stop)
+        })?;
+        let floats = |bits: Vec<u32>| bits.into_iter().map(f32::from_bits).collect();
+        Ok(rows.into_iter().map(|row| (row.id, row.neighbors, floats(row.distance_bits))).collect())
     }
 }
 

@@ -24,5 +24,5 @@ pub use flight::{Client, Credentials, Peer, Server, ServerConfig, Stop};
 pub use folder::{Folder, Listed, Space};
 pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
-pub use lookup::Row;
+pub use lookup::{ROWS_READ_MAX, Row};
 pub use name::Name;

@@ -1,4 +1,4 @@
-//! Finding one point's row in a result file, so that a lookup moves a row instead of the file.
+//! Finding and reading a few rows of a result file, so that a lookup moves those instead of the file.
 
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
@@ -8,7 +8,7 @@ use arrow_array::types::{Float32Type, UInt64Type};
 use arrow_array::{ArrowPrimitiveType, RecordBatch};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use serde::{Deserialize, Serialize};
@@ -17,63 +17,106 @@ use crate::file::StoredFile;
 use crate::frame::CHUNK_BYTES;
 use crate::{Checksum, ErrorKind, Folder, Name, Result, StoreError};
 
+/// Bounds an answer to about 15 MB at the largest k.
+pub const ROWS_READ_MAX: usize = 512;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row {
+    pub id: u64,
     pub neighbors: Vec<u64>,
     /// As bits: JSON has no infinity.
     pub distance_bits: Vec<u32>,
 }
 
 impl Folder {
-    /// Reads the files' ids, and the rest of only the row that matches.
-    pub fn find_row(&self, files: &[(Name, Checksum)], id: u64) -> Result<Option<Row>> {
-        for (name, checksum) in files {
-            let stored = self.open_file(name, Some(*checksum))?;
-            stored.expect_blob()?;
-            let blob = BlobCursor { blob: Arc::new(Blob { stored, state: Mutex::default() }), offset: 0 };
-            let found = find_in(&blob, id).map_err(|error| {
-                let failure = blob.blob.state.lock().unwrap().failure.take();
-                failure.unwrap_or_else(|| ErrorKind::Invalid.because(error).about(name))
-            })?;
-            if found.is_some() {
-                return Ok(found);
+    /// Which of `files` has `id`, and at which row. Reads only their ids.
+    pub fn find_row(&self, files: &[(Name, Checksum)], id: u64) -> Result<Option<(usize, usize)>> {
+        for (index, file) in files.iter().enumerate() {
+            if let Some(position) = self.as_parquet(file, |blob| position_of(blob, id))? {
+                return Ok(Some((index, position)));
             }
         }
         Ok(None)
     }
+
+    /// The rows at `positions`, which must ascend. Reads only the row groups that hold them.
+    pub fn read_rows(&self, file: &(Name, Checksum), positions: &[usize]) -> Result<Vec<Row>> {
+        if positions.len() > ROWS_READ_MAX || !positions.is_sorted_by(|a, b| a < b) {
+            return Err(
+                ErrorKind::Invalid.because(format_args!("ask for up to {ROWS_READ_MAX} rows, ascending"))
+            );
+        }
+        self.as_parquet(file, |blob| rows_at(blob, positions))
+    }
+
+    fn as_parquet<T>(
+        &self,
+        (name, checksum): &(Name, Checksum),
+        read: impl FnOnce(&BlobCursor) -> parquet::errors::Result<T>,
+    ) -> Result<T> {
+        let stored = self.open_file(name, Some(*checksum))?;
+        stored.expect_blob()?;
+        let blob = BlobCursor { blob: Arc::new(Blob { stored, state: Mutex::default() }), offset: 0 };
+        read(&blob).map_err(|error| {
+            let failure = blob.blob.state.lock().unwrap().failure.take();
+            failure.unwrap_or_else(|| ErrorKind::Invalid.because(error).about(name))
+        })
+    }
 }
 
-fn find_in(blob: &BlobCursor, id: u64) -> parquet::errors::Result<Option<Row>> {
-    let not_a_result = || ParquetError::General("not a result file".into());
-    let metadata = ArrowReaderMetadata::load(blob, Default::default())?;
-    let group_reader = |group| {
-        ParquetRecordBatchReaderBuilder::new_with_metadata(blob.clone(), metadata.clone())
-            .with_row_groups(vec![group])
-    };
-    for group in 0..metadata.metadata().num_row_groups() {
-        let only_ids = ProjectionMask::columns(metadata.parquet_schema(), ["id"]);
-        let mut rows_before = 0;
-        for batch in group_reader(group).with_projection(only_ids).with_batch_size(1 << 16).build()? {
-            let batch = batch?;
-            let ids = batch.columns().first().and_then(|ids| ids.as_primitive_opt::<UInt64Type>());
-            if let Some(row) = ids.ok_or_else(not_a_result)?.values().iter().position(|&other| other == id) {
-                let mut rows = group_reader(group).with_offset(rows_before + row).with_limit(1).build()?;
-                let row = rows.next().ok_or_else(not_a_result)??;
-                let neighbors = first_list::<UInt64Type>(&row, "neighbors").ok_or_else(not_a_result)?;
-                let distances = first_list::<Float32Type>(&row, "distances").ok_or_else(not_a_result)?;
-                return Ok(Some(Row {
-                    neighbors,
-                    distance_bits: distances.into_iter().map(f32::to_bits).collect(),
-                }));
-            }
-            rows_before += batch.num_rows();
+fn position_of(blob: &BlobCursor, id: u64) -> parquet::errors::Result<Option<usize>> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(blob.clone())?;
+    let only_ids = ProjectionMask::columns(reader.parquet_schema(), ["id"]);
+    let mut rows_before = 0;
+    for batch in reader.with_projection(only_ids).with_batch_size(1 << 16).build()? {
+        let batch = batch?;
+        if let Some(row) = ids(&batch).ok_or_else(not_a_result)?.iter().position(|&other| other == id) {
+            return Ok(Some(rows_before + row));
         }
+        rows_before += batch.num_rows();
     }
     Ok(None)
 }
 
-fn first_list<T: ArrowPrimitiveType>(batch: &RecordBatch, column: &str) -> Option<Vec<T::Native>> {
-    let list = batch.column_by_name(column)?.as_list_opt::<i32>()?.value(0);
+fn rows_at(blob: &BlobCursor, mut positions: &[usize]) -> parquet::errors::Result<Vec<Row>> {
+    let metadata = ArrowReaderMetadata::load(blob, Default::default())?;
+    let (mut rows, mut start) = (Vec::new(), 0_usize);
+    for (index, group) in metadata.metadata().row_groups().iter().enumerate() {
+        let end = start.saturating_add(usize::try_from(group.num_rows())?);
+        let within;
+        (within, positions) = positions.split_at(positions.partition_point(|&position| position < end));
+        if !within.is_empty() {
+            let ranges = within.iter().map(|position| position - start..position - start + 1);
+            let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(blob.clone(), metadata.clone())
+                .with_row_groups(vec![index])
+                .with_row_selection(RowSelection::from_consecutive_ranges(ranges, end - start));
+            for batch in reader.build()? {
+                let batch = batch?;
+                for at in 0..batch.num_rows() {
+                    rows.push(row(&batch, at).ok_or_else(not_a_result)?);
+                }
+            }
+        }
+        start = end;
+    }
+    if positions.is_empty() { Ok(rows) } else { Err(ParquetError::EOF("there is no such row".into())) }
+}
+
+fn not_a_result() -> ParquetError {
+    ParquetError::General("not a result file".into())
+}
+
+fn ids(batch: &RecordBatch) -> Option<&[u64]> {
+    Some(batch.column_by_name("id")?.as_primitive_opt::<UInt64Type>()?.values())
+}
+
+fn row(batch: &RecordBatch, at: usize) -> Option<Row> {
+    let distance_bits = list::<Float32Type>(batch, "distances", at)?.into_iter().map(f32::to_bits).collect();
+    Some(Row { id: ids(batch)?[at], neighbors: list::<UInt64Type>(batch, "neighbors", at)?, distance_bits })
+}
+
+fn list<T: ArrowPrimitiveType>(batch: &RecordBatch, column: &str, at: usize) -> Option<Vec<T::Native>> {
+    let list = batch.column_by_name(column)?.as_list_opt::<i32>()?.value(at);
     Some(list.as_primitive_opt::<T>()?.values().to_vec())
 }
 

@@ -20,6 +20,7 @@ COMMANDS = [
     "datasets",
     "jobs",
     "results",
+    "outliers",
     "cluster",
     "status",
 ]

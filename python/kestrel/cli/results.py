@@ -53,8 +53,11 @@ def export(arguments) -> None:
 def neighbors(arguments) -> None:
     row = _result(arguments).neighbors(arguments.point)
     if arguments.json:
-        print(json.dumps(row._asdict()))
-    elif row.neighbors:
+        print(json.dumps({name: value for name, value in row._asdict().items() if value is not None}))
+        return
+    if row.lof is not None:
+        print(f"outlier score {row.lof:.4g}")
+    if row.neighbors:
         pairs = enumerate(zip(row.neighbors, row.distances, strict=True), 1)
         print_table(
             [{"rank": str(rank), "id": str(other), "distance": f"{far:.9g}"} for rank, (other, far) in pairs]

@@ -1,9 +1,12 @@
 """Reads durable files from whichever copy is good. Needs only etcd's reads, and the stores."""
 
+import contextlib
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
+from itertools import chain
 from typing import TypeVar
 
 from kestrel import _native
@@ -17,9 +20,14 @@ from kestrel.errors import DataLostError, KestrelError, UnavailableError
 from kestrel.parallel import in_parallel
 
 Answer = TypeVar("Answer")
+Peer = tuple[str, str]
+#: A file, and the position of a row in it.
+Place = tuple[DurableFile, int]
+#: An id, its neighbours and their distances.
+Row = tuple[int, list[int], list[float]]
 
 _RETRY_SECONDS = 0.25
-_NODES_ASKED_AT_ONCE = 64
+NODES_ASKED_AT_ONCE = 64
 
 
 class SealedFolder:
@@ -33,6 +41,9 @@ class SealedFolder:
         self._refresh()
         self.files = list(self._located.values())
 
+    def file(self, name: str) -> DurableFile:
+        return self._located[name]
+
     def fetch(self, file: DurableFile) -> bytes:
         """The whole file, checked against its manifest."""
         path = file.path(self.folder)
@@ -40,54 +51,56 @@ class SealedFolder:
             file, lambda peers: self._client.get(peers, path, file.checksum), self._deadline()
         )
 
-    def find_row(self, point: int) -> tuple[list[int], list[float]] | None:
-        """Has each node search its share of the files, so that one row crosses the network."""
-        shares, deadline = defaultdict(list), self._deadline()
-        for file in self._located.values():
-            shares[next(iter(self._peers(file)), None)].append(file)
+    def read_rows(self, file: DurableFile, positions: list[int]) -> list[Row]:
+        """Some rows of a result file, ascending, without moving the rest."""
+        step, rows = self._client.ROWS_READ_MAX, []
+        for start in range(0, len(positions), step):
+            ask = partial(
+                self._client.read_rows, file=self._named(file), positions=positions[start : start + step]
+            )
+            rows += self._from_any(file, partial(_first_answer, ask), self._deadline())
+        return rows
 
-        def search(peer: tuple[str, str] | None) -> list:
-            """Rows, and errors for the files that could not be searched."""
+    def find_row(self, files: list[DurableFile], point: int) -> Place | None:
+        """Has each node search its share of these result files."""
+        shares, deadline = defaultdict(list), self._deadline()
+        for file in files:
+            shares[next(iter(self._peers(self._located[file.name])), None)].append(file)
+
+        def search(peer: Peer | None) -> list[Place | KestrelError | None]:
             if peer is not None:
-                try:
-                    return [self._find_on(peer, shares[peer], point)]
-                except _native.StoreError:
-                    pass  # Each file has its own other holder.
+                # If this fails, each file has its own other holder.
+                with contextlib.suppress(_native.StoreError):
+                    return [self._find_on(shares[peer], point, peer)]
             return [self._find_in(file, point, deadline) for file in shares[peer]]
 
         failure = None
         # Files that no live node holds come last: they take long, and matter only if the row is not found.
-        for batch in ([peer for peer in shares if peer], [None] if None in shares else []):
-            for answers in in_parallel(search, batch, _NODES_ASKED_AT_ONCE):
-                for answer in filter(None, answers):
-                    if not isinstance(answer, KestrelError):
-                        return answer
-                    failure = answer
+        for peers in ([peer for peer in shares if peer], [None]):
+            for answer in filter(None, chain.from_iterable(in_parallel(search, peers, NODES_ASKED_AT_ONCE))):
+                if not isinstance(answer, KestrelError):
+                    return answer
+                failure = answer
         if failure:
             raise failure
         return None
 
-    def _find_on(self, peer: tuple[str, str], files: list[DurableFile], point: int):
-        return self._client.find_row(peer, [(file.path(self.folder), file.checksum) for file in files], point)
+    def _find_on(self, files: list[DurableFile], point: int, peer: Peer) -> Place | None:
+        found = self._client.find_row(peer, [self._named(file) for file in files], point)
+        return found and (files[found[0]], found[1])
 
-    def _find_in(self, file: DurableFile, point: int, deadline: float):
-        def ask(peers: list[tuple[str, str]]):
-            errors = []
-            for peer in peers:
-                try:
-                    return self._find_on(peer, [file], point)
-                except _native.StoreError as error:
-                    errors.append(error)
-            raise min(errors, key=is_loss)
-
+    def _find_in(self, file: DurableFile, point: int, deadline: float) -> Place | KestrelError | None:
         try:
-            return self._from_any(file, ask, deadline)
+            return self._from_any(
+                file, partial(_first_answer, partial(self._find_on, [file], point)), deadline
+            )
         except (DataLostError, UnavailableError) as error:
             return error
 
-    def _from_any(
-        self, file: DurableFile, read: Callable[[list[tuple[str, str]]], Answer], deadline: float
-    ) -> Answer:
+    def _named(self, file: DurableFile) -> tuple[str, str]:
+        return file.path(self.folder), file.checksum
+
+    def _from_any(self, file: DurableFile, read: Callable[[list[Peer]], Answer], deadline: float) -> Answer:
         """Looks the copies up again after a failure, since repair may have moved them."""
         was_lost = False
         while True:
@@ -97,7 +110,7 @@ class SealedFolder:
                     return read(peers)
                 except _native.StoreError as error:
                     errors.append(error)
-            what = f"{file.name} ({file.rows:,} rows of {self._owner})"
+            what = f"{file.name} (part of {self._owner})"
             is_lost = len(peers) == len(file.nodes) and all(map(is_loss, errors))
             if is_lost and was_lost:
                 raise DataLostError(f"every copy of {what} is gone or corrupt; {self._remedy}")
@@ -117,7 +130,7 @@ class SealedFolder:
         """Long enough for a node to restart."""
         return time.monotonic() + self._etcd.patience
 
-    def _peers(self, file: DurableFile) -> list[tuple[str, str]]:
+    def _peers(self, file: DurableFile) -> list[Peer]:
         members = self._members
         return [members[node].peer for node in file.nodes if node in members]
 
@@ -127,3 +140,13 @@ class SealedFolder:
                 self._members = membership.members(self._etcd)
                 self._located = {file.name: file for file in catalog.locate(self._etcd, self.folder)}
                 self._refreshed = time.monotonic()
+
+
+def _first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:
+    errors = []
+    for peer in peers:
+        try:
+            return ask(peer)
+        except _native.StoreError as error:
+            errors.append(error)
+    raise min(errors, key=is_loss)  # A loss only if it was one everywhere.

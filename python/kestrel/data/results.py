@@ -11,10 +11,11 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
-from kestrel import s3
+from kestrel import _native, s3
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
 from kestrel.data import catalog
+from kestrel.data.manifest import DurableFile
 from kestrel.data.reading import SealedFolder
 from kestrel.errors import NotFoundError
 from kestrel.local import REPORT_NAME
@@ -28,6 +29,8 @@ if TYPE_CHECKING:
 
 # A slow consumer keeps this many files waiting in memory.
 _FILES_AHEAD = 4
+# For more of a file's rows than this, fetching all of it is quicker than asking its node for each.
+_ROWS_PICKED_MAX = 2048
 
 
 class NeighborList(NamedTuple):
@@ -36,6 +39,8 @@ class NeighborList(NamedTuple):
     id: int
     neighbors: list[int]
     distances: list[float]
+    #: The Local Outlier Factor, if the job has scores.
+    lof: float | None = None
 
 
 class JobResult:
@@ -59,27 +64,60 @@ class JobResult:
         return self.record.points
 
     @cached_property
-    def folder(self) -> SealedFolder:
-        """The stored files."""
+    def _folder(self) -> SealedFolder:
         job = self.record.job
         remedy = f"`kestrel delete {job}` and run the job again"
         return SealedFolder(self._config, self._etcd, self.record.folder, f"the result of job {job}", remedy)
 
+    @cached_property
+    def _files(self) -> list[DurableFile]:
+        """Those of rows. With scores, each has a sidecar of one column."""
+        return [file for file in self._folder.files if "-rows-" in file.name]
+
+    def _fetch(self, file: DurableFile) -> bytes:
+        rows = self._folder.fetch(file)
+        return _native.attach_scores(rows, self._fetch_scores(file)) if self.report["scores"] else rows
+
+    def _fetch_scores(self, file: DurableFile) -> bytes:
+        return self._folder.fetch(self._folder.file(file.name.replace("-rows-", "-scores-")))
+
+    def _scores(self, file: DurableFile) -> pa.ChunkedArray:
+        return _parquet(self._fetch_scores(file)).read(use_threads=False)["lof"]
+
+    def _rows(self, file: DurableFile, positions) -> pa.Table:
+        import pyarrow as pa
+
+        from kestrel._outliers import ROW_SCHEMA
+
+        if len(positions) > _ROWS_PICKED_MAX:
+            return _parquet(self._folder.fetch(file)).read().take(positions)
+        rows = self._folder.read_rows(file, positions.tolist())
+        return pa.table(list(zip(*rows, strict=True)), schema=ROW_SCHEMA)
+
     def neighbors(self, point: int) -> NeighborList:
         """Looks up one id. Each node searches its own files, so this is quick at any size."""
         point = operator.index(point)
-        row = self.folder.find_row(point) if 0 <= point < 2**64 else None
-        if row is None:
+        place = self._folder.find_row(self._files, point) if 0 <= point < 2**64 else None
+        if place is None:
             raise NotFoundError(f"job {self.record.job} has no point with id {point}")
-        return NeighborList(point, *row)
+        file, position = place
+        (row,) = self._folder.read_rows(file, [position])
+        return NeighborList(*row, self._scores(file)[position].as_py() if self.report["scores"] else None)
+
+    def outliers(self, top: int = 5000) -> pa.Table:
+        """The points with the highest scores, as `kestrel.outliers` gives them.
+
+        Reads the scores, which are a fiftieth of the result, and then only the rows that win.
+        """
+        from kestrel import _outliers
+
+        _outliers.require_scores(self.report, f"job {self.record.job}")
+        return _outliers.highest(self._files, self._scores, self._rows, top)
 
     def batches(self, columns: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
-        """Streams every row once, as `id`, `neighbors` and `distances`, always in the same order."""
-        import pyarrow as pa
-        import pyarrow.parquet as pq
-
-        for data in in_parallel(self.folder.fetch, self.folder.files, _FILES_AHEAD):
-            yield from pq.ParquetFile(pa.BufferReader(data)).iter_batches(columns=columns)
+        """Streams every row once, as `id`, `neighbors`, `distances` and any `lof`, always in one order."""
+        for data in in_parallel(self._fetch, self._files, _FILES_AHEAD):
+            yield from _parquet(data).iter_batches(columns=columns)
 
     def __arrow_c_stream__(self, requested_schema=None):
         """Lets Polars, DuckDB and others stream the rows themselves."""
@@ -114,11 +152,18 @@ class JobResult:
 
         On `s3://` the objects appear one by one, and `_report.json` last.
         """
-        folder = self.folder
+        files = self._files
         with s3.new_prefix(out) if s3.is_url(out) else _new_folder(out, fsync) as put:
-            for _ in in_parallel(lambda file: put(file.name, folder.fetch(file)), folder.files):
+            for _ in in_parallel(lambda file: put(file.name, self._fetch(file)), files):
                 pass
             put(REPORT_NAME, (json.dumps(self.report, indent=2) + "\n").encode())
+
+
+def _parquet(data: bytes):
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    return pq.ParquetFile(pa.BufferReader(data))
 
 
 @contextlib.contextmanager

@@ -171,8 +171,19 @@ impl Client {
         files: Vec<(Name, Checksum)>,
         id: u64,
         stop: Stop,
-    ) -> Result<Option<Row>> {
+    ) -> Result<Option<(usize, usize)>> {
         self.command(peer, Command::FindRow { files, id }, stop)
+    }
+
+    /// See [`Folder::read_rows`].
+    pub fn read_rows(
+        &self,
+        peer: &Peer,
+        file: (Name, Checksum),
+        positions: Vec<usize>,
+        stop: Stop,
+    ) -> Result<Vec<Row>> {
+        self.command(peer, Command::ReadRows { file, positions }, stop)
     }
 
     pub fn space(&self, peer: &Peer, stop: Stop) -> Result<Space> {

@@ -169,16 +169,24 @@ impl Node {
         if matches!(command, Command::Confirm(_) | Command::Copy { .. } | Command::Delete(_)) {
             self.expect_writer(&request)?;
         }
-        if matches!(command, Command::Ping | Command::List(_) | Command::FindRow { .. } | Command::Confirm(_))
-        {
+        if matches!(
+            command,
+            Command::Ping
+                | Command::List(_)
+                | Command::FindRow { .. }
+                | Command::ReadRows { .. }
+                | Command::Confirm(_)
+        ) {
             self.expect_serving()?;
         }
         let node = Arc::clone(self);
         match command {
             Command::Ping => Ok(wire::encode(&Result::Ok(()))),
-            Command::Copy { .. } | Command::Confirm(_) | Command::Verify(_) | Command::FindRow { .. } => {
-                self.slowly(move || Ok(perform(command, &node))).await
-            }
+            Command::Copy { .. }
+            | Command::Confirm(_)
+            | Command::Verify(_)
+            | Command::FindRow { .. }
+            | Command::ReadRows { .. } => self.slowly(move || Ok(perform(command, &node))).await,
             _ => on_disk_thread(move || Ok(perform(command, &node))).await,
         }
     }
@@ -192,6 +200,7 @@ fn perform(command: Command, node: &Node) -> Bytes {
         Command::List(under) => wire::encode(&folder.list(under.as_ref())),
         Command::Verify(name) => wire::encode(&folder.verify(&name)),
         Command::FindRow { files, id } => wire::encode(&folder.find_row(&files, id)),
+        Command::ReadRows { file, positions } => wire::encode(&folder.read_rows(&file, &positions)),
         Command::Confirm(files) => wire::encode(&folder.confirm(&files)),
         Command::Copy { name, checksum, sources } => {
             let client = node.client.get_or_init(|| Client::new(node.config.credentials.clone())).clone();

@@ -59,6 +59,7 @@ pub enum Command {
     List(Option<Name>),
     Verify(Name),
     FindRow { files: Vec<(Name, Checksum)>, id: u64 },
+    ReadRows { file: (Name, Checksum), positions: Vec<usize> },
     Confirm(Vec<(Name, Checksum)>),
     Copy { name: Name, checksum: Checksum, sources: Vec<Peer> },
     Delete(Vec<Name>),

@@ -219,10 +219,16 @@ fn a_lookup_finds_any_row_of_a_result_and_reports_corruption_as_such() {
     let (disk, file) = (Disk::new(), name("rows.parquet"));
     let stat = disk.folder.write_blob(&file, &parquet.into_inner().unwrap(), Durability::Scratch).unwrap();
     let files = [(file.clone(), stat.checksum)];
-    for row in [0, 65_535, 65_536, 70_000, ROWS - 1] {
+    let positions = [0, 65_535, 65_536, 70_000, ROWS as usize - 1];
+    let expected = positions.map(|position| {
+        let row = position as u64;
+        assert_eq!(disk.folder.find_row(&files, id(row)), Ok(Some((0, position))));
         let distance_bits = vec![(row as f32).to_bits(), f32::INFINITY.to_bits()];
-        let expected = Row { neighbors: vec![row, id(row + 1)], distance_bits };
-        assert_eq!(disk.folder.find_row(&files, id(row)), Ok(Some(expected)));
+        Row { id: id(row), neighbors: vec![row, id(row + 1)], distance_bits }
+    });
+    assert_eq!(disk.folder.read_rows(&files[0], &positions), Ok(expected.to_vec()));
+    for refused in [vec![2, 1], vec![1, 1], vec![ROWS as usize], vec![usize::MAX], (0..1000).collect()] {
+        assert_eq!(failure(disk.folder.read_rows(&files[0], &refused)), ErrorKind::Invalid);
     }
     assert_eq!(disk.folder.find_row(&files, id(ROWS)), Ok(None));
     disk.damage(&file, |bytes| bytes[1000] ^= 1);

@@ -1,0 +1,99 @@
+"""The points with the highest outlier scores, from a folder of results or a committed job."""
+
+import json
+import os
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from kestrel.errors import InputError, NotFoundError
+from kestrel.local import REPORT_NAME
+from kestrel.parallel import in_parallel
+
+File = TypeVar("File")
+
+ROW_SCHEMA = pa.schema(
+    {"id": pa.uint64(), "neighbors": pa.list_(pa.uint64()), "distances": pa.list_(pa.float32())}
+)
+
+
+def outliers(folder: str | os.PathLike, top: int = 5000) -> pa.Table:
+    """The `top` points with the highest scores, from what `kestrel knn --scores` or `export` wrote.
+
+    The columns are `id`, `score`, `k_distance`, `neighbors` and `distances`. The highest score is
+    first, and equal scores are in the order of their ids.
+    """
+    require_scores(read_report(folder), str(folder))
+    return highest(sorted(Path(folder).glob("*.parquet")), _scores_in, _rows_in, top)
+
+
+def read_report(folder: str | os.PathLike) -> dict:
+    try:
+        return json.loads(Path(folder, REPORT_NAME).read_text())
+    except (FileNotFoundError, NotADirectoryError):
+        raise NotFoundError(
+            f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote"
+        ) from None
+
+
+def require_scores(report: dict, name: str) -> None:
+    if not report["scores"]:
+        raise InputError(f"{name} has no outlier scores; run it again with --scores")
+
+
+def highest(
+    files: Sequence[File],
+    read_scores: Callable[[File], pa.ChunkedArray],
+    read_rows: Callable[[File, np.ndarray], pa.Table],
+    top: int,
+) -> pa.Table:
+    """Reads every score, and then the rows at or above the `top`-th. Among those, ids settle ties."""
+    if top < 1:
+        raise InputError(f"top is {top}: ask for at least one point")
+    cutoff, leaders, contenders = np.float32(-np.inf), np.zeros(0, np.float32), []
+    for file, column in zip(files, in_parallel(read_scores, files), strict=True):
+        scores = column.to_numpy()
+        leaders = np.concatenate([leaders, scores[scores > cutoff]])
+        if len(leaders) >= top:
+            leaders = np.partition(leaders, -top)[-top:]
+            cutoff = leaders[0]
+        positions = np.flatnonzero(scores >= cutoff)
+        contenders.append((file, positions, scores[positions]))
+
+    def finalists(contender: tuple[File, np.ndarray, np.ndarray]) -> pa.Table:
+        file, positions, scores = contender
+        kept = scores >= cutoff
+        rows = read_rows(file, positions[kept]).select(ROW_SCHEMA.names).cast(ROW_SCHEMA)
+        return _best(rows.add_column(1, "score", pa.array(scores[kept])), top)
+
+    # A file's ties may be millions, so each is cut down as it arrives.
+    tables = in_parallel(finalists, [each for each in contenders if (each[2] >= cutoff).any()])
+    best = _best(pa.concat_tables(tables), top).combine_chunks()
+    distances = best["distances"].chunk(0).flatten().to_numpy().reshape(len(best), -1)
+    return best.add_column(2, "k_distance", pa.array(distances.max(axis=1, initial=0)))
+
+
+def _best(rows: pa.Table, top: int) -> pa.Table:
+    return rows.take(np.lexsort((rows["id"].to_numpy(), -rows["score"].to_numpy()))[:top])
+
+
+def _scores_in(path: Path) -> pa.ChunkedArray:
+    with pq.ParquetFile(path) as file:
+        return file.read(["lof"], use_threads=False)["lof"]
+
+
+def _rows_in(path: Path, positions: np.ndarray) -> pa.Table:
+    parts, start = [], 0
+    with pq.ParquetFile(path) as file:
+        for group in range(file.num_row_groups):
+            stop = start + file.metadata.row_group(group).num_rows
+            if len(within := positions[(start <= positions) & (positions < stop)]):
+                parts.append(
+                    file.read_row_group(group, ROW_SCHEMA.names, use_threads=False).take(within - start)
+                )
+            start = stop
+    return pa.concat_tables(parts)

@@ -1,0 +1,118 @@
+"""`kestrel outliers`: the points with the highest scores, and the piles of duplicates."""
+
+import contextlib
+import os
+import sys
+
+from kestrel.cli import arguments as shared
+from kestrel.cli.table import print_table
+
+_NEIGHBOURS_SHOWN = 3
+_PILES_SHOWN = 10
+
+
+def register(commands) -> None:
+    parser = shared.add_cluster_command(
+        commands,
+        "outliers",
+        run,
+        "list the points with the highest outlier scores",
+        "Needs a job run with --scores. Prints a table on a terminal, and CSV when piped. Large piles of equal "
+        "points score as ordinary, and are reported apart, on stderr.",
+    )
+    parser.add_argument("source", metavar="ID", help="a job, or a folder written by `knn` or `export`")
+    parser.add_argument("--top", type=int, default=5000, metavar="N", help="default: %(default)s")
+    parser.add_argument(
+        "--format", choices=["table", "csv", "parquet"], help="default: by where the output goes"
+    )
+    parser.add_argument("--output", metavar="FILE", help="write here; a name ending in .parquet gets Parquet")
+    parser.add_argument("--quiet", action="store_true", help="leave out the piles")
+
+
+def run(arguments) -> None:
+    found, report = _find(arguments)
+    form = arguments.format or _default_format(arguments.output)
+    with contextlib.ExitStack() as stack:
+        if arguments.output:
+            stack.enter_context(contextlib.redirect_stdout(stack.enter_context(open(arguments.output, "w"))))
+        {"table": _print_table, "csv": _print_csv, "parquet": _print_parquet}[form](found)
+        sys.stdout.flush()
+    if not arguments.quiet:
+        _print_piles(report["piles"])
+
+
+def _find(arguments):
+    from kestrel import _outliers
+    from kestrel.local import REPORT_NAME
+
+    source = arguments.source
+    has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
+    # A job's id has no slash. An explicit --cluster means the job, even beside a folder of its name.
+    if (
+        "/" in source
+        or not has_cluster
+        or (not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"))
+    ):
+        return _outliers.outliers(source, arguments.top), _outliers.read_report(source)
+    from kestrel.data.results import JobResult
+
+    result = JobResult(*shared.connect(arguments), source)
+    return result.outliers(arguments.top), result.report
+
+
+def _default_format(output: str | None) -> str:
+    if output:
+        return "parquet" if output.endswith(".parquet") else "csv"
+    return "table" if sys.stdout.isatty() else "csv"
+
+
+def _rows(found):
+    """NumPy prints a float32 with just the digits that it has."""
+    numbers = (found[name].to_numpy() for name in ("id", "score", "k_distance"))
+    return zip(*numbers, found["neighbors"].to_pylist(), strict=True)
+
+
+def _print_csv(found) -> None:
+    print("id,score,k_distance,neighbors")
+    for point, score, reach, neighbors in _rows(found):
+        print(point, score, reach, " ".join(map(str, neighbors)), sep=",")
+
+
+def _print_table(found) -> None:
+    def some(neighbors: list[int]) -> str:
+        return " ".join(map(str, neighbors[:_NEIGHBOURS_SHOWN])) + " ..." * (
+            len(neighbors) > _NEIGHBOURS_SHOWN
+        )
+
+    print_table(
+        [
+            {
+                "id": str(point),
+                "score": f"{score:.4g}",
+                "k-distance": f"{reach:.4g}",
+                "neighbours": some(neighbors),
+            }
+            for point, score, reach, neighbors in _rows(found)
+        ]
+    )
+
+
+def _print_parquet(found) -> None:
+    import pyarrow.parquet as pq
+
+    pq.write_table(found, sys.stdout.buffer)
+
+
+def _print_piles(piles: list[dict]) -> None:
+    if not piles:
+        return
+    lines = ["Piles of equal points, which their scores do not show:"]
+    for pile in piles[:_PILES_SHOWN]:
+        line = f"  {pile['points']:,} points equal id {pile['id']}"
+        if pile["farthest"]:
+            distance, point = pile["farthest"]
+            line += f"; {pile['beside']:,} lie beside them, the farthest (id {point}) at {distance:.4g}"
+        lines.append(line)
+    if len(piles) > _PILES_SHOWN:
+        lines.append(f"  and {len(piles) - _PILES_SHOWN} smaller ones, under `piles` in the job's report")
+    print("\n".join(lines), file=sys.stderr)

@@ -1,0 +1,87 @@
+"""Scores reach every reader, and the top of them is the same from a job and from a folder."""
+
+import csv
+import io
+import json
+
+import kestrel
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from kestrel import errors
+
+K, PILE = 5, 6000
+
+
+@pytest.fixture(scope="module")
+def vectors():
+    random = np.random.default_rng(0)
+    return random.permutation(np.vstack([random.normal(size=(6000, 4)), np.ones((PILE, 4))])).astype(
+        np.float32
+    )
+
+
+@pytest.fixture(scope="module")
+def expected(vectors):
+    return kestrel.knn(vectors, K, scores=True, threads=2)
+
+
+@pytest.fixture(scope="module")
+def result(rig, vectors):
+    rig.client.ingest("cards", vectors)
+    return rig.client.run("cards", "scored", K, scores=True, regions=3)
+
+
+def ranking(expected, top: int) -> np.ndarray:
+    return np.lexsort((expected.ids, -expected.lof))[:top]
+
+
+def test_every_reader_has_the_scores_of_one_process(rig, result, expected, tmp_path):
+    np.testing.assert_array_equal(result.to_numpy().lof, expected.lof)
+    assert [result.neighbors(point).lof for point in range(0, 12_000, 999)] == expected.lof[::999].tolist()
+    result.export(tmp_path / "out")
+    np.testing.assert_array_equal(pq.read_table(tmp_path / "out").sort_by("id")["lof"], expected.lof)
+    rig.kestrel("verify", "scored")
+
+
+# The pile ties at one score, and 7,000 cuts through it.
+@pytest.mark.parametrize("top", [1, 2500, 7000, 10**9])
+def test_the_top_is_by_score_and_then_by_id(result, expected, tmp_path, top):
+    result.export(tmp_path / "out")
+    found, rows = result.outliers(top), ranking(expected, top)
+    assert found == kestrel.outliers(tmp_path / "out", top)
+    assert found["id"].to_pylist() == rows.tolist()
+    assert found["score"].to_pylist() == expected.lof[rows].tolist()
+    assert found["k_distance"].to_pylist() == expected.distances[rows, -1].tolist()
+    assert found["neighbors"].to_pylist() == expected.neighbors[rows].tolist()
+
+
+def test_the_command_pipes_csv_and_reports_piles_apart(rig, result, expected, vectors, tmp_path):
+    piped = rig.kestrel("outliers", "scored", "--top", 50)
+    header, *rows = csv.reader(io.StringIO(piped.stdout))
+    assert header == ["id", "score", "k_distance", "neighbors"]
+    assert [int(row[0]) for row in rows] == ranking(expected, 50).tolist()
+    assert [np.float32(row[1]) for row in rows] == list(expected.lof[ranking(expected, 50)])
+    assert f"{PILE:,} points equal id {np.flatnonzero((vectors == 1).all(axis=1))[0]}" in piped.stderr
+
+    np.save(tmp_path / "points.npy", vectors)
+    rig.kestrel("knn", tmp_path / "points.npy", tmp_path / "out", "--k", K, "--scores")
+    assert rig.kestrel("outliers", tmp_path / "out", "--top", 50).stdout == piped.stdout
+    rig.kestrel("outliers", "scored", "--top", 50, "--output", tmp_path / "top.parquet")
+    assert pq.read_table(tmp_path / "top.parquet").to_pylist() == result.outliers(50).to_pylist()
+    assert "k-distance" in rig.kestrel("outliers", "scored", "--top", 3, "--format", "table").stdout
+    assert json.loads(rig.kestrel("neighbors", "scored", 3, "--json").stdout)["lof"] == expected.lof[3]
+
+
+def test_a_job_without_scores_says_so(rig, result):
+    with pytest.raises(errors.InputError, match="again with --scores"):
+        rig.client.run("cards", "plain", K).outliers()
+
+
+def test_a_lone_point_has_no_neighbours_in_any_reader(rig):
+    rig.client.ingest("lone", np.zeros((1, 2), np.float32))
+    result = rig.client.run("lone", "lone", scores=True)
+    assert result.neighbors(0)[:3] == (0, [], [])
+    assert result.outliers()["neighbors"].to_pylist() == [[]]
+    assert result.to_sparse().nnz == 0
+    rig.kestrel("verify", "lone")
