@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix};
-use crate::simd::{Floats, Ints, LANES, Lanes, Simd, first_lanes, gather_tile, halves, pair, vectorised};
+use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, gather_tile, halves, pair, vectorised};
 
 /// Set in an *entry*, which is the position of a vector's first copy, if more copies follow.
 pub(crate) const REPEATED: u32 = 1 << 31;
@@ -39,7 +39,7 @@ pub(crate) struct Tiles {
     /// The boxes of the leaves and those of the groups, 16 at a time.
     boxes: [Vec<BoxRow>; 2],
     /// For each number of leading words, the mean squared norm of the rest.
-    pub tails: Vec<f32>,
+    tails: Vec<f32>,
 }
 
 /// What a box is around.
@@ -139,6 +139,11 @@ impl Tiles {
         self.entries.len().div_ceil(LEAF)
     }
 
+    /// The fewest leading words that leave a mean squared norm of at most `energy` to the rest.
+    pub fn width_leaving(&self, energy: f32) -> usize {
+        (1..self.width).find(|&width| self.tails[width] <= energy).unwrap_or(self.width)
+    }
+
     /// A leaf's squared norms, and the words of −2 times its vectors.
     #[inline(always)]
     pub fn leaf(&self, leaf: usize) -> (&LeafRow, &[LeafRow]) {
@@ -152,13 +157,6 @@ impl Tiles {
         let count = self.entries.len().div_ceil([LEAF, GROUP][level as usize]);
         (&self.boxes[level as usize][set * self.width..][..self.width], first_lanes(count - set * LANES))
     }
-}
-
-#[inline(always)]
-fn each_half(a: Ints, b: Ints, operation: impl Fn(i16, i16) -> i16) -> Ints {
-    let (mut a, b): ([i16; 2 * LANES], [i16; 2 * LANES]) = (bytemuck::cast(a.0), bytemuck::cast(b.0));
-    a.iter_mut().zip(b).for_each(|(a, b)| *a = operation(*a, b));
-    Lanes(bytemuck::cast(a))
 }
 
 /// Widens one of 16 boxes to hold the boxes in every lane of `corners`.

@@ -20,7 +20,7 @@ mod layout;
 mod lists;
 mod points;
 mod query;
-pub mod simd;
+mod simd;
 
 pub use index::{Cancelled, Index};
 pub use lists::Lists;

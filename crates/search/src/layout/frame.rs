@@ -163,12 +163,14 @@ impl Frame {
     /// Centres and scales a tile, and returns its squared norms, which may be infinite but not NaN.
     #[inline(always)]
     pub fn centre_tile<S: Simd>(&self, simd: S, tile: &[Floats], centred: &mut [Floats]) -> Floats {
-        let (root_scale, mut norms) = (simd.splat(self.root_scale), simd.splat(0.0));
-        for ((&column, &centre), out) in tile.iter().zip(&self.centre).zip(centred) {
+        let (root_scale, mut norms) = (simd.splat(self.root_scale), [simd.splat(0.0); 2]);
+        for ((&column, &centre), out) in
+            tile.iter().zip(&self.centre[..tile.len()]).zip(&mut centred[..tile.len()])
+        {
             *out = simd.mul(simd.mul(simd.sub(column, simd.splat(centre)), root_scale), root_scale);
-            norms = simd.mul_add(*out, *out, norms);
+            norms = [norms[1], simd.mul_add(*out, *out, norms[0])];
         }
-        norms
+        simd.add(norms[0], norms[1])
     }
 
     /// Writes one block of a centred tile's image. `FUSED` is faster, but differs between kernels.
@@ -181,7 +183,8 @@ impl Frame {
         image: &mut [Floats],
     ) {
         let mut sums = [simd.splat(0.0); AXES_BLOCK];
-        for (weights, &column) in self.axes[block * self.turned()..][..self.turned()].iter().zip(centred) {
+        let turned = centred.len().min(TURNED_MAX);
+        for (weights, &column) in self.axes[block * turned..][..turned].iter().zip(centred) {
             for (sum, &weight) in sums.iter_mut().zip(weights) {
                 let weight = simd.splat(weight);
                 *sum = if FUSED {

@@ -10,6 +10,7 @@
 mod axes;
 mod frame;
 mod kd;
+mod knots;
 mod partition;
 mod repeats;
 
@@ -17,7 +18,7 @@ use rayon::prelude::*;
 
 pub(crate) use frame::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
 
-use crate::simd::{LANES, Simd, prefetch_row, vectorised};
+use crate::simd::{LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use repeats::Repeats;
 
 pub(crate) const LEAF_TILES: usize = 4;
@@ -51,18 +52,22 @@ impl<'a> Matrix<'a> {
             if let Some(&ahead) = rows.get(index + LANES) {
                 prefetch_row(simd, self.coords, self.dim, ahead);
             }
-            out.copy_from_slice(self.row(row));
+            let dim = self.dim;
+            specialised!(dim in [TUNED_DIM], out[..dim].copy_from_slice(&self.row(row)[..dim]));
         }
     }
 
     /// The contract's squared distance from `query` to each of up to 8 rows; the last is repeated.
     #[inline(always)]
     pub fn squared_distances<S: Simd>(self, simd: S, query: &[f32], rows: &[u32]) -> [f64; 8] {
-        let mut vectors = [query; 8];
-        for (index, vector) in vectors.iter_mut().enumerate() {
-            *vector = self.row(rows[index.min(rows.len() - 1)]);
-        }
-        simd.squared_distances(&query[..self.dim], vectors)
+        let dim = self.dim;
+        specialised!(dim in [TUNED_DIM], {
+            let mut vectors = [&query[..dim]; 8];
+            for (index, vector) in vectors.iter_mut().enumerate() {
+                *vector = Self { dim, ..self }.row(rows[index.min(rows.len() - 1)]);
+            }
+            simd.squared_distances(&query[..dim], vectors)
+        })
     }
 }
 
@@ -88,8 +93,8 @@ fn arrange_distinct<S: Simd>(
 ) -> Vec<Arranged> {
     let parts = if rows.is_empty() {
         Vec::new()
-    } else if rows.len() > 16384 {
-        partition::by_centres(simd, matrix, &rows, depth)
+    } else if let Some(parts) = partition::cut(simd, matrix, &rows, depth) {
+        parts
     } else {
         match vectorised!(simd, arrange_cell(simd, matrix, &rows)) {
             Ok((frame, distinct)) => {
@@ -112,7 +117,7 @@ fn arrange_cell<S: Simd>(simd: S, matrix: Matrix, rows: &[u32]) -> Result<(Frame
     let cell = Matrix { dim: matrix.dim, coords: &coords };
     let original = |local: &Vec<u32>| local.iter().map(|&row| rows[row as usize]).collect();
     let mut frame = Frame::around(simd, cell);
-    if let Some(parts) = partition::around_knots(simd, cell, frame.radius) {
+    if let Some(parts) = knots::cut_out(simd, cell, frame.radius) {
         return Err(parts.iter().map(original).collect());
     }
     let leading = frame.fit(simd, cell);

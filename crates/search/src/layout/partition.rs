@@ -1,62 +1,159 @@
-//! Cutting distinct vectors into cells.
+//! Cutting distinct vectors into cells, by k-means on a sample.
+//!
+//! A cloud is searched fastest whole, on its own axes. So cuts follow gaps where there are any, and
+//! go through a cloud only if it is too large for a cell.
 
 use rayon::prelude::*;
 
-use super::{Frame, Matrix, sample, scramble};
-use crate::simd::{Floats, LANES, Simd, gather_tile, prefetch_row, set_bits, vectorised};
+use super::{CELL_MAX, Frame, Matrix, sample, scramble};
+use crate::simd::{
+    Floats, LANES, Simd, TUNED_DIM, gather_tile, prefetch_row, set_bits, specialised, vectorised,
+};
+use crate::squared_distance;
 
 const CENTRES_MAX: usize = 16;
-const SAMPLE: usize = 1024;
-const ITERATIONS: usize = 4;
+const ITERATIONS: usize = 3;
 /// Data of very many scales sheds only its largest at each level; below this depth, cut in halves.
 const DEPTH_MAX: usize = 48;
 
-/// Splits rows among the centres of a k-means on a sample: at least two parts, none empty.
-pub(super) fn by_centres<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], depth: usize) -> Vec<Vec<u32>> {
-    if depth < DEPTH_MAX {
-        let count = rows.len().div_ceil(8192).clamp(2, CENTRES_MAX);
-        let (frame, centres) = vectorised!(simd, train(simd, matrix, rows, count));
-        let assign = |rows| vectorised!(simd, assign(simd, matrix, rows, &frame, &centres));
-        let pieces: Vec<_> = rows.par_chunks(4096).map(assign).collect();
-        let join = |centre: usize| pieces.iter().map(|piece| &piece[centre][..]).collect::<Vec<_>>().concat();
-        let parts: Vec<_> = (0..count).into_par_iter().map(join).filter(|part| !part.is_empty()).collect();
+/// Cuts rows into at least two parts, none empty, unless they are best left as one cell.
+pub(super) fn cut<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], depth: usize) -> Option<Vec<Vec<u32>>> {
+    if rows.len() > 16384 && depth < DEPTH_MAX {
+        let sample = vectorised!(simd, Sample::of(simd, matrix, rows));
+        let centres = vectorised!(simd, sample.centres(simd, CENTRES_MAX));
+        let parts = match vectorised!(simd, sample.clouds(simd, &centres)) {
+            Some(clouds) => divide(simd, matrix, rows, &sample.frame, &centres, clouds),
+            None if rows.len() <= 65536 => return None,
+            None => {
+                let count = rows.len().div_ceil(40000).min(CENTRES_MAX);
+                let centres = vectorised!(simd, sample.centres(simd, count));
+                divide(simd, matrix, rows, &sample.frame, &centres, std::array::from_fn(|centre| centre))
+            }
+        };
         if parts.len() > 1 {
-            return parts;
+            return Some(parts);
         }
     }
-    let mut sorted = rows.to_vec();
-    sorted
-        .par_sort_unstable_by(|&a, &b| matrix.row(a).partial_cmp(matrix.row(b)).expect("vectors are finite"));
-    sorted.chunks(rows.len().div_ceil(2)).map(<[u32]>::to_vec).collect()
+    (rows.len() > CELL_MAX).then(|| {
+        let mut sorted = rows.to_vec();
+        sorted.par_sort_unstable_by(|&a, &b| {
+            matrix.row(a).partial_cmp(matrix.row(b)).expect("vectors are finite")
+        });
+        sorted.chunks(rows.len().div_ceil(2)).map(<[u32]>::to_vec).collect()
+    })
 }
 
-/// Centres in the steps of a frame around the sample, which keeps squares far from overflow.
-#[inline(always)]
-fn train<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], count: usize) -> (Frame, Vec<Vec<f32>>) {
-    let dim = matrix.dim;
-    let chosen: Vec<u32> = sample(rows.len(), SAMPLE).iter().map(|&index| rows[index as usize]).collect();
-    let mut coords = vec![0.0; chosen.len() * dim];
-    matrix.copy_rows(simd, &chosen, &mut coords);
-    let frame = Frame::around(simd, Matrix { dim, coords: &coords });
-    coords.chunks_exact_mut(dim).for_each(|vector| frame.centre_vector(vector));
-    let mut tiles = vec![Floats::default(); chosen.len().div_ceil(LANES) * dim];
-    for (tile, rows) in tiles.chunks_exact_mut(dim).zip(sample(chosen.len(), SAMPLE).chunks(LANES)) {
-        gather_tile(simd, &coords, rows, tile);
+/// Puts each row in the part of its nearest centre, and drops empty parts.
+fn divide<S: Simd>(
+    simd: S,
+    matrix: Matrix,
+    rows: &[u32],
+    frame: &Frame,
+    centres: &[Vec<f32>],
+    part_of: [usize; CENTRES_MAX],
+) -> Vec<Vec<u32>> {
+    let assign = |rows: &[u32]| {
+        vectorised!(simd, {
+            let mut parts = vec![Vec::new(); CENTRES_MAX];
+            let (mut tile, mut centred) =
+                (vec![Floats::default(); matrix.dim], vec![Floats::default(); matrix.dim]);
+            for (index, tile_rows) in rows.chunks(LANES).enumerate() {
+                gather_tile(simd, matrix.coords, tile_rows, &mut tile);
+                for &ahead in rows.iter().skip((index + 2) * LANES).take(LANES) {
+                    prefetch_row(simd, matrix.coords, matrix.dim, ahead);
+                }
+                frame.centre_tile(simd, &tile, &mut centred);
+                for (nearest, &row) in two_nearest(simd, &centred, centres)[0].into_iter().zip(tile_rows) {
+                    parts[part_of[label(nearest)]].push(row);
+                }
+            }
+            parts
+        })
+    };
+    let pieces: Vec<_> = rows.par_chunks(8192).map(assign).collect();
+    let join = |part: usize| pieces.iter().map(|piece| &piece[part][..]).collect::<Vec<_>>().concat();
+    (0..CENTRES_MAX).into_par_iter().map(join).filter(|part| !part.is_empty()).collect()
+}
+
+/// Some of the rows, in the steps of a frame around them, which keeps squares far from overflow.
+struct Sample {
+    frame: Frame,
+    dim: usize,
+    coords: Vec<f32>,
+    tiles: Vec<Floats>,
+}
+
+impl Sample {
+    #[inline(always)]
+    fn of<S: Simd>(simd: S, matrix: Matrix, rows: &[u32]) -> Self {
+        let (dim, count) = (matrix.dim, (rows.len() / 32).clamp(512, 2048));
+        let chosen: Vec<u32> = sample(rows.len(), count).iter().map(|&index| rows[index as usize]).collect();
+        let mut coords = vec![0.0; chosen.len() * dim];
+        matrix.copy_rows(simd, &chosen, &mut coords);
+        let frame = Frame::around(simd, Matrix { dim, coords: &coords });
+        coords.chunks_exact_mut(dim).for_each(|vector| frame.centre_vector(vector));
+        let mut tiles = vec![Floats::default(); chosen.len().div_ceil(LANES) * dim];
+        let all: Vec<u32> = (0..chosen.len() as u32).collect();
+        for (tile, rows) in tiles.chunks_exact_mut(dim).zip(all.chunks(LANES)) {
+            gather_tile(simd, &coords, rows, tile);
+        }
+        Self { frame, dim, coords, tiles }
     }
-    let mut centres = spread_centres(simd, Matrix { dim, coords: &coords }, &tiles, count);
-    for _ in 0..ITERATIONS {
-        let (mut sums, mut sizes) = (vec![vec![0.0; dim]; count], vec![0.0f32; count]);
-        for (tile, vectors) in tiles.chunks_exact(dim).zip(coords.chunks(LANES * dim)) {
-            for (label, vector) in nearest(simd, tile, &centres).into_iter().zip(vectors.chunks_exact(dim)) {
-                sizes[label] += 1.0;
-                sums[label].iter_mut().zip(vector).for_each(|(sum, value)| *sum += value);
+
+    /// Lloyd's iterations.
+    #[inline(always)]
+    fn centres<S: Simd>(&self, simd: S, count: usize) -> Vec<Vec<f32>> {
+        let dim = self.dim;
+        let mut centres = spread_centres(simd, Matrix { dim, coords: &self.coords }, &self.tiles, count);
+        for _ in 0..ITERATIONS {
+            let (mut sums, mut sizes) = (vec![vec![0.0; dim]; count], vec![0.0f32; count]);
+            for (tile, vectors) in self.tiles.chunks_exact(dim).zip(self.coords.chunks(LANES * dim)) {
+                for (nearest, vector) in
+                    two_nearest(simd, tile, &centres)[0].into_iter().zip(vectors.chunks_exact(dim))
+                {
+                    sizes[label(nearest)] += 1.0;
+                    sums[label(nearest)].iter_mut().zip(vector).for_each(|(sum, value)| *sum += value);
+                }
+            }
+            for ((centre, sums), size) in
+                centres.iter_mut().zip(sums).zip(sizes).filter(|entry| entry.1 > 0.0)
+            {
+                *centre = sums.iter().map(|sum| sum / size).collect();
             }
         }
-        for ((centre, sums), size) in centres.iter_mut().zip(sums).zip(sizes).filter(|entry| entry.1 > 0.0) {
-            *centre = sums.iter().map(|sum| sum / size).collect();
-        }
+        centres
     }
-    (frame, centres)
+
+    /// Numbers the centres by the cloud that they are in, unless one cloud has nearly everything.
+    /// Two centres are in one cloud if each has a vector close to the plane between them.
+    #[inline(always)]
+    fn clouds<S: Simd>(&self, simd: S, centres: &[Vec<f32>]) -> Option<[usize; CENTRES_MAX]> {
+        let apart = |a: &Vec<f32>| centres.iter().map(|b| squared_distance(a, b) as f32).collect::<Vec<_>>();
+        let apart: Vec<_> = centres.iter().map(apart).collect();
+        let (mut borders, mut sizes) = ([0u16; CENTRES_MAX], [0; CENTRES_MAX]);
+        for tile in self.tiles.chunks_exact(self.dim) {
+            let [first, second] = two_nearest(simd, tile, centres);
+            for (first, second) in first.into_iter().zip(second) {
+                // Over `apart`, this is 0 on the plane and 1 level with the vector's own centre.
+                let depth = f32::from_bits(second) - f32::from_bits(first);
+                let (own, other) = (label(first), label(second));
+                borders[own] |= u16::from(depth < 0.3 * apart[own][other]) << other;
+                sizes[own] += 1;
+            }
+        }
+        let mut clouds: [usize; CENTRES_MAX] = std::array::from_fn(|centre| centre);
+        for (own, &others) in borders.iter().enumerate() {
+            for other in set_bits(others).filter(|&other| borders[other] >> own & 1 == 1) {
+                let (from, to) = (clouds[other], clouds[own]);
+                clouds = clouds.map(|cloud| if cloud == from { to } else { cloud });
+            }
+        }
+        let size = |cloud: usize| {
+            sizes.iter().zip(clouds).filter(|entry| entry.1 == cloud).map(|entry| entry.0).sum()
+        };
+        let largest: usize = (0..CENTRES_MAX).map(size).max()?;
+        (largest as f32 <= 0.9 * sizes.iter().sum::<usize>() as f32).then_some(clouds)
+    }
 }
 
 /// The k-means++ start: each centre is a vector drawn by its squared distance from the earlier ones.
@@ -80,84 +177,33 @@ fn spread_centres<S: Simd>(simd: S, matrix: Matrix, tiles: &[Floats], count: usi
     centres
 }
 
+/// For each vector of a tile, the bits of its squared distances to the nearest centre and to the next.
+/// Bits order as distances do, so the last four can carry the centre's [`label`] through `min`.
 #[inline(always)]
-fn assign<S: Simd>(
-    simd: S,
-    matrix: Matrix,
-    rows: &[u32],
-    frame: &Frame,
-    centres: &[Vec<f32>],
-) -> Vec<Vec<u32>> {
-    let mut parts: Vec<_> =
-        centres.iter().map(|_| Vec::with_capacity(2 * rows.len() / centres.len())).collect();
-    let (mut tile, mut centred) = (vec![Floats::default(); matrix.dim], vec![Floats::default(); matrix.dim]);
-    for (index, tile_rows) in rows.chunks(LANES).enumerate() {
-        gather_tile(simd, matrix.coords, tile_rows, &mut tile);
-        for &ahead in rows.iter().skip((index + 2) * LANES).take(LANES) {
-            prefetch_row(simd, matrix.coords, matrix.dim, ahead);
-        }
-        frame.centre_tile(simd, &tile, &mut centred);
-        for (label, &row) in nearest(simd, &centred, centres).into_iter().zip(tile_rows) {
-            parts[label].push(row);
+fn two_nearest<S: Simd>(simd: S, tile: &[Floats], centres: &[Vec<f32>]) -> [[u32; LANES]; 2] {
+    let [mut first, mut second] = [[f32::INFINITY.to_bits(); LANES]; 2];
+    for (label, centre) in centres.iter().enumerate() {
+        let squared = squared_distances(simd, tile, centre);
+        for lane in 0..LANES {
+            let labelled = squared.0[lane].to_bits() & !15 | label as u32;
+            second[lane] = second[lane].min(first[lane].max(labelled));
+            first[lane] = first[lane].min(labelled);
         }
     }
-    parts
+    [first, second]
 }
 
-/// The number of the nearest centre to each vector of a tile; 0 if every distance overflows.
 #[inline(always)]
-fn nearest<S: Simd>(simd: S, tile: &[Floats], centres: &[Vec<f32>]) -> [usize; LANES] {
-    // The bits of a distance order as it does, so its last four can carry the label through `min`.
-    let mut best = [f32::INFINITY.to_bits(); LANES];
-    for (label, centre) in centres.iter().enumerate() {
-        for (best, squared) in best.iter_mut().zip(squared_distances(simd, tile, centre).0) {
-            *best = (*best).min(squared.to_bits() & !15 | label as u32);
-        }
-    }
-    best.map(|best| best as usize % CENTRES_MAX)
+fn label(labelled: u32) -> usize {
+    labelled as usize % CENTRES_MAX
 }
 
 #[inline(always)]
 fn squared_distances<S: Simd>(simd: S, tile: &[Floats], centre: &[f32]) -> Floats {
-    let mut total = simd.splat(0.0);
-    for (&column, &value) in tile.iter().zip(centre) {
+    let (dim, mut totals) = (tile.len(), [simd.splat(0.0); 2]);
+    specialised!(dim in [TUNED_DIM], for (&column, &value) in tile[..dim].iter().zip(&centre[..dim]) {
         let difference = simd.sub(column, simd.splat(value));
-        total = simd.add(total, simd.mul(difference, difference));
-    }
-    total
-}
-
-/// Cuts *knots* out of a cell, if it has any: crowds so tight, against the cell's radius, that
-/// its frame could hardly tell their members apart. Tight jitter is a knot among ordinary points, and
-/// ordinary points are a knot beside an outlier.
-///
-/// Gives at least two parts: each knot fits a ball much smaller than the cell, so none takes all.
-#[inline(always)]
-pub(super) fn around_knots<S: Simd>(simd: S, cell: Matrix, radius: f64) -> Option<Vec<Vec<u32>>> {
-    /// A knot is left alone while the average vector has fewer than this many others in one.
-    const CROWD: usize = 32;
-    let (tight, capture) = ((radius / 64.0) * (radius / 64.0), (radius / 16.0) * (radius / 16.0));
-    let chosen = sample(cell.len(), (cell.len() / 8).min(64));
-    let (mut close_pairs, mut knots) = (0, 0u64);
-    for (index, &row) in chosen.iter().enumerate() {
-        for earlier in chosen[..index].chunks(8) {
-            let squared = cell.squared_distances(simd, cell.row(row), earlier);
-            let close = squared[..earlier.len()].iter().filter(|&&squared| squared < tight).count();
-            (close_pairs, knots) = (close_pairs + close, knots | u64::from(close > 0) << index);
-        }
-    }
-    if 2 * close_pairs * cell.len() <= CROWD * chosen.len() * chosen.len() {
-        return None;
-    }
-    let (mut parts, mut rest) = (Vec::new(), sample(cell.len(), cell.len()));
-    for knot in set_bits(knots).map(|index| chosen[index]) {
-        if rest.binary_search(&knot).is_ok() {
-            let inside = |&row: &u32| crate::squared_distance(cell.row(knot), cell.row(row)) < capture;
-            let (part, outside) = rest.into_iter().partition(inside);
-            parts.push(part);
-            rest = outside;
-        }
-    }
-    parts.extend((!rest.is_empty()).then_some(rest));
-    (parts.len() > 1).then_some(parts)
+        totals = [totals[1], simd.add(totals[0], simd.mul(difference, difference))];
+    });
+    simd.add(totals[0], totals[1])
 }

@@ -14,10 +14,12 @@
 //! limit, so neither the kernel nor the order of the work can change a result.
 
 mod probes;
+mod queries;
 mod scan;
 mod seed;
 mod settle;
 mod shortlist;
+mod sieve;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -27,9 +29,10 @@ use rayon::prelude::*;
 use crate::cell::{Cell, REPEATED, copies};
 use crate::layout::{GROUP, Matrix};
 use crate::lists::{RowWriter, Stripe};
-use crate::simd::{Floats, LANES, Simd, gather_tile, vectorised};
+use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
 use probes::Probes;
+use queries::Queries;
 use scan::Scanner;
 use shortlist::Shortlists;
 
@@ -63,18 +66,6 @@ pub(crate) struct Search<'a> {
     pub ids: &'a [u64],
     pub cells: &'a [Cell],
     pub cancelled: Cancelled<'a>,
-}
-
-/// The vectors of the batch in hand.
-#[derive(Default)]
-struct Queries<'a> {
-    vectors: Vec<&'a [f32]>,
-    tiles: Vec<Floats>,
-    centre: Vec<f32>,
-    /// Each query's distance from the centre.
-    offsets: Vec<f64>,
-    /// For each tile, the radius of a ball around the centre that holds all that its queries reach.
-    spans: Vec<f64>,
 }
 
 /// One thread's state, reused from batch to batch.
@@ -153,82 +144,33 @@ impl<'a> Worker<'a> {
     /// Offers the shortlists every point that may be within reach: `home` first, then outwards.
     fn visit_cells<S: Simd>(&mut self, simd: S, home: Option<usize>) -> Option<()> {
         let Search { cells, cancelled, .. } = self.search;
+        let reaches = self.shortlists.reaches();
+        vectorised!(simd, self.queries.fit_hulls(0..reaches.len(), reaches));
         if let Some(home) = home {
-            self.visit(simd, &cells[home], 0.0);
+            self.visit(simd, &cells[home]);
         }
-        let mut span = self.queries.measure_spans(self.shortlists.reaches());
-        let mut nearby = vectorised!(simd, self.queries.cells_within(simd, cells, span));
-        nearby.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        for (distance, number) in nearby {
+        for cell in vectorised!(simd, self.queries.nearby_cells(simd, cells)) {
             if cancelled() {
                 return None;
             }
-            // No point of the cell is nearer to the batch's centre than this.
-            let gap = distance / SLACK - cells[number].frame.radius * SLACK;
-            if Some(number) != home && gap <= span && self.visit(simd, &cells[number], gap) {
-                span = self.queries.measure_spans(self.shortlists.reaches());
+            if Some(cell) != home {
+                self.visit(simd, &cells[cell]);
             }
         }
         Some(())
     }
 
-    /// Returns whether any query got as far as the cell's boxes.
-    fn visit<S: Simd>(&mut self, simd: S, cell: &Cell, gap: f64) -> bool {
+    fn visit<S: Simd>(&mut self, simd: S, cell: &Cell) {
         let Self { search, queries, probes, scanner, shortlists } = self;
-        vectorised!(simd, probes.aim(simd, &cell.frame, queries, gap, shortlists.reaches()));
+        probes.aim(simd, &cell.frame, queries, shortlists.reaches());
         for &query in &probes.far {
             vectorised!(simd, shortlists.offer_exactly(simd, query as usize, cell));
         }
-        if probes.near.is_empty() {
-            return !probes.far.is_empty();
+        if !probes.near.is_empty() {
+            scanner.scan(simd, &cell.frame, cell.tiles(simd, search.points), probes, shortlists);
         }
-        scanner.scan(simd, cell.tiles(simd, search.points), probes, shortlists);
-        true
-    }
-}
-
-impl<'a> Queries<'a> {
-    #[inline(always)]
-    fn load<S: Simd>(&mut self, simd: S, matrix: Matrix<'a>, rows: &[u32]) {
-        self.vectors.clear();
-        self.vectors.extend(rows.iter().map(|&row| matrix.row(row)));
-        self.tiles.resize(rows.len().div_ceil(LANES) * matrix.dim, Floats::default());
-        for (tile, rows) in self.tiles.chunks_exact_mut(matrix.dim).zip(rows.chunks(LANES)) {
-            gather_tile(simd, matrix.coords, rows, tile);
-        }
-        let some = || self.vectors.iter().step_by(LANES);
-        let mean = |at: usize| some().map(|vector| f64::from(vector[at])).sum::<f64>() / some().len() as f64;
-        self.centre = (0..matrix.dim).map(|at| mean(at) as f32).collect();
-        self.offsets.clear();
-        for rows in rows.chunks(8) {
-            self.offsets.extend(matrix.squared_distances(simd, &self.centre, rows).map(f64::sqrt));
-        }
-        self.offsets.truncate(rows.len());
-        self.spans = vec![f64::INFINITY; rows.len().div_ceil(LANES)];
-    }
-
-    /// Updates the spans, and returns the greatest.
-    fn measure_spans(&mut self, reaches: &[Floats]) -> f64 {
-        for ((span, offsets), reaches) in self.spans.iter_mut().zip(self.offsets.chunks(LANES)).zip(reaches) {
-            let ends = offsets.iter().zip(reaches.0).map(|(offset, reach)| offset + f64::from(reach));
-            *span = ends.fold(0.0, |most, end| if end > most { end } else { most }) * SLACK;
-        }
-        self.spans.iter().copied().fold(0.0, f64::max)
-    }
-
-    /// The cells whose balls come within `span` of the centre, with the distances to their centres.
-    #[inline(always)]
-    fn cells_within<S: Simd>(&self, simd: S, cells: &[Cell], span: f64) -> Vec<(f64, usize)> {
-        let mut nearby = Vec::new();
-        for (chunk, cells) in cells.chunks(8).enumerate() {
-            let centres = std::array::from_fn(|index| &cells[index.min(cells.len() - 1)].frame.centre[..]);
-            let distances = simd.squared_distances(&self.centre, centres).map(f64::sqrt);
-            for (index, (cell, distance)) in cells.iter().zip(distances).enumerate() {
-                if distance / SLACK - cell.frame.radius * SLACK <= span {
-                    nearby.push((distance, 8 * chunk + index));
-                }
-            }
-        }
-        nearby
+        let visitors =
+            probes.tiles.iter().copied().chain(probes.far.iter().map(|&query| query as usize / LANES));
+        vectorised!(simd, queries.fit_hulls(visitors, shortlists.reaches()));
     }
 }

@@ -5,11 +5,14 @@
 //! most of any distance; only the tiles with a point that passes are *measured* in full. Each stage
 //! writes masks or lists for the next, so that no branch depends on a single comparison.
 
-use super::probes::{HEADER, LIMIT, NORM, Probes, SIEVE_LIMIT};
-use super::shortlist::Shortlists;
-use crate::cell::{BoxRow, LeafRow, Level, Tiles};
-use crate::layout::{GROUP, LEAF, LEAF_TILES};
-use crate::simd::{Ints, LANES, Lanes, Simd, first_lanes, set_bits, vectorised};
+use super::probes::{LIMIT, NORM, ProbeTable, Probes};
+use super::shortlist::{Offer, Shortlists};
+use super::sieve::Sieve;
+use crate::cell::{BoxRow, Level, Tiles};
+use crate::layout::{Frame, GROUP, LEAF, LEAF_TILES};
+use crate::simd::{
+    Floats, Ints, LANES, Lanes, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised,
+};
 
 /// Queries that passed one test, followed by room for a vector's worth of anything.
 #[derive(Default)]
@@ -30,6 +33,8 @@ pub(super) struct Scanner {
     /// Indices of the masks in `sieved` that are not empty.
     hits: Vec<i32>,
     found: Found,
+    /// How many words of the boxes are tested.
+    box_width: usize,
 }
 
 /// Points within reach: the squared distance between images, and `query << 16 | vector in the cell`.
@@ -44,29 +49,31 @@ impl Scanner {
     pub fn scan<S: Simd>(
         &mut self,
         simd: S,
+        frame: &Frame,
         tiles: &Tiles,
         probes: &mut Probes,
         shortlists: &mut Shortlists,
     ) {
         let count = probes.near.len();
         self.make_room(count);
-        let width = sieve_width(tiles, probes.ruler.limits(simd, shortlists.typical_reaches(&probes.near)));
-        vectorised!(simd, probes.finish(simd, width, tiles.width));
+        let reach = vectorised!(
+            simd,
+            probes.ruler.steps(simd, simd.splat(shortlists.typical_reach(&probes.near))).0[0]
+        );
+        self.box_width = tiles.width_leaving(0.2 * reach * reach);
+        vectorised!(simd, probes.finish(simd, Sieve::choose::<S>(frame, tiles, reach)));
 
         self.lists[0].queries[..count].copy_from_slice(&probes.near);
         self.lists[0].close(count);
         for set in 0..tiles.entries.len().div_ceil(GROUP * LANES) {
             let (boxes, present) = tiles.boxes(Level::Group, set);
-            let reached = vectorised!(
-                simd,
-                test_boxes(simd, &boxes[..width], probes, &self.lists[0], &mut self.reached[0])
-            );
-            let order = vectorised!(simd, nearest_first(simd, &boxes[..width], probes, reached & present));
-            for group in order {
+            let boxes = &boxes[..self.box_width];
+            let reached = test_boxes(simd, boxes, probes.table(), &self.lists[0], &mut self.reached[0]);
+            for group in vectorised!(simd, nearest_first(simd, boxes, probes, reached & present)) {
                 vectorised!(simd, {
                     let [in_cell, in_group, _] = &mut self.lists;
                     in_group.choose(simd, in_cell, &self.reached[0], group);
-                    self.scan_group(simd, tiles, set * LANES + group, width, probes, shortlists);
+                    self.scan_group(simd, tiles, set * LANES + group, probes, shortlists);
                 });
             }
         }
@@ -89,7 +96,6 @@ impl Scanner {
         simd: S,
         tiles: &Tiles,
         group: usize,
-        width: usize,
         probes: &mut Probes,
         shortlists: &mut Shortlists,
     ) {
@@ -97,31 +103,52 @@ impl Scanner {
         let (boxes, present) = tiles.boxes(Level::Leaf, group);
 
         let reached =
-            vectorised!(simd, test_boxes(simd, &boxes[..width], probes, in_group, &mut self.reached[1]));
-        for lane in set_bits(reached & present) {
-            let leaf = group * LANES + lane;
-            in_leaf.choose(simd, in_group, &self.reached[1], lane);
-            vectorised!(simd, sieve(simd, &tiles.leaf(leaf).1[..width], probes, in_leaf, &mut self.sieved));
+            test_boxes(simd, &boxes[..self.box_width], probes.table(), in_group, &mut self.reached[1]);
+        let mut leaves = set_bits(reached & present).map(|lane| group * LANES + lane).peekable();
+        let mut untightened = 0;
+        while let Some(leaf) = leaves.next() {
+            if let Some(&next) = leaves.peek() {
+                tiles.leaf(next).1[..probes.sieve.width]
+                    .as_flattened()
+                    .iter()
+                    .for_each(|line| simd.prefetch(line));
+            }
+            in_leaf.choose(simd, in_group, &self.reached[1], leaf % LANES);
+            let queries = in_leaf.fours().as_flattened();
+            probes.sieve.run(
+                simd,
+                tiles.leaf(leaf).1,
+                probes.sieve_table(),
+                queries,
+                self.sieved.as_flattened_mut(),
+            );
             let hits = list_hits(simd, &self.sieved, in_leaf.len * LEAF_TILES, &mut self.hits);
 
             for hits in hits.chunks(Found::FLUSH) {
-                vectorised!(simd, self.found.measure(simd, tiles, leaf, probes, &in_leaf.queries, hits));
+                vectorised!(simd, self.found.measure(simd, tiles, leaf, probes.table(), queries, hits));
                 if self.found.len >= Found::FLUSH {
-                    vectorised!(simd, self.found.flush(simd, tiles, probes, shortlists));
+                    untightened += self.found.flush(simd, tiles, probes, shortlists);
                 }
             }
+            // New limits pay for themselves once each query has found a few points.
+            if untightened > 4 * in_group.len {
+                vectorised!(simd, tighten(simd, probes, shortlists));
+                untightened = 0;
+            }
         }
-        if self.found.len > 0 {
-            vectorised!(simd, self.found.flush(simd, tiles, probes, shortlists));
+        if untightened + self.found.flush(simd, tiles, probes, shortlists) > 0 {
+            vectorised!(simd, tighten(simd, probes, shortlists));
         }
     }
 }
 
-/// How many words the sieve should read: enough that what the rest add to the squared distance
-/// between two of the cell's points is a small share of a typical limit.
-fn sieve_width(tiles: &Tiles, mut limits: Ints) -> usize {
-    let typical = *limits.0.select_nth_unstable(LANES / 2).1 as f32;
-    (1..tiles.width).find(|&width| tiles.tails[width] <= 0.1 * typical).unwrap_or(tiles.width)
+#[inline(always)]
+fn tighten<S: Simd>(simd: S, probes: &mut Probes, shortlists: &mut Shortlists) {
+    let mut start = 0;
+    while let Some((tile, lanes)) = shortlists.shrink_next_tile(start) {
+        probes.tighten(simd, tile, lanes, shortlists.reaches()[tile]);
+        start = tile + 1;
+    }
 }
 
 impl List {
@@ -151,41 +178,35 @@ impl List {
     }
 }
 
-/// The header and first `width` words of the probes of up to four queries.
-#[inline(always)]
-fn probes_of<'a>(probes: &'a Probes, queries: &[i32], width: usize) -> [(&'a [i32], &'a [i32]); 4] {
-    let mut chosen = [(&[][..], &[][..]); 4];
-    for (chosen, &query) in chosen.iter_mut().zip(queries) {
-        *chosen = probes.all()[query as usize * probes.stride..][..HEADER + width].split_at(HEADER);
-    }
-    chosen
-}
-
 /// Writes, for each query, a mask of the 16 boxes within its limit. Returns the union of the masks.
-#[inline(always)]
 fn test_boxes<S: Simd>(
     simd: S,
     boxes: &[BoxRow],
-    probes: &Probes,
+    probes: ProbeTable,
     list: &List,
     masks: &mut [[u16; LANES]],
 ) -> u16 {
-    let masks = &mut masks.as_flattened_mut()[..list.len.next_multiple_of(LANES)];
-    for (queries, masks) in list.fours().iter().zip(masks.as_chunks_mut::<4>().0) {
-        let probes = probes_of(probes, queries, boxes.len());
-        let mut sums = [simd.splat_int(0); 4];
-        for (at, &[low, high]) in boxes.iter().enumerate() {
-            for (sum, (_, words)) in sums.iter_mut().zip(probes) {
-                let gaps = simd.gap_pairs(simd.splat_int(words[at]), low, high);
-                *sum = simd.dot_pairs(*sum, gaps, gaps);
+    let (masks, lines) = (&mut masks.as_flattened_mut()[..list.len.next_multiple_of(LANES)], probes.lines);
+    vectorised!(
+        simd,
+        specialised!(lines in [1], {
+            for (queries, masks) in list.fours().iter().zip(masks.as_chunks_mut::<4>().0) {
+                let probes = ProbeTable { lines, ..probes }.get_up_to_four(queries, boxes.len());
+                let mut sums = [simd.splat_int(0); 4];
+                for (at, &[low, high]) in boxes.iter().enumerate() {
+                    for (sum, probe) in sums.iter_mut().zip(probes) {
+                        let gaps = simd.gap_pairs(simd.splat_int(probe.words[at]), low, high);
+                        *sum = simd.dot_pairs(*sum, gaps, gaps);
+                    }
+                }
+                for (index, mask) in masks.iter_mut().enumerate() {
+                    *mask = simd.at_most(sums[index], simd.splat_int(probes[index].header[LIMIT]));
+                }
             }
-        }
-        for (index, mask) in masks.iter_mut().enumerate() {
-            *mask = simd.at_most(sums[index], simd.splat_int(probes[index].0[LIMIT]));
-        }
-    }
-    masks[list.len..].fill(0);
-    masks.iter().fold(0, |union, mask| union | mask)
+            masks[list.len..].fill(0);
+            masks.iter().fold(0, |union, mask| union | mask)
+        })
+    )
 }
 
 /// The boxes in `mask`, by their distance from a few of the queries.
@@ -199,7 +220,7 @@ fn nearest_first<S: Simd>(
     let mut totals = simd.splat(0.0);
     for &query in probes.near.iter().step_by(probes.near.len() / 8 + 1) {
         let mut sums = simd.splat_int(0);
-        for (&word, &[low, high]) in probes_of(probes, &[query], boxes.len())[0].1.iter().zip(boxes) {
+        for (&word, &[low, high]) in probes.table().get(query, boxes.len()).words.iter().zip(boxes) {
             let gaps = simd.gap_pairs(simd.splat_int(word), low, high);
             sums = simd.dot_pairs(sums, gaps, gaps);
         }
@@ -211,39 +232,6 @@ fn nearest_first<S: Simd>(
     }
     order.sort_unstable();
     order.into_iter().take(mask.count_ones() as usize).map(|entry| entry as usize % LANES)
-}
-
-/// Writes, for each query and tile, a mask of the points within its limit on the given words alone.
-#[inline(always)]
-fn sieve<S: Simd>(simd: S, rows: &[LeafRow], probes: &Probes, list: &List, masks: &mut [[u16; LANES]]) {
-    let mut norms = [simd.splat_int(0); LEAF_TILES];
-    for row in rows {
-        for (norm, &words) in norms.iter_mut().zip(row) {
-            *norm = simd.dot_pairs(*norm, words, words);
-        }
-    }
-    for norm in &mut norms {
-        *norm = simd.quarter_ints(*norm);
-    }
-    let queries = list.queries[..list.len.next_multiple_of(S::QUERIES)].chunks_exact(S::QUERIES);
-    for (queries, masks) in queries.zip(masks.as_flattened_mut().chunks_exact_mut(S::QUERIES * LEAF_TILES)) {
-        let probes = probes_of(probes, queries, rows.len());
-        let mut sums = [norms; 4];
-        for (at, row) in rows.iter().enumerate() {
-            for index in 0..S::QUERIES {
-                let word = simd.splat_int(probes[index].1[at]);
-                for (sum, &words) in sums[index].iter_mut().zip(row) {
-                    *sum = simd.dot_pairs(*sum, word, words);
-                }
-            }
-        }
-        for index in 0..S::QUERIES {
-            let limit = simd.splat_int(probes[index].0[SIEVE_LIMIT]);
-            for (part, &sum) in sums[index].iter().enumerate() {
-                masks[index * LEAF_TILES + part] = simd.at_most(sum, limit);
-            }
-        }
-    }
 }
 
 /// The indices of those of the first `count` masks that are not empty.
@@ -271,51 +259,58 @@ impl Found {
         simd: S,
         tiles: &Tiles,
         leaf: usize,
-        probes: &Probes,
+        probes: ProbeTable,
         queries: &[i32],
         hits: &[i32],
     ) {
-        let ((norms, rows), mut len) = (tiles.leaf(leaf), self.len);
-        let (all_squared, all_tags) = (&mut self.squared[..], &mut self.tags[..]);
-        for &hit in hits {
+        let ((norms, rows), width, mut len) = (tiles.leaf(leaf), tiles.width, self.len);
+        let (all_squared, all_tags) = (&mut self.squared[..Self::CAPACITY], &mut self.tags[..Self::CAPACITY]);
+        specialised!(width in [TUNED_DIM / 2], for &hit in hits {
             let (query, part) = (queries[hit as usize / LEAF_TILES], hit as usize % LEAF_TILES);
-            let (header, words) = probes_of(probes, &[query], rows.len())[0];
-            let mut sums = [norms[part], simd.splat_int(header[NORM])];
-            let ((row_pairs, last_row), (word_pairs, last_word)) =
-                (rows.as_chunks::<2>(), words.as_chunks::<2>());
-            for (rows, words) in row_pairs.iter().zip(word_pairs) {
-                sums[0] = simd.dot_pairs(sums[0], rows[0][part], simd.splat_int(words[0]));
-                sums[1] = simd.dot_pairs(sums[1], rows[1][part], simd.splat_int(words[1]));
-            }
-            if let ([row], &[word]) = (last_row, last_word) {
-                sums[0] = simd.dot_pairs(sums[0], row[part], simd.splat_int(word));
+            let probe = ProbeTable { lines: ProbeTable::lines_for(width), ..probes }.get(query, width);
+            let mut sums = [norms[part], simd.splat_int(probe.header[NORM])];
+            for (row, &word) in rows[..width].iter().zip(probe.words) {
+                sums = [sums[1], simd.dot_pairs(sums[0], row[part], simd.splat_int(word))];
             }
             let squared = simd.add_ints(sums[0], sums[1]);
-            let within = simd.at_most(squared, simd.splat_int(header[LIMIT]));
+            let within = simd.at_most(squared, simd.splat_int(probe.header[LIMIT]));
             let first_tag = simd.splat_int(query << 16 | (leaf * LEAF + part * LANES) as i32);
             simd.compress(within, squared, &mut all_squared[len..]);
             simd.compress(within, simd.add_ints(first_tag, Ints::INDICES), &mut all_tags[len..]);
             len += within.count_ones() as usize;
-        }
+        });
         self.len = len;
     }
 
-    /// Hands the points to the shortlists, and gives the probes their new limits.
-    #[inline(always)]
-    fn flush<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &mut Probes, shortlists: &mut Shortlists) {
-        let tags = &self.tags[..self.len];
-        for (tags, &squared) in tags.chunks(LANES).zip(self.squared.as_chunks().0) {
-            let [lower, upper] = probes.ruler.bounds(simd, simd.to_floats(Lanes(squared)));
-            let mut reaches = upper;
-            for (lane, &tag) in tags.iter().enumerate() {
-                let entry = tiles.entries[tag as usize & 0xFFFF];
-                reaches.0[lane] =
-                    shortlists.offer(simd, tag as usize >> 16, entry, lower.0[lane], upper.0[lane]);
+    /// Hands the points to the shortlists, and returns how many there were.
+    fn flush<S: Simd>(
+        &mut self,
+        simd: S,
+        tiles: &Tiles,
+        probes: &Probes,
+        shortlists: &mut Shortlists,
+    ) -> usize {
+        let (len, mut bounds) =
+            (std::mem::take(&mut self.len), [[Floats::default(); Self::FLUSH / LANES]; 2]);
+        vectorised!(
+            simd,
+            for (tags, squared) in self.tags[..len].chunks(Self::FLUSH).zip(self.squared.chunks(Self::FLUSH))
+            {
+                for (index, &squared) in
+                    squared.as_chunks().0.iter().take(tags.len().div_ceil(LANES)).enumerate()
+                {
+                    [bounds[0][index], bounds[1][index]] =
+                        probes.ruler.bounds(simd, simd.to_floats(Lanes(squared)));
+                }
+                let [lowers, uppers] = bounds.each_ref().map(|bounds| bytemuck::cast_slice::<_, f32>(bounds));
+                let offers = tags.iter().zip(lowers).zip(uppers).map(|((&tag, &lower), &upper)| Offer {
+                    query: tag as u32 as usize >> 16,
+                    entry: tiles.entries[tag as usize & 0xFFFF],
+                    bounds: [lower, upper],
+                });
+                shortlists.offer(simd, offers);
             }
-            for (&tag, limit) in tags.iter().zip(probes.ruler.limits(simd, reaches).0) {
-                probes.set_limit(tag as usize >> 16, limit);
-            }
-        }
-        self.len = 0;
+        );
+        len
     }
 }

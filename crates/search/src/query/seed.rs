@@ -22,7 +22,8 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
     if keep > KEEP_MAX || tiles.entries.len() < LEAF {
         return;
     }
-    probes.aim(simd, &home.frame, queries, 0.0, shortlists.reaches());
+    queries.fit_hulls(0..shortlists.reaches().len(), shortlists.reaches());
+    probes.aim(simd, &home.frame, queries, shortlists.reaches());
     debug_assert_eq!(probes.near.len(), entries.len());
     let mut smallest = [Floats::default(); KEEP_MAX];
     for (tile, words) in probes.tile_words(tiles.width) {
@@ -42,7 +43,7 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
                 }
             }
         }
-        shortlists.seed(simd, tile, probes.ruler.bounds(simd, smallest[keep - 1])[1]);
+        shortlists.seed(tile, probes.ruler.bounds(simd, smallest[keep - 1])[1]);
     }
 }
 

@@ -11,7 +11,7 @@ use std::mem::transmute;
 use super::{Floats, Ints, LANES, Simd, first_lanes};
 
 #[derive(Clone, Copy)]
-pub struct Avx512(());
+pub(crate) struct Avx512(());
 
 impl Avx512 {
     pub fn detect() -> Option<Self> {
@@ -47,6 +47,7 @@ macro_rules! methods {
 
 impl Simd for Avx512 {
     const QUERIES: usize = 4;
+    const MULTIPLIES_BYTES: bool = true;
 
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
@@ -64,10 +65,6 @@ impl Simd for Avx512 {
         sub(a: Floats, b: Floats) -> Floats = _mm512_sub_ps(a, b);
         mul(a: Floats, b: Floats) -> Floats = _mm512_mul_ps(a, b);
         mul_add(a: Floats, b: Floats, c: Floats) -> Floats = _mm512_fmadd_ps(a, b, c);
-        fused(a: Floats, b: Floats, c: Floats) -> Floats = _mm512_fmadd_ps(a, b, c);
-        div(a: Floats, b: Floats) -> Floats = _mm512_div_ps(a, b);
-        if_above(a: Floats, b: Floats, yes: Floats, no: Floats) -> Floats =
-            _mm512_mask_blend_ps(_mm512_cmp_ps_mask::<_CMP_GT_OQ>(a, b), no, yes);
         min(a: Floats, b: Floats) -> Floats = _mm512_min_ps(a, b);
         max(a: Floats, b: Floats) -> Floats = _mm512_max_ps(a, b);
         root(a: Floats) -> Floats = _mm512_sqrt_ps(a);
@@ -79,12 +76,17 @@ impl Simd for Avx512 {
         splat_int(value: i32) -> Ints = _mm512_set1_epi32(value);
         add_ints(a: Ints, b: Ints) -> Ints = _mm512_add_epi32(a, b);
         sub_ints(a: Ints, b: Ints) -> Ints = _mm512_sub_epi32(a, b);
-        quarter_ints(a: Ints) -> Ints = _mm512_srai_epi32::<2>(a);
+        halve_ints(a: Ints) -> Ints = _mm512_srai_epi32::<1>(a);
         at_most(a: Ints, b: Ints) -> u16 = _mm512_cmple_epi32_mask(a, b);
         make_pairs(low: Ints, high: Ints) -> Ints =
             _mm512_mask_blend_epi16(0xAAAA_AAAA, low, _mm512_slli_epi32::<16>(high));
         // The saturating form, because LLVM splits the plain one into a multiply and an add.
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm512_dpwssds_epi32(sums, a, b);
+        dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints = _mm512_dpbusd_epi32(sums, unsigned, signed);
+        coarsen_pairs(a: Ints, factor: i16) -> Ints = {
+            let scaled = _mm512_mulhrs_epi16(a, _mm512_set1_epi16(factor));
+            _mm512_min_epi16(_mm512_max_epi16(scaled, _mm512_set1_epi16(-127)), _mm512_set1_epi16(127))
+        };
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));
     }

@@ -19,19 +19,19 @@ mod tests;
 
 use std::array::from_fn;
 
-pub use kernel::Choice;
 pub use kernel::Kernel;
-
-pub use crate::{vectorised, with_simd};
+pub(crate) use kernel::{Choice, specialised, vectorised, with_simd};
 
 use crate::squared_distance;
 
-pub const LANES: usize = 16;
+pub(crate) const LANES: usize = 16;
+/// The dimension for which hot loops are compiled a second time.
+pub(crate) const TUNED_DIM: usize = 24;
 
 /// One vector, which is also one cache line.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 #[repr(C, align(64))]
-pub struct Lanes<T>(pub [T; LANES]);
+pub(crate) struct Lanes<T>(pub [T; LANES]);
 
 // SAFETY: 16 plain values of 4 bytes fill the 64 bytes exactly, so there is no padding.
 #[allow(unsafe_code)]
@@ -42,9 +42,9 @@ const _: () = {
     unsafe impl bytemuck::Pod for Ints {}
 };
 
-pub type Floats = Lanes<f32>;
+pub(crate) type Floats = Lanes<f32>;
 /// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
-pub type Ints = Lanes<i32>;
+pub(crate) type Ints = Lanes<i32>;
 
 #[inline(always)]
 pub(crate) fn pair(low: i32, high: i32) -> i32 {
@@ -58,13 +58,13 @@ pub(crate) fn halves(word: i32) -> [i32; 2] {
 
 /// A mask of the lowest `count` lanes, or of all.
 #[inline(always)]
-pub fn first_lanes(count: usize) -> u16 {
+pub(crate) fn first_lanes(count: usize) -> u16 {
     ((1u32 << count.min(LANES)) - 1) as u16
 }
 
 /// The indices of a mask's set bits, lowest first.
 #[inline(always)]
-pub fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
+pub(crate) fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
     let mut mask = mask.into();
     std::iter::from_fn(move || {
         let bit = (mask != 0).then(|| mask.trailing_zeros() as usize);
@@ -78,15 +78,25 @@ fn zip<T: Copy, U>(a: Lanes<T>, b: Lanes<T>, operation: impl Fn(T, T) -> U) -> L
     Lanes(from_fn(|lane| operation(a.0[lane], b.0[lane])))
 }
 
+/// Applies a simple operation, which the compiler vectorises, to each `i16`.
+#[inline(always)]
+pub(crate) fn each_half(a: Ints, b: Ints, operation: impl Fn(i16, i16) -> i16) -> Ints {
+    let (mut a, b): ([i16; 2 * LANES], [i16; 2 * LANES]) = (bytemuck::cast(a.0), bytemuck::cast(b.0));
+    a.iter_mut().zip(b).for_each(|(a, b)| *a = operation(*a, b));
+    Lanes(bytemuck::cast(a))
+}
+
 #[inline(always)]
 fn mask_of(lanes: Lanes<bool>) -> u16 {
     lanes.0.iter().enumerate().fold(0, |mask, (lane, &set)| mask | u16::from(set) << lane)
 }
 
 /// An instruction set. Holding a value proves that the processor has it.
-pub trait Simd: Copy + Send + Sync {
+pub(crate) trait Simd: Copy + Send + Sync {
     /// How many queries, at four vectors of sums each, fit the registers together: 1, 2 or 4.
     const QUERIES: usize = 1;
+    /// Whether [`Simd::dot_bytes`] is as fast as [`Simd::dot_pairs`].
+    const MULTIPLIES_BYTES: bool = false;
 
     /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
     #[inline(always)]
@@ -128,23 +138,6 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn mul_add(self, a: Floats, b: Floats, c: Floats) -> Floats {
         self.add(self.mul(a, b), c)
-    }
-
-    /// `a * b + c`, rounded once, even where that is slow.
-    #[inline(always)]
-    fn fused(self, a: Floats, b: Floats, c: Floats) -> Floats {
-        Lanes(from_fn(|lane| a.0[lane].mul_add(b.0[lane], c.0[lane])))
-    }
-
-    #[inline(always)]
-    fn div(self, a: Floats, b: Floats) -> Floats {
-        zip(a, b, |a, b| a / b)
-    }
-
-    /// `yes` in the lanes where `a > b`, and `no` in the others.
-    #[inline(always)]
-    fn if_above(self, a: Floats, b: Floats, yes: Floats, no: Floats) -> Floats {
-        Lanes(from_fn(|lane| if a.0[lane] > b.0[lane] { yes.0[lane] } else { no.0[lane] }))
     }
 
     /// `b` if either is NaN.
@@ -216,9 +209,10 @@ pub trait Simd: Copy + Send + Sync {
         zip(a, b, i32::wrapping_sub)
     }
 
+    /// Rounds down.
     #[inline(always)]
-    fn quarter_ints(self, a: Ints) -> Ints {
-        Lanes(from_fn(|lane| a.0[lane] >> 2))
+    fn halve_ints(self, a: Ints) -> Ints {
+        Lanes(from_fn(|lane| a.0[lane] >> 1))
     }
 
     #[inline(always)]
@@ -256,6 +250,25 @@ pub trait Simd: Copy + Send + Sync {
         self.add_ints(sums, products)
     }
 
+    /// `sums` plus the dot product of each lane's four unsigned bytes with its four signed ones.
+    #[inline(always)]
+    fn dot_bytes(self, sums: Ints, unsigned: Ints, signed: Ints) -> Ints {
+        let products = zip(unsigned, signed, |a, b| {
+            a.to_le_bytes()
+                .into_iter()
+                .zip(b.to_le_bytes())
+                .map(|(a, b)| i32::from(a) * i32::from(b as i8))
+                .sum()
+        });
+        self.add_ints(sums, products)
+    }
+
+    /// Each half times `factor / 2¹⁵`, rounded to the nearest and clamped to ±127. `factor` is positive.
+    #[inline(always)]
+    fn coarsen_pairs(self, a: Ints, factor: i16) -> Ints {
+        each_half(a, a, |a, _| ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15).clamp(-127, 127) as i16)
+    }
+
     /// How far each half of `a` lies beyond the interval from `low` to `high`, with its sign.
     #[inline(always)]
     fn gap_pairs(self, a: Ints, low: Ints, high: Ints) -> Ints {
@@ -274,7 +287,7 @@ pub trait Simd: Copy + Send + Sync {
 
 /// Plain Rust, vectorised as far as the compiler manages.
 #[derive(Clone, Copy)]
-pub struct Portable;
+pub(crate) struct Portable;
 
 impl Simd for Portable {}
 
@@ -298,7 +311,13 @@ impl Floats {
 /// Rows `rows` of a row-major matrix as a *tile*: one vector for each coordinate, a row in each lane.
 /// If there are fewer than 16 rows, the last fills the spare lanes.
 #[inline(always)]
-pub fn gather_tile<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
+pub(crate) fn gather_tile<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
+    let dim = tile.len();
+    specialised!(dim in [TUNED_DIM], gather_columns(simd, coords, rows, &mut tile[..dim]))
+}
+
+#[inline(always)]
+fn gather_columns<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
     let dim = tile.len();
     for (block, columns) in tile.chunks_mut(LANES).enumerate() {
         let mut loaded = [Floats::default(); LANES];
