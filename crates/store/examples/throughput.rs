@@ -11,6 +11,7 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_store::Durability::Scratch;
+use kestrel_store::Peer;
 use rig::{Disk, GO, Node, batch, blob, client, name};
 
 #[global_allocator]
@@ -22,8 +23,8 @@ const PEERS: usize = 1000;
 const SECTION_BYTES: usize = 20_000;
 
 fn main() {
-    large_files();
     many_peers();
+    large_files();
 }
 
 /// Wall and CPU seconds of the given number of calls.
@@ -63,23 +64,29 @@ fn large_files() {
 /// One node's share of an all-to-all among a thousand: it asks each peer once, and answers as often.
 fn many_peers() {
     const KEYS: u32 = 4;
-    let nodes: Vec<_> = (0..PEERS).map(|number| Node::start(&format!("n{number}"))).collect();
+    let (node, client) = (Node::start("a"), client());
     let sections: Vec<_> = (0..KEYS).map(|key| (key, batch(0..SECTION_BYTES as u64 / 8))).collect();
-    nodes.iter().for_each(|node| drop(node.disk.folder.write_sections(&name("points"), &sections)));
-    let requests: Vec<_> = nodes.iter().map(|node| (node.peer.clone(), vec![name("points")])).collect();
-    let carried =
-        || nodes.iter().map(|node| node.counter("bytes_sent") + node.counter("bytes_received")).sum::<u64>();
-    let client = client();
+    node.disk.folder.write_sections(&name("points"), &sections).unwrap();
+    // Each spelling of the port gets a connection of its own.
+    let spelling = |zeros| format!("127.0.0.1:{}{}", "0".repeat(zeros), node.server.port());
+    let request = |zeros| (Peer { address: spelling(zeros), ..node.peer.clone() }, vec![name("points")]);
+    let requests: Vec<_> = (0..PEERS).map(request).collect();
+    let carried = || node.counter("bytes_sent") + node.counter("bytes_received");
     for key in 0..KEYS {
         let (before, mut counted) = (carried(), 0);
         let (wall, cpu) = time(1, |_| {
             let found = client.get_sections(&requests, key, &GO).unwrap();
             counted = found.into_iter().flatten().map(|file| file.unwrap().bytes).sum();
         });
-        let (state, overhead) =
-            (if key == 0 { "new" } else { "open" }, (carried() - before) as f64 / counted as f64);
+        let (overhead, state) =
+            ((carried() - before) as f64 / counted as f64, ["new", "open"][key.min(1) as usize]);
         println!(
             "20 kB from {PEERS} peers, {state:<4} {wall:5.2} s    {cpu:5.2} CPU s, wire / counted {overhead:.3}"
         );
     }
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    status
+        .lines()
+        .filter(|line| line.starts_with("VmRSS") || line.starts_with("Threads"))
+        .for_each(|line| println!("{line}"));
 }

@@ -18,6 +18,7 @@ impl Background {
         // the connection that fails will say so.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        prefer_cheap_handshakes();
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = Builder::new_multi_thread()
             .thread_name(name)
@@ -32,6 +33,15 @@ impl Background {
     pub fn get(&self) -> &Runtime {
         self.0.as_ref().expect("taken only by drop")
     }
+}
+
+/// The default key exchange, P-384, costs a node with a thousand peers two seconds more than X25519.
+#[expect(deprecated, reason = "tonic's `tls-ring` uses this provider too")]
+fn prefer_cheap_handshakes() {
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.kx_groups.retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    // A provider that is there already works as well, only more slowly.
+    let _ = provider.install_default();
 }
 
 impl Drop for Background {
