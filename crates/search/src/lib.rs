@@ -20,7 +20,7 @@ mod layout;
 mod lists;
 mod points;
 mod query;
-mod simd;
+pub mod simd;
 
 pub use index::{Cancelled, Index};
 pub use lists::Lists;

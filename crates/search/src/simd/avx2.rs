@@ -11,7 +11,7 @@ use std::mem::transmute;
 use super::{Floats, Ints, LANES, Simd};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Avx2(());
+pub struct Avx2(());
 
 #[target_feature(enable = "avx2,fma,bmi1,bmi2,popcnt")]
 #[inline(never)]
@@ -64,6 +64,10 @@ impl Simd for Avx2 {
         sub(a: Floats, b: Floats) -> Floats = _mm256_sub_ps(a, b);
         mul(a: Floats, b: Floats) -> Floats = _mm256_mul_ps(a, b);
         mul_add(a: Floats, b: Floats, c: Floats) -> Floats = _mm256_fmadd_ps(a, b, c);
+        fused(a: Floats, b: Floats, c: Floats) -> Floats = _mm256_fmadd_ps(a, b, c);
+        div(a: Floats, b: Floats) -> Floats = _mm256_div_ps(a, b);
+        if_above(a: Floats, b: Floats, yes: Floats, no: Floats) -> Floats =
+            _mm256_blendv_ps(no, yes, _mm256_cmp_ps::<_CMP_GT_OQ>(a, b));
         min(a: Floats, b: Floats) -> Floats = _mm256_min_ps(a, b);
         max(a: Floats, b: Floats) -> Floats = _mm256_max_ps(a, b);
         root(a: Floats) -> Floats = _mm256_sqrt_ps(a);

@@ -11,7 +11,7 @@ use std::mem::transmute;
 use super::{Floats, Ints, LANES, Simd, first_lanes};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Avx512(());
+pub struct Avx512(());
 
 impl Avx512 {
     pub fn detect() -> Option<Self> {
@@ -65,6 +65,10 @@ impl Simd for Avx512 {
         sub(a: Floats, b: Floats) -> Floats = _mm512_sub_ps(a, b);
         mul(a: Floats, b: Floats) -> Floats = _mm512_mul_ps(a, b);
         mul_add(a: Floats, b: Floats, c: Floats) -> Floats = _mm512_fmadd_ps(a, b, c);
+        fused(a: Floats, b: Floats, c: Floats) -> Floats = _mm512_fmadd_ps(a, b, c);
+        div(a: Floats, b: Floats) -> Floats = _mm512_div_ps(a, b);
+        if_above(a: Floats, b: Floats, yes: Floats, no: Floats) -> Floats =
+            _mm512_mask_blend_ps(_mm512_cmp_ps_mask::<_CMP_GT_OQ>(a, b), no, yes);
         min(a: Floats, b: Floats) -> Floats = _mm512_min_ps(a, b);
         max(a: Floats, b: Floats) -> Floats = _mm512_max_ps(a, b);
         root(a: Floats) -> Floats = _mm512_sqrt_ps(a);

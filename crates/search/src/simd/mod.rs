@@ -19,19 +19,20 @@ mod tests;
 
 use std::array::from_fn;
 
-pub use kernel::Kernel;
-pub(crate) use kernel::{Choice, specialised, vectorised, with_simd};
+pub(crate) use kernel::specialised;
+pub use kernel::{Choice, Kernel};
 
 use crate::squared_distance;
+pub use crate::{vectorised, with_simd};
 
-pub(crate) const LANES: usize = 16;
+pub const LANES: usize = 16;
 /// The dimension for which hot loops are compiled a second time.
 pub(crate) const TUNED_DIM: usize = 24;
 
 /// One vector, which is also one cache line.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 #[repr(C, align(64))]
-pub(crate) struct Lanes<T>(pub [T; LANES]);
+pub struct Lanes<T>(pub [T; LANES]);
 
 // SAFETY: 16 plain values of 4 bytes fill the 64 bytes exactly, so there is no padding.
 #[allow(unsafe_code)]
@@ -42,9 +43,9 @@ const _: () = {
     unsafe impl bytemuck::Pod for Ints {}
 };
 
-pub(crate) type Floats = Lanes<f32>;
+pub type Floats = Lanes<f32>;
 /// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
-pub(crate) type Ints = Lanes<i32>;
+pub type Ints = Lanes<i32>;
 
 #[inline(always)]
 pub(crate) fn pair(low: i32, high: i32) -> i32 {
@@ -58,13 +59,13 @@ pub(crate) fn halves(word: i32) -> [i32; 2] {
 
 /// A mask of the lowest `count` lanes, or of all.
 #[inline(always)]
-pub(crate) fn first_lanes(count: usize) -> u16 {
+pub fn first_lanes(count: usize) -> u16 {
     ((1u32 << count.min(LANES)) - 1) as u16
 }
 
 /// The indices of a mask's set bits, lowest first.
 #[inline(always)]
-pub(crate) fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
+pub fn set_bits(mask: impl Into<u64>) -> impl Iterator<Item = usize> {
     let mut mask = mask.into();
     std::iter::from_fn(move || {
         let bit = (mask != 0).then(|| mask.trailing_zeros() as usize);
@@ -92,7 +93,7 @@ fn mask_of(lanes: Lanes<bool>) -> u16 {
 }
 
 /// An instruction set. Holding a value proves that the processor has it.
-pub(crate) trait Simd: Copy + Send + Sync {
+pub trait Simd: Copy + Send + Sync {
     /// How many queries, at four vectors of sums each, fit the registers together: 1, 2 or 4.
     const QUERIES: usize = 1;
     /// Whether [`Simd::dot_bytes`] is as fast as [`Simd::dot_pairs`].
@@ -138,6 +139,23 @@ pub(crate) trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn mul_add(self, a: Floats, b: Floats, c: Floats) -> Floats {
         self.add(self.mul(a, b), c)
+    }
+
+    /// `a * b + c`, rounded once, even where that is slow.
+    #[inline(always)]
+    fn fused(self, a: Floats, b: Floats, c: Floats) -> Floats {
+        Lanes(from_fn(|lane| a.0[lane].mul_add(b.0[lane], c.0[lane])))
+    }
+
+    #[inline(always)]
+    fn div(self, a: Floats, b: Floats) -> Floats {
+        zip(a, b, |a, b| a / b)
+    }
+
+    /// `yes` in the lanes where `a > b`, and `no` in the others.
+    #[inline(always)]
+    fn if_above(self, a: Floats, b: Floats, yes: Floats, no: Floats) -> Floats {
+        Lanes(from_fn(|lane| if a.0[lane] > b.0[lane] { yes.0[lane] } else { no.0[lane] }))
     }
 
     /// `b` if either is NaN.
@@ -287,7 +305,7 @@ pub(crate) trait Simd: Copy + Send + Sync {
 
 /// Plain Rust, vectorised as far as the compiler manages.
 #[derive(Clone, Copy)]
-pub(crate) struct Portable;
+pub struct Portable;
 
 impl Simd for Portable {}
 
@@ -311,7 +329,7 @@ impl Floats {
 /// Rows `rows` of a row-major matrix as a *tile*: one vector for each coordinate, a row in each lane.
 /// If there are fewer than 16 rows, the last fills the spare lanes.
 #[inline(always)]
-pub(crate) fn gather_tile<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
+pub fn gather_tile<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Floats]) {
     let dim = tile.len();
     specialised!(dim in [TUNED_DIM], gather_columns(simd, coords, rows, &mut tile[..dim]))
 }

@@ -14,7 +14,7 @@ use std::mem::transmute;
 use super::{Floats, Ints, LANES, Simd};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Neon;
+pub struct Neon;
 
 /// Applies one expression to each quarter of the named vectors.
 macro_rules! quarters {

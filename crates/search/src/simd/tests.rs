@@ -12,6 +12,7 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let mut compressed = [0; LANES];
     simd.compress(mask, x, &mut compressed);
     let words = simd.make_pairs(x, y);
+    let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
     let of_floats = [
         [simd.add(a, b), simd.sub(a, b), simd.mul(a, b), simd.min(a, b), simd.max(a, b)],
         [simd.root(a), simd.shift_in(a, b), simd.load(&a.0[..count]), simd.to_floats(x), simd.splat(a.0[0])],
@@ -30,7 +31,7 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
     let compressed = &compressed[..mask.count_ones() as usize];
-    format!("{:?}", (of_floats, of_ints, masks, distances, compressed, simd.transpose(floats)))
+    format!("{:?}", (of_floats, for_plans, of_ints, masks, distances, compressed, simd.transpose(floats)))
 }
 
 proptest! {
