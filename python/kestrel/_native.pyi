@@ -47,7 +47,8 @@ class StoreFolder:
 class StoreClient:
     """Calls to nodes, over one lazy connection to each."""
 
-    def __init__(self, *, cluster: str, token: str, ca_pem: str) -> None: ...
+    def __init__(self, *, cluster: str, token: str, ca_pem: str, slack: int = 1) -> None:
+        """``slack`` stretches every time limit, for machines that run more nodes than they have cores."""
     def impatient(self, *, silence: float = 4.0, timeout: float | None = None) -> StoreClient:
         """The same connections, giving up on a peer after that much silence, or that long in all."""
     def put(self, peer: _Peer, name: str, data: bytes) -> StoredFile: ...

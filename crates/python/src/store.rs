@@ -91,9 +91,11 @@ pub struct StoreClient(pub Client);
 #[pymethods]
 impl StoreClient {
     #[new]
-    #[pyo3(signature = (*, cluster, token, ca_pem))]
-    fn new(cluster: String, token: String, ca_pem: String) -> PyResult<Self> {
-        Client::new(Credentials { cluster, token, ca_pem }).map(Self).map_err(raise)
+    #[pyo3(signature = (*, cluster, token, ca_pem, slack=1))]
+    fn new(cluster: String, token: String, ca_pem: String, slack: u32) -> PyResult<Self> {
+        Client::new(Credentials { cluster, token, ca_pem })
+            .map(|client| Self(client.with_slack(slack)))
+            .map_err(raise)
     }
 
     #[pyo3(signature = (*, silence=4.0, timeout=None))]

@@ -51,6 +51,7 @@ struct Shared {
     root: PathBuf,
     indexes: IndexCache,
     syncer: OnceLock<Syncer>,
+    anchored: OnceLock<()>,
     quarantined: AtomicU64,
 }
 
@@ -58,13 +59,9 @@ impl Folder {
     /// Creates the folder if need be, and clears away what crashed writers left in it.
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
         let root = std::path::absolute(root)?;
-        let new_levels = root.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(&root).map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
-        for parent in root.ancestors().skip(1).take(new_levels) {
-            File::open(parent)?.sync_all()?;
-        }
-        let (indexes, syncer, quarantined) = Default::default();
-        let folder = Self(Arc::new(Shared { root, indexes, syncer, quarantined }));
+        let (indexes, syncer, anchored, quarantined) = Default::default();
+        let folder = Self(Arc::new(Shared { root, indexes, syncer, anchored, quarantined }));
         folder.sweep();
         Ok(folder)
     }
@@ -173,6 +170,21 @@ impl Folder {
 
     pub(crate) fn syncer(&self) -> &Syncer {
         self.0.syncer.get_or_init(Syncer::spawn)
+    }
+
+    /// Syncs, once, the directories above this one: whoever made them may not have.
+    pub(crate) fn anchor(&self) -> Result<()> {
+        if self.0.anchored.get().is_none() {
+            let device = fs::metadata(self.root())?.dev();
+            // One that this user may not open is not one that it made.
+            for above in self.root().ancestors().skip(1).filter_map(|path| File::open(path).ok()) {
+                if above.metadata()?.dev() == device {
+                    above.sync_all()?;
+                }
+            }
+            self.0.anchored.get_or_init(|| ());
+        }
+        Ok(())
     }
 
     pub(crate) fn quarantined(&self) -> u64 {

@@ -30,6 +30,7 @@ use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Written};
 
 /// Short, because another mirror will do as well.
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the tasks do: `kestrel_rounds::run`, outside this crate's tests.
 pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<Facts>;
@@ -142,7 +143,7 @@ impl Attempt<'_> {
         let name = Name::new(&protocol::receipt_path(&self.assignment.folder, receipt.attempt))?;
         let json = Bytes::from(serde_json::to_vec(receipt).expect("a receipt is plain data"));
         if let Some(mirror) = self.mirrors().into_iter().next() {
-            let client = self.worker.client.impatient(MIRROR_SILENCE, Some(5 * MIRROR_SILENCE));
+            let client = self.worker.client.impatient(MIRROR_SILENCE, Some(MIRROR_TIMEOUT));
             let (name, json) = (name.clone(), json.clone());
             thread::Builder::new().spawn(move || {
                 client.put_blob(&mirror, &name, &json, Durability::Scratch, &AtomicBool::new(false))

@@ -2,13 +2,17 @@
 //! failing task dropped half-written would otherwise take the name from the whole one.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use arrow_array::RecordBatch;
 use kestrel_store::{BlobWriter, Durability, ErrorKind, Name, Sealed, failpoint};
 use kestrel_task::{FileId, Kind, Result, TaskError};
 
-use super::{Attempt, MIRROR_SILENCE};
+use super::{Attempt, MIRROR_SILENCE, MIRROR_TIMEOUT};
 use crate::protocol::{Written, is_mail};
+
+/// A mirror with a failing disk still answers pings, and would slow every task that chose it.
+const MIRROR_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Outputs {
@@ -60,14 +64,15 @@ impl Attempt<'_> {
         }
         for file in written.iter_mut().filter(|file| file.kind.is_durable()) {
             failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
-            file.mirror = self.mirror(&self.output_name(file.kind)?)?;
+            file.mirror = self.mirror(&self.output_name(file.kind)?, file.bytes)?;
         }
         Ok(())
     }
 
     /// The first of the mirrors to take a copy, if any does.
-    fn mirror(&self, name: &Name) -> Result<Option<String>> {
-        let client = self.worker.client.impatient(MIRROR_SILENCE, None);
+    fn mirror(&self, name: &Name, bytes: u64) -> Result<Option<String>> {
+        let timeout = MIRROR_TIMEOUT + Duration::from_secs(bytes / MIRROR_BYTES_PER_SECOND_MIN);
+        let client = self.worker.client.impatient(MIRROR_SILENCE, Some(timeout));
         for peer in self.mirrors() {
             match client.put_file(&peer, &self.worker.folder, name, Durability::Soon, self.stop) {
                 Ok(_) => return Ok(Some(peer.node)),

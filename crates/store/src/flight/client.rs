@@ -35,6 +35,7 @@ pub type Stop<'a> = &'a AtomicBool;
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
+    slack: u32,
     silence: Duration,
     timeout: Option<Duration>,
 }
@@ -51,12 +52,18 @@ impl Client {
         let (connections, last_failures) = Default::default();
         let runtime = Background::start("store-client", 2)?;
         let pool = Arc::new(Pool { credentials, connections, last_failures, runtime });
-        Ok(Self { pool, silence: SILENCE_DEFAULT, timeout: None })
+        Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None })
     }
 
     /// The same connections, giving up on a peer after `silence`, or after `timeout` even if it lives.
     pub fn impatient(&self, silence: Duration, timeout: Option<Duration>) -> Self {
-        Self { pool: Arc::clone(&self.pool), silence, timeout }
+        Self { silence, timeout, ..self.clone() }
+    }
+
+    /// Stretches every limit of this client, and of those made from it, `slack` times: for machines
+    /// that run more nodes than they have cores.
+    pub fn with_slack(self, slack: u32) -> Self {
+        Self { slack: slack.max(1), ..self }
     }
 
     /// Whether `peer` has just failed to answer, and had better be tried last.
@@ -243,10 +250,12 @@ impl Client {
         F: Future<Output = Result<T>>,
     {
         let mut may_retry = true;
+        let [silence, timeout] = [self.silence, self.timeout.unwrap_or(Duration::MAX)]
+            .map(|limit| limit.saturating_mul(self.slack));
         loop {
             let connection = self.pool.connection(peer).map_err(|error| blame(peer, error))?;
             let was_open = connection.bytes_received() > 0;
-            let overdue = tokio::time::sleep(self.timeout.unwrap_or(Duration::MAX));
+            let overdue = tokio::time::sleep(timeout);
             let error = tokio::select! {
                 biased;
                 answer = request(connection.clone()) => match answer {
@@ -256,9 +265,9 @@ impl Client {
                         return answer.map_err(|error| blame(peer, error));
                     }
                 },
-                () = connection.silence(self.silence) => {
+                () = connection.silence(silence) => {
                     may_retry = false;
-                    ErrorKind::Unreachable.because(format_args!("silent for {:.1?}", self.silence))
+                    ErrorKind::Unreachable.because(format_args!("silent for {silence:.1?}"))
                 }
                 () = overdue => return Err(blame(peer, ErrorKind::Unreachable.because("no answer in time"))),
             };

@@ -1,5 +1,7 @@
 //! The client's side of `DoGet`.
 
+use std::time::Duration;
+
 use arrow_flight::{FlightData, Ticket};
 use bytes::Bytes;
 use tonic::Streaming;
@@ -13,6 +15,9 @@ use crate::{Checksum, ErrorKind, Folder, Name, Result, Sealed, Sections};
 
 /// A peer's word for a blob's length reserves no more than this.
 const RESERVED_BYTES_MAX: u64 = 1 << 30;
+
+/// A peer whose disk hangs still answers pings. After this long without a batch, another copy is tried.
+const STALL: Duration = Duration::from_secs(60);
 
 /// The outer error ends the whole stream; the inner, one file.
 type FileResult<T> = Result<Result<T>>;
@@ -61,7 +66,9 @@ impl Download {
     }
 
     async fn message(&mut self) -> Result<FlightData> {
-        self.0.message().await?.ok_or_else(|| ErrorKind::Unreachable.because("the stream ends early"))
+        let message = tokio::time::timeout(STALL, self.0.message()).await;
+        let message = message.map_err(|_| ErrorKind::Unreachable.because("it answers, but sends no data"))?;
+        message?.ok_or_else(|| ErrorKind::Unreachable.because("the stream ends early"))
     }
 
     /// Reads to the end: a stream dropped before then is reset, and servers limit resets.
