@@ -6,6 +6,7 @@ import importlib
 _HOMES = {
     "Client": "kestrel._client",
     "JobResult": "kestrel.data.results",
+    "KNeighborsTransformer": "kestrel._transformer",
     "Neighbors": "kestrel._knn",
     "__version__": "kestrel._native",
     "connect": "kestrel._client",

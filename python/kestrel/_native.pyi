@@ -105,4 +105,5 @@ class Worker:
 
 def failpoint(name: str) -> None:
     """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
+
 def attach_scores(rows: bytes, scores: bytes) -> bytes: ...

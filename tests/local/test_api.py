@@ -7,7 +7,7 @@ import numpy as np
 import polars
 import pyarrow as pa
 import pytest
-from kestrel import _knn, brute_force, inputs, local
+from kestrel import _knn, _transformer, brute_force, inputs, local
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
 
@@ -99,6 +99,7 @@ def test_an_observer_that_raises_stops_the_job(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
-def test_the_documented_examples_run():
-    failed, attempted = doctest.testmod(_knn)
+@pytest.mark.parametrize("module", [_knn, _transformer])
+def test_the_documented_examples_run(module):
+    failed, attempted = doctest.testmod(module)
     assert attempted and not failed

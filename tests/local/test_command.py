@@ -121,7 +121,7 @@ def test_a_failed_write_is_one_line(data, tmp_path):
 
 
 @pytest.mark.parametrize("memory", ["64MiB", "4GiB"])
-def test_a_full_disk_is_one_line(data, tmp_path, memory):
+def test_a_full_disk_is_foreseen_and_then_one_line(data, tmp_path, memory):
     private = ["unshare", "--map-root-user", "--mount"]
     mount = f"mount -t tmpfs -o size=1m small {tmp_path}"
     if subprocess.run([*private, "sh", "-c", mount], check=False).returncode:
@@ -142,4 +142,5 @@ def test_a_full_disk_is_one_line(data, tmp_path, memory):
     ]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
     assert (done.returncode, done.stdout) == (9, "")
-    assert "the disk is full; free some space" in done.stderr and done.stderr.count("\n") == 1
+    forecast, error = done.stderr.splitlines()
+    assert "more than is free" in forecast and "the disk is full; free some space" in error

@@ -4,6 +4,8 @@ KESTREL_EXAMPLES=5000 searches for longer, and with fresh examples.
 """
 
 import os
+import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -122,7 +124,7 @@ def assert_exact(ids, vectors, k, regions=None, **resources) -> dict:
 
 @pytest.mark.parametrize("shape", SHAPES, ids=lambda shape: shape.__name__)
 @settings(
-    max_examples=int(EXAMPLES or 25),
+    max_examples=int(EXAMPLES or (10 if "KESTREL_KERNEL" in os.environ else 25)),
     derandomize=not EXAMPLES,
     deadline=None,
     suppress_health_check=list(HealthCheck),
@@ -142,6 +144,30 @@ def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, shards, t
     assert_exact(distinct_ids(random, n), vectors, k, regions, threads=threads, shard_rows=-(-n // shards))
 
 
+@pytest.mark.parametrize("kernel", _native.kernels()[1:])
+def test_so_it_does_with_every_other_kernel(kernel, tmp_path):
+    """A process chooses its kernel once, so each needs its own."""
+
+    def python(*arguments, kernel=kernel):
+        environment = os.environ | {"KESTREL_KERNEL": kernel}
+        done = subprocess.run([sys.executable, *arguments], env=environment, capture_output=True, check=False)
+        assert done.returncode == 0, (done.stdout + done.stderr).decode()
+        return done.stdout.decode()
+
+    assert f"({kernel})" in python("-m", "kestrel", "--version")
+    python("-m", "pytest", "-p", "no:cacheprovider", __file__, "-k", "every_row")
+
+    cards.write(tmp_path / "cards", 100_000)
+    names = kernel, _native.kernels()[0]
+    for name in names:
+        python("-m", "kestrel", "knn", tmp_path / "cards", tmp_path / name, "--regions", "30", kernel=name)
+    assert result_files(tmp_path / names[0]) == result_files(tmp_path / names[1])
+
+
+def result_files(folder: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in folder.glob("*.parquet")}
+
+
 @pytest.mark.parametrize("n", [1, 2, 20, 21, 22])
 @pytest.mark.parametrize("regions", [None, 3, 50])
 def test_lists_are_shorter_when_there_are_too_few_points(n, regions):
@@ -157,19 +183,22 @@ def test_regions_large_enough_to_be_pruned_inside_are_exact(shape):
 
 
 def test_only_the_speed_depends_on_threads_and_memory(tmp_path):
-    points = _native.Input.open([cards.write(tmp_path / "cards", 300_000, parts=3)])
-    spilled = []
+    points = _native.Input.open(cards.write(tmp_path / "cards", 300_000, parts=3))
+    spilled = set()
 
     def run(name, regions, **resources):
-        folder = tmp_path / name
-        folder.mkdir()
-        observe = lambda _: spilled.extend([name] * (folder / "_scratch").exists())
-        report = local.run_job(points, folder, JobOptions(regions=regions), observe=observe, **resources)
-        return report, {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".json"}
+        def observe(_):
+            if (tmp_path / name / "_scratch").exists():
+                spilled.add(name)
 
-    roomy, roomy_files = run("roomy", 40, threads=1, memory=4 << 30)
-    tight, tight_files = run("tight", 40, threads=5, memory=64 << 20)
-    assert set(spilled) == {"tight"}
+        (tmp_path / name).mkdir()
+        options = JobOptions(regions=regions)
+        return local.run_job(
+            points, tmp_path / name, options, observe=observe, shard_rows=30_000, **resources
+        )
+
+    roomy, tight = run("roomy", 40, threads=5, memory=4 << 30), run("tight", 40, threads=1, memory=64 << 20)
+    assert spilled == {"tight"} and not (tmp_path / "tight" / "_scratch").exists()
     assert tight["kinds"] == roomy["kinds"]
-    assert tight_files == roomy_files
-    assert run("whole", 1)[0]["digest"] == roomy["digest"] == tight["digest"]
+    assert result_files(tmp_path / "tight") == result_files(tmp_path / "roomy")
+    assert run("whole", 1)["digest"] == roomy["digest"] == tight["digest"]

@@ -1,10 +1,9 @@
 """The Local Outlier Factor, against scikit-learn's and beside piles of duplicates."""
 
+import kestrel
 import numpy as np
 import pytest
 from sklearn.neighbors import LocalOutlierFactor
-
-import kestrel
 
 PILE = 500
 
@@ -25,7 +24,9 @@ def reference(points: np.ndarray, k: int) -> np.ndarray:
     return -model.negative_outlier_factor_
 
 
-@pytest.mark.parametrize(("dim", "k", "regions"), [(2, 1, 5), (4, 20, 1), (4, 20, 13), (24, 7, 6), (3, 300, 40)])
+@pytest.mark.parametrize(
+    ("dim", "k", "regions"), [(2, 1, 5), (4, 20, 1), (4, 20, 13), (24, 7, 6), (3, 300, 40)]
+)
 def test_scores_equal_scikit_learns(dim, k, regions):
     points = cloud(5000, dim)
     found = kestrel.knn(points, k, scores=True, regions=regions)

@@ -3,6 +3,7 @@
 mod call;
 mod certificates;
 mod etcd;
+mod index;
 mod input;
 mod local;
 mod schedule;
@@ -21,6 +22,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     certificates::register(module)?;
     etcd::register(module)?;
+    index::register(module)?;
     input::register(module)?;
     local::register(module)?;
     scores::register(module)?;

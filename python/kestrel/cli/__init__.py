@@ -39,7 +39,7 @@ class _Version(argparse.Action):
     def __call__(self, parser, *_):
         from kestrel import _native
 
-        print(f"kestrel {_native.__version__}")
+        print(f"kestrel {_native.__version__} ({_native.kernels()[0]})")
         parser.exit()
 
 
