@@ -22,8 +22,11 @@ from kestrel.cluster.workers import Workers
 
 log = logging.getLogger(__name__)
 
-#: A store that takes this long to answer counts as down.
+#: A store that takes this long to answer counts as down. The limit doubles whenever one that was written
+#: off answers after all, as happens on overloaded machines, and then shrinks again.
 _SILENCE_SECONDS = 1.0
+_SILENCE_SECONDS_MAX = 16.0
+_SILENCE_HALF_LIFE_SECONDS = 60.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
 #: Between jobs, pings only keep the connections open.
@@ -48,6 +51,8 @@ class Roster:
         self._silent: set[tuple[str, int]] = set()
         self._posts: dict[str, Post] = {}
         self._in_majority_at = time.monotonic()
+        #: A limit on silence, and when it was set.
+        self._raised = (_SILENCE_SECONDS, 0.0)
         self._membership: Membership | None = None
         self._membership = Membership(context.etcd, self._on_members)
         self._on_members()
@@ -113,9 +118,13 @@ class Roster:
             self._actors = actors
             self._publish()
 
+    def _silence_seconds(self) -> float:
+        limit, since = self._raised
+        return max(_SILENCE_SECONDS, limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS))
+
     def _ping(self, members: list[Member]) -> set[tuple[str, int]]:
         """Those that did not answer."""
-        answers = self.store.ping([member.peer for member in members], _SILENCE_SECONDS)
+        answers = self.store.ping([member.peer for member in members], self._silence_seconds())
         return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
 
     def _ping_the_answering(self) -> None:
@@ -124,9 +133,10 @@ class Roster:
             started = time.monotonic()
             silent = self._ping(members)
             # If this process was paused, or is starved, the silence says nothing about the others.
-            if time.monotonic() - started > 1.5 * _SILENCE_SECONDS or 2 * len(silent) > len(members):
+            if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
                 silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
             if silent:
+                log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
                 with self._lock:
                     self._silent |= silent
                 self._publish()
@@ -144,6 +154,8 @@ class Roster:
             if asked:
                 members = [m for m in self._membership.members().values() if (m.name, m.incarnation) in asked]
                 cleared = asked - self._ping(members)
+                if cleared & {(m.name, m.incarnation) for m in members}:
+                    self._raised = min(2 * self._silence_seconds(), _SILENCE_SECONDS_MAX), time.monotonic()
                 with self._lock:
                     self._silent -= cleared
                 self._publish()

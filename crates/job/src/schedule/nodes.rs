@@ -142,11 +142,17 @@ impl Nodes {
             accused_hosts.entry(reader).or_default().insert(self[holder].host);
             accusers.entry(holder).or_default().push(reader);
         }
+        // If many hosts stand accused, the network is overloaded, and redoing their work would not help.
+        let unreadable = self.ids().filter(|id| self[*id].is_up && !self.is_readable(*id));
+        let mut shunned_hosts: BTreeSet<_> = unreadable.map(|id| self[id].host).collect();
         let mut shunned = Vec::new();
         for (holder, readers) in accusers {
             let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
-            if hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts) {
+            let is_guilty = hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
+            let host = self[holder].host;
+            if is_guilty && (shunned_hosts.contains(&host) || shunned_hosts.len() <= self.hosts.len() / 8) {
                 self.all[holder as usize].shunned.strike(self.now, 10.0);
+                shunned_hosts.insert(host);
                 shunned.push(holder);
             }
         }
