@@ -106,19 +106,18 @@ impl Schedule {
                 self.mark_slow(holder);
             }
         }
-        self.judge_speed(attempt);
+        self.judge_speed(attempt, receipt.cpu_seconds);
         self.nodes[attempt.node].delivered_at = self.now;
     }
 
-    fn judge_speed(&mut self, winner: &Attempt) {
+    fn judge_speed(&mut self, winner: &Attempt, cpu_seconds: f64) {
         let service = self.service(winner);
-        if !winner.is_redo {
-            if let Some(usual) = self.pace.usual(winner.task)
-                && self.nodes[winner.node].speed.add(service, usual)
-            {
-                self.mark_slow(winner.node);
-            }
-            self.pace.learn(winner.task, service);
+        if let Some(due) = self.pace.due(winner.task, cpu_seconds)
+            && self.nodes[winner.node].speed.add(service, due)
+        {
+            self.mark_slow(winner.node);
+        } else if !winner.is_redo {
+            self.pace.learn(winner.task, service, cpu_seconds);
         }
         let rivals = self.attempts.values().filter(|rival| rival.task == winner.task);
         let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, self.service(rival))).collect();

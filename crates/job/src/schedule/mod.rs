@@ -49,6 +49,7 @@ pub struct Schedule {
     last_trouble: Option<String>,
     /// Time with nothing in flight, since anything last succeeded.
     idle_seconds: f64,
+    redo_waits_since: Option<f64>,
     round: u8,
     planned_at: Option<f64>,
     actions: Vec<Action>,
@@ -78,6 +79,7 @@ impl Schedule {
             failures: HashMap::new(),
             last_trouble: None,
             idle_seconds: 0.0,
+            redo_waits_since: None,
             round: 0,
             planned_at: None,
             actions: Vec::new(),

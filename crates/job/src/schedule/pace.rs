@@ -3,7 +3,7 @@
 //! A node's tasks take turns at its core, so a task's time here is its *service*: from its start, or
 //! from the node's last success if that was later.
 
-use kestrel_task::{Stage, TaskId, Width};
+use kestrel_task::{Input, Stage, TaskId, Width};
 
 /// With too few finished tasks to compare with, a task is late after this long, plus its forecast.
 const BLIND_SECONDS: f64 = 4.0;
@@ -36,11 +36,20 @@ pub struct Pace {
     stages: Vec<StagePace>,
     shard_rows: Vec<u64>,
     region_seconds: Vec<f32>,
+    /// Over all nodes, to tell a slow node from a busy cluster.
+    service_total: f64,
+    cpu_total: f64,
 }
 
 impl Pace {
     pub fn new(shard_rows: Vec<u64>) -> Pace {
-        Pace { stages: vec![StagePace::default(); Stage::ALL.len()], shard_rows, region_seconds: Vec::new() }
+        Pace {
+            stages: vec![StagePace::default(); Stage::ALL.len()],
+            shard_rows,
+            region_seconds: Vec::new(),
+            service_total: 0.0,
+            cpu_total: 0.0,
+        }
     }
 
     pub fn set_forecast(&mut self, region_seconds: &[f32]) {
@@ -64,7 +73,8 @@ impl Pace {
             .map_or(0.0, |seconds| f64::from(*seconds))
     }
 
-    pub fn learn(&mut self, task: TaskId, service: f64) {
+    pub fn learn(&mut self, task: TaskId, service: f64, cpu_seconds: f64) {
+        (self.service_total, self.cpu_total) = (self.service_total + service, self.cpu_total + cpu_seconds);
         let per_weight = service / self.weight(task);
         self.stages[task.stage as usize].services.add(service);
         self.stages[task.stage as usize].services_per_weight.add(per_weight);
@@ -78,20 +88,37 @@ impl Pace {
         Some(self.stages[task.stage as usize].services_per_weight.quantile(0.5)? * self.weight(task))
     }
 
-    /// Generous, because weights say little about the later stages. Needs two tasks to go by.
-    pub fn usual(&self, task: TaskId) -> Option<f64> {
+    /// Needs two tasks to go by.
+    fn usual(&self, task: TaskId) -> Option<f64> {
         let services = &self.stages[task.stage as usize].services;
         Some(self.expected(task)?.max(services.quantile(0.75)?)).filter(|_| services.0.len() >= 2)
     }
 
+    /// The service that an ordinary node would have needed for this much work.
+    pub fn due(&self, task: TaskId, cpu_seconds: f64) -> Option<f64> {
+        let usual = self.usual(task)?;
+        let by_cpu = cpu_seconds * self.service_total / self.cpu_total.max(1e-6);
+        Some(if is_predictable(task.stage) { by_cpu.min(usual) } else { by_cpu })
+    }
+
     /// The service after which a second attempt is worth its bytes. Each false alarm raises it.
     pub fn late_after(&self, task: TaskId) -> f64 {
-        let usual = self.usual(task).unwrap_or(BLIND_SECONDS + 2.0 * self.forecast(task));
-        (1.5 * usual + SLACK_SECONDS) * 1.25f64.powi(self.stages[task.stage as usize].false_alarms.min(8))
+        let stage = &self.stages[task.stage as usize];
+        let limit = match (self.usual(task), stage.services.0.last()) {
+            (Some(usual), _) if is_predictable(task.stage) => 1.5 * usual + SLACK_SECONDS,
+            (Some(_), Some(longest)) => 2.0 * longest + self.forecast(task) + 4.0 * SLACK_SECONDS,
+            _ => BLIND_SECONDS + 3.0 * self.forecast(task),
+        };
+        limit * 1.25f64.powi(stage.false_alarms.min(8))
     }
 }
 
-/// What a node's recent tasks took, and what they usually take.
+/// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
+fn is_predictable(stage: Stage) -> bool {
+    !stage.spec().inputs.iter().any(|input| matches!(input, Input::Mail(_)))
+}
+
+/// What a node's recent tasks took, and what they should have taken.
 #[derive(Debug, Default)]
 pub struct Speed {
     served: f64,
@@ -100,9 +127,9 @@ pub struct Speed {
 
 impl Speed {
     /// Returns whether the node now seems slow.
-    pub fn add(&mut self, service: f64, usual: f64) -> bool {
-        (self.served, self.due) = (0.5 * self.served + service, 0.5 * self.due + usual);
-        self.served > 4.0 * self.due + SLACK_SECONDS
+    pub fn add(&mut self, service: f64, due: f64) -> bool {
+        (self.served, self.due) = (0.5 * self.served + service, 0.5 * self.due + due);
+        self.served > 4.0 * self.due + 2.0 * SLACK_SECONDS
     }
 
     pub fn slowdown(&self) -> f64 {

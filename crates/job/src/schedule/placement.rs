@@ -20,6 +20,9 @@ const MIRRORS: usize = 3;
 const RIVALS_MAX: usize = 3;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for.
 const CANCEL_SECONDS: f64 = 1.0;
+/// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
+/// second slot may be behind the longest task of the stage.
+const REDO_PATIENCE_SECONDS: f64 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -52,6 +55,8 @@ impl Schedule {
         let ready = || survey.needs.iter().filter(|need| need.is_ready);
         let mut waiting: Vec<Need> =
             ready().filter(|need| !running.contains_key(&need.task)).copied().collect();
+        let has_redo = waiting.iter().any(|need| need.is_redo);
+        self.redo_waits_since = self.redo_waits_since.or(Some(self.now)).filter(|_| has_redo);
         // Recovery first; then stages in order, but those that no task waits for last; longest first.
         let is_leaf = |stage: &Stage| stage.spec().outputs.iter().all(|kind| readers(*kind).next().is_none());
         let leaves: Vec<bool> = Stage::ALL.iter().map(is_leaf).collect();
@@ -117,9 +122,11 @@ impl Schedule {
             }
         }
         let willing_count = room.willing.iter().filter(|is_willing| **is_willing).count();
-        for level in 0..room.slots {
+        let is_redo = tasks[0].is_redo;
+        let holds_out =
+            is_redo && self.redo_waits_since.is_some_and(|since| self.now < since + REDO_PATIENCE_SECONDS);
+        for level in 0..if holds_out { 1 } else { room.slots } {
             // Recovery holds up everything, so it takes any second slot, but only one on each node.
-            let is_redo = tasks[0].is_redo;
             let is_open = |room: &Room, node: NodeId| {
                 let load = room.loads[node as usize];
                 room.willing[node as usize] && load.attempts == level && !(is_redo && load.redos > 0)

@@ -38,6 +38,9 @@ fn simulate(seed: u64) -> bool {
         "{:?} on {hosts} hosts of {per_host} after {faults:?}",
         ending.err()
     );
+    if let Err(failure) = &ending {
+        println!("seed {seed}: {failure:?}");
+    }
     ending.is_ok()
 }
 
@@ -50,7 +53,11 @@ fn random_faults_never_cause_a_wrong_commit_and_single_ones_never_prevent_a_comm
         seeds.into_par_iter().map(|seed| (seed, catch_unwind(|| simulate(seed)).ok())).collect();
     let seeds_with =
         |ending| endings.iter().filter(|run| run.1 == ending).map(|run| run.0).collect::<Vec<_>>();
-    println!("{} committed; failed explicitly: {:?}", seeds_with(Some(true)).len(), seeds_with(Some(false)));
+    println!(
+        "{} committed; {} failed explicitly",
+        seeds_with(Some(true)).len(),
+        seeds_with(Some(false)).len()
+    );
     assert_eq!(seeds_with(None), [0u64; 0], "these seeds broke a promise");
 }
 
@@ -109,19 +116,14 @@ fn a_node_lost_in_round_three_costs_only_its_own_work_spread_over_many_nodes() {
 fn a_slow_sick_or_half_connected_node_is_worked_around() {
     let calm = long_job(0, &[]).unwrap();
     let endless = [Trouble::Slow, Trouble::WorkerHangs, Trouble::SlowDisk, Trouble::FullDisk];
-    for trouble in endless.into_iter().chain([Trouble::Pause, Trouble::Deaf, Trouble::Mute, Trouble::OneLink])
-    {
-        for round in [0, 2, 3] {
-            let report = long_job(round, &[forever(trouble, 9)]).unwrap();
-            println!("{trouble:?} from round {round}: {:.2} of the time", report.seconds / calm.seconds);
-            assert!(
-                report.seconds < 1.3 * calm.seconds,
-                "{trouble:?} in round {round}: {:?} {:?}",
-                report.rounds,
-                report.faults
-            );
-        }
-    }
+    let troubles =
+        endless.into_iter().chain([Trouble::Pause, Trouble::Deaf, Trouble::Mute, Trouble::OneLink]);
+    let cases: Vec<_> = troubles.flat_map(|trouble| [0, 2, 3].map(|round| (trouble, round))).collect();
+    cases.into_par_iter().for_each(|(trouble, round)| {
+        let report = long_job(round, &[forever(trouble, 9)]).unwrap();
+        println!("{trouble:?} from round {round}: {:.2} of the time", report.seconds / calm.seconds);
+        assert!(report.seconds < 1.3 * calm.seconds, "{trouble:?} in round {round}: {:?}", report.faults);
+    });
 }
 
 #[test]

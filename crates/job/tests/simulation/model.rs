@@ -164,7 +164,9 @@ impl Model {
             }
             (1, Width::Regions) => 0.4 * self.region_seconds(task.index),
             (1, Width::Shards) => 0.4,
-            _ => 0.06,
+            // Most regions get little mail, and a few get nearly all.
+            (2 | 3, Width::Regions) if hash((self.seed, task.index, "mail")).is_multiple_of(8) => 0.5,
+            _ => 0.03,
         };
         usual * Dice(hash((self.seed, task))).between(0.85, 1.15)
     }
