@@ -23,6 +23,10 @@ class StoreError(OSError):
 
     kind: str
 
+class Blob:
+    def __len__(self) -> int: ...
+    def __bytes__(self) -> bytes: ...
+
 class StoredFile:
     name: str
     bytes: int
@@ -51,7 +55,7 @@ class StoreClient:
         """``slack`` stretches every time limit, for machines that run more nodes than they have cores."""
     def impatient(self, *, silence: float = 4.0, timeout: float | None = None) -> StoreClient:
         """The same connections, giving up on a peer after that much silence, or that long in all."""
-    def put(self, peer: _Peer, name: str, data: bytes) -> StoredFile: ...
+    def put(self, peer: _Peer, name: str, data: bytes | Blob) -> StoredFile: ...
     def get(self, peers: _list[_Peer], name: str, checksum: str | None = None) -> bytes:
         """Read the first good copy."""
     def list(self, peer: _Peer, prefix: str = "") -> _list[StoredFile]: ...

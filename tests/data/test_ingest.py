@@ -136,6 +136,28 @@ def test_ingest_outlives_a_node_and_refuses_with_one_host(start_rig):
     assert len(rig.client.batches("cards")) == 1
 
 
+def test_copies_lost_before_the_record_are_sent_again_and_a_lost_batch_is_not_acknowledged(start_rig):
+    rig = start_rig(2, upkeep_seconds=1000)
+    path = rig.parquet(10)
+
+    def replace_every_disk():
+        for node in rig.config.nodes:
+            rig.kill(node)
+            rig.cluster.wipe(node)
+            rig.cluster.up(node)
+
+    rig.arm("ingest.before_record")
+    with rig.cluster.popen("ingest", "cards", path) as client:
+        held = rig.caught("ingest.before_record")
+        replace_every_disk()
+        held.unlink()
+        assert client.wait() == 0
+    assert rig.is_settled()
+    replace_every_disk()
+    with pytest.raises(errors.DataLostError, match="kestrel drop cards"):
+        rig.client.ingest("cards", path)
+
+
 def test_a_full_disk_is_passed_over_and_all_full_is_an_error(rig):
     rig.arm("store.write", "enospc")
     rig.client.ingest("tight", rig.points(9000))

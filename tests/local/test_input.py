@@ -27,7 +27,7 @@ def assert_reads(points: Input, ids=IDS):
     """Through the stored form of a shard, which pyarrow must be able to read."""
     assert (points.rows, points.dim) == (ROWS, DIM)
     for start, stop in [(0, ROWS), (1, 2), (777, 2011), (ROWS - 1, ROWS)]:
-        shard = pq.read_table(pa.BufferReader(points.shard(start, stop)))
+        shard = pq.read_table(pa.BufferReader(bytes(points.shard(start, stop))))
         assert shard["id"].to_pylist() == ids[start:stop].tolist()
         assert shard["vector"].to_pylist() == VECTORS[start:stop].tolist()
 

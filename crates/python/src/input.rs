@@ -8,9 +8,10 @@ use kestrel_task::TaskError;
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
-use pyo3::types::{PyByteArray, PyBytes};
+use pyo3::types::PyByteArray;
 
 use crate::call::{Failure, interruptible};
+use crate::store::Blob;
 
 impl From<TableError> for Failure {
     fn from(error: TableError) -> Self {
@@ -98,13 +99,13 @@ impl Input {
     }
 
     /// The rows from `start` up to `stop`, in the form in which a cluster stores them.
-    fn shard<'py>(&self, py: Python<'py>, start: u64, stop: u64) -> PyResult<Bound<'py, PyBytes>> {
+    fn shard(&self, py: Python<'_>, start: u64, stop: u64) -> PyResult<Blob> {
         if start >= stop || stop > self.0.rows() {
             return Err(PyIndexError::new_err(format!("rows {start} to {stop} of {}", self.0.rows())));
         }
         let shard =
             py.detach(|| self.0.read(start..stop).map(|points| kestrel_tables::encode_shard(&points)));
-        Ok(PyBytes::new(py, &shard.map_err(Failure::from)?))
+        Ok(Blob(shard.map_err(Failure::from)?.into()))
     }
 }
 

@@ -18,6 +18,27 @@ use crate::call::interruptible;
 
 pyo3::create_exception!(kestrel._native, StoreError, PyOSError, "A store failed; `kind` says how.");
 
+/// Bytes on their way to a store. Copying them into a `bytes` would hold the GIL, and so serialise an ingest.
+#[pyclass(frozen, module = "kestrel._native")]
+pub struct Blob(pub Bytes);
+
+#[pymethods]
+impl Blob {
+    fn __len__(&self) -> usize {
+        self.0.len()
+    }
+
+    fn __bytes__(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+#[derive(FromPyObject)]
+enum Contents<'py> {
+    Blob(PyRef<'py, Blob>),
+    Bytes(PyBackedBytes),
+}
+
 /// A node's name and address.
 type Address = (String, String);
 /// An id, its neighbours and their distances.
@@ -103,8 +124,11 @@ impl StoreClient {
         Ok(Self(self.0.impatient(duration(silence)?, timeout.map(duration).transpose()?)))
     }
 
-    fn put(&self, py: Python<'_>, peer: Address, name: &str, data: PyBackedBytes) -> PyResult<StoredFile> {
-        let data = Bytes::from_owner(data);
+    fn put(&self, py: Python<'_>, peer: Address, name: &str, data: Contents<'_>) -> PyResult<StoredFile> {
+        let data = match data {
+            Contents::Blob(blob) => blob.0.clone(),
+            Contents::Bytes(bytes) => Bytes::from_owner(bytes),
+        };
         let put =
             |stop: Stop| self.0.put_blob(&to_peer(peer), &Name::new(name)?, &data, Durability::Now, stop);
         Ok(StoredFile::new(name, remotely(py, put)?))
@@ -281,6 +305,7 @@ fn duration(seconds: f64) -> PyResult<Duration> {
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("StoreError", module.py().get_type::<StoreError>())?;
+    module.add_class::<Blob>()?;
     module.add_class::<StoredFile>()?;
     module.add_class::<StoreFolder>()?;
     module.add_class::<StoreClient>()?;

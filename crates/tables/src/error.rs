@@ -23,6 +23,8 @@ pub enum Problem {
     Missing,
     #[error("cannot be read ({0}); check the path and its permissions")]
     Unreadable(std::io::Error),
+    #[error("cannot hold the ids while they are checked ({0}); free some space, or set TMPDIR")]
+    NoRoomForIds(std::io::Error),
     #[error("holds no .parquet or .npy files; name the files themselves, or another folder")]
     NoFiles,
     #[error("has no rows; give at least one point")]

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from kestrel.cluster.etcd import Absent, Created, Delete, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Etcd, Get, Modified, Put, Unchanged
 from kestrel.data import catalog, keys
 from kestrel.data.manifest import Batch, Manifest
 from kestrel.errors import ConflictError, InputError, NotFoundError
@@ -60,8 +60,8 @@ class Vacancy:
     #: The revision that created the dataset, or None if this would be its first batch.
     created: int | None
 
-    def record(self, etcd: Etcd, batch: Batch, manifest: Manifest) -> bool:
-        """The acknowledgement. False if the vacancy or the batch's folder has closed since."""
+    def record(self, etcd: Etcd, batch: Batch, manifest: Manifest, conditions: list[Clause]) -> bool:
+        """The acknowledgement. False if the vacancy or the batch's folder has closed, or a condition fails."""
         dataset_key = keys.dataset(self.dataset)
         batch_key, content_key = (
             keys.batch(self.dataset, batch.name),
@@ -69,7 +69,13 @@ class Vacancy:
         )
         same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
         return etcd.txn(
-            when=[same_dataset, Absent(batch_key), Absent(content_key), *catalog.is_open(batch.folder)],
+            when=[
+                same_dataset,
+                Absent(batch_key),
+                Absent(content_key),
+                *catalog.is_open(batch.folder),
+                *conditions,
+            ],
             then=[
                 *([Put(dataset_key, {"dim": batch.dim, "slots_dropped": 0})] if self.created is None else []),
                 Put(batch_key, batch.encode()),

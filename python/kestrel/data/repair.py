@@ -54,7 +54,7 @@ class Repair:
         copies = holding.copies
         if self.node not in copies.nodes or not holding.is_present:
             return True
-        return self._is_spare(copies) or self._must_send(copies)
+        return self._is_spare(copies) or (self._must_send(copies) and bool(self._targets(copies)))
 
     def tend(self, listed: CopyList) -> None:
         """Looks at the file afresh, and takes one step. Raises `Overtaken` if someone else did first."""
@@ -99,13 +99,13 @@ class Repair:
         senders = staying or [node for node in copies.nodes if node in self.members]
         return hosts + min(expected, 1) < COPY_COUNT and senders[0] == self.node
 
-    def _send(self, listed: CopyList) -> None:
-        copies = listed.copies
+    def _targets(self, copies: Copies) -> list[str]:
         taken, barred = hosts_of(self._staying(copies.nodes), self.members), copies.nodes + copies.leaving
+        staying = self._staying(self.members)
+        return [node for node in staying if node not in barred and self.members[node].host not in taken]
 
-        targets = [
-            n for n in self._staying(self.members) if n not in barred and self.members[n].host not in taken
-        ]
+    def _send(self, listed: CopyList) -> None:
+        targets = self._targets(listed.copies)
         sources = [self.members[self.node].peer]
         for target in random.sample(targets, min(len(targets), _TARGETS_TRIED)):
             _native.failpoint("repair.before_copy")

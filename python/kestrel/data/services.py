@@ -4,6 +4,7 @@ import contextlib
 import logging
 import random
 import threading
+from collections.abc import Iterable
 
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Get, Mirror
@@ -23,6 +24,7 @@ _one_keeper = threading.Lock()
 
 # Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
 _NODES_AT_FULL_PACE = 100
+_PASSES_SKIPPED_MAX = 15
 
 
 def reconcile(context: Context) -> None:
@@ -60,6 +62,28 @@ def maintain(context: Context) -> None:
                 log.warning("upkeep is put off: %s", error)
 
 
+class _Backoff:
+    """Tending a file reads all of it, so one that cannot be helped, as when every other disk is full,
+    is tried less and less often, until it or the cluster changes."""
+
+    def __init__(self) -> None:
+        self._circumstances: object = None
+        #: The passes to skip after the last try, and how many of them are left.
+        self._waits: dict[Holding, tuple[int, int]] = {}
+
+    def due(self, wanted: Iterable[Holding], circumstances: object) -> list[Holding]:
+        waits = self._waits if circumstances == self._circumstances else {}
+        self._circumstances = circumstances
+        known = {holding: waits.get(holding, (0, 0)) for holding in wanted}
+        self._waits = {holding: (skip, left - 1) for holding, (skip, left) in known.items()}
+        return [holding for holding, (_, left) in known.items() if left <= 0]
+
+    def note(self, holding: Holding, is_stuck: bool) -> None:
+        skip, _ = self._waits.pop(holding, (0, 0))
+        if is_stuck:
+            self._waits[holding] = min(2 * skip + 1, _PASSES_SKIPPED_MAX), skip
+
+
 class _Upkeep:
     def __init__(self, context: Context):
         self._context = context
@@ -70,6 +94,7 @@ class _Upkeep:
         self._loaded: dict[str, object] = {}
         self._unscrubbed: list[Holding] = []
         self._scrub_credit = 0.0
+        self._stuck = _Backoff()
 
     def close(self) -> None:
         for mirror in self._mirrors.values():
@@ -91,12 +116,16 @@ class _Upkeep:
         draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
         repair = Repair(node, members, draining, self._absences, self._disk, self._client)
         held = list(self._holdings.survey(listing))
-        for holding in [*self._scrub(held, scrub_bytes), *filter(repair.wants, held)]:
+        due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), draining))
+        for holding in [*self._scrub(held, scrub_bytes), *due]:
             # A long pass would go on sending files to nodes that have died since it began.
             if self._context.stop.is_set() or self._context.membership.members().keys() != members.keys():
                 return
+            listed = CopyList.read(etcd, holding.folder, holding.file)
+            before = listed.revision
             with contextlib.suppress(Overtaken):
-                repair.tend(CopyList.read(etcd, holding.folder, holding.file))
+                repair.tend(listed)
+                self._stuck.note(holding, is_stuck=listed.revision == before)
 
     def _load(self, prefix: str, load) -> None:
         entries = self._mirrors[prefix].entries()

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::array::Array;
+use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::table::{Origin, Table};
 use super::{Float, InputOptions, overlap};
 use crate::error::distrusting;
@@ -160,11 +161,13 @@ impl Input {
         self.parts.partition_point(|part| part.rows.end <= row)
     }
 
-    /// Reads every row and looks for a repeated id, which takes 8 bytes of memory for each.
+    /// Reads every row and looks for a repeated id, which takes 8 bytes for each: of memory up to a
+    /// bound, and beyond it of the temporary folder.
     /// Returns a digest of the rows that ignores their order, or `None` if `cancelled` came true.
     pub fn validate(&self, cancelled: &(dyn Fn() -> bool + Sync)) -> Result<Option<u128>, TableError> {
         let pieces = self.cut(self.rows().div_ceil(self.shard_rows_max() / 8));
-        let (digest, ids) = (Mutex::new(0u128), Mutex::new(Vec::new()));
+        let no_room = |error| Problem::NoRoomForIds(error).in_file(std::env::temp_dir().display());
+        let (digest, ids) = (Mutex::new(0u128), IdSet::new(self.rows(), IDS_IN_MEMORY_MAX).map_err(no_room)?);
         let failure = pieces.par_iter().filter(|_| !cancelled()).find_map_first(|rows| {
             let points = match self.read(rows.clone()) {
                 Ok(points) => points,
@@ -172,19 +175,17 @@ impl Input {
             };
             let hash = |row| xxh3_128_with_seed(bytemuck::cast_slice(points.vector(row)), points.ids[row]);
             let sum = (0..points.len()).map(hash).fold(0, u128::wrapping_add);
+            let failure = ids.add(&points.ids).err().map(no_room);
             let mut digest = digest.lock().unwrap();
             *digest = digest.wrapping_add(sum);
-            ids.lock().unwrap().extend(points.ids);
-            None
+            failure
         });
         failure.map_or(Ok(()), Err)?;
         if cancelled() {
             return Ok(None);
         }
-        let mut ids: Vec<u64> = ids.into_inner().unwrap();
-        ids.par_sort_unstable();
-        match ids.windows(2).find(|pair| pair[0] == pair[1]) {
-            Some(pair) => Err(self.repeated_id(pair[0], &pieces)),
+        match ids.find_repeat().map_err(no_room)? {
+            Some(id) => Err(self.repeated_id(id, &pieces)),
             None => Ok(Some(digest.into_inner().unwrap())),
         }
     }

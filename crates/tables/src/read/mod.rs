@@ -2,6 +2,7 @@
 
 mod array;
 mod column;
+mod id_set;
 mod input;
 mod levels;
 mod table;

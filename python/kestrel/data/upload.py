@@ -1,0 +1,152 @@
+"""Puts a batch's shards on two hosts each. Until `ingest` records them, they are nobody's."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import Callable, Iterable
+from typing import NamedTuple
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import Clause, Created, Etcd, Get, Session
+from kestrel.cluster.membership import NODES, Member
+from kestrel.data import catalog, keys
+from kestrel.data.failures import explain
+from kestrel.data.health import hosts_of
+from kestrel.data.manifest import COPY_COUNT, DurableFile
+from kestrel.data.placement import Ring, shard_bounds
+from kestrel.errors import UnavailableError
+from kestrel.parallel import in_parallel
+
+# Of a transaction's 128 comparisons.
+_HOLDERS_COMPARED_MAX = 120
+
+
+class FolderLost(Exception):
+    """The lease ran out, so the files may have been collected."""
+
+
+def takers(etcd: Etcd) -> dict[str, Member]:
+    """The nodes that may be given new files."""
+    draining = catalog.draining(etcd)
+    found = {name: member for name, member in membership.members(etcd).items() if name not in draining}
+    if (up := len(hosts_of(found, found))) < COPY_COUNT:
+        raise UnavailableError(
+            f"ingest needs two hosts to store two copies, and {up} {'is' if up == 1 else 'are'} up; "
+            "nothing was added: start another host"
+        )
+    return found
+
+
+class _Stored(NamedTuple):
+    file: DurableFile
+    #: Its holders as they were when they took it.
+    members: list[Member]
+
+
+class Upload:
+    """One attempt, in a folder of its own."""
+
+    def __init__(self, config: Config, session: Session, dataset: str, points: _native.Input):
+        self.folder = catalog.new_folder(catalog.batch_purpose(dataset))
+        self._client, self._session, self._etcd = config.store_client(), session, session.etcd
+        self._dataset, self._points = dataset, points
+        self._takers: dict[str, Member] = {}
+        #: The last error of each node that gave one. Such nodes are tried last.
+        self._failures: dict[str, _native.StoreError] = {}
+        self._bounds: list[int] = []
+        self._stored: dict[int, _Stored] = {}
+
+    def announce(self, shards: int = 0) -> tuple[int, int]:
+        """Opens the folder, or updates its note. Returns the rows and the ring slots of all other batches
+        of the dataset, acknowledged or on their way. Each caller sees those before it, and so takes the
+        slots after theirs."""
+        note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
+        mine, uploads = keys.writing(self.folder), keys.writing(catalog.batch_purpose(self._dataset) + "-")
+        gets = [Get(uploads, True), Get(keys.batch(self._dataset), True), Get(keys.dataset(self._dataset))]
+        # The put cannot reopen a dead folder: etcd rejects it once the lease is gone.
+        opening = catalog.open_folder(self.folder, note, self._session.id)
+        try:
+            notes, batches, record = self._etcd.txn(then=opening + gets, idempotent=True).reads
+        except Rejected:
+            raise FolderLost from None
+        others = [e.value for e in notes if e.key != mine and e.value["dataset"] == self._dataset]
+        others += [entry.value for entry in batches]
+        slots = sum(other["shards"] for other in others) + (record[0].value["slots_dropped"] if record else 0)
+        return sum(other["points"] for other in others), slots
+
+    def store(self, progress: Callable[[int], None]) -> list[DurableFile]:
+        """Sends every shard. Called again, it resends those with a holder that has died or restarted
+        since, and so may have lost its disk."""
+        self._takers = takers(self._etcd)
+        pending = self._in_doubt() if self._stored else self._plan()
+        while pending:
+            for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
+                self._stored[index] = shard
+                progress(self._bounds[len(self._stored)])
+            self._takers = takers(self._etcd)
+            pending = self._in_doubt()
+        return [shard.file for shard in self._stored.values()]
+
+    def holders_stay(self) -> list[Clause]:
+        """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
+        its record could otherwise acknowledge copies that are long gone."""
+        holders = {m.name: m.incarnation for shard in self._stored.values() for m in shard.members}
+        # Any beyond these were seen a moment ago, and the lease ends a sleep of more than a few seconds.
+        compared = list(holders.items())[:_HOLDERS_COMPARED_MAX]
+        return [Created(NODES + name, incarnation) for name, incarnation in compared]
+
+    def _plan(self) -> dict[int, Iterable[str]]:
+        points, (other_rows, _) = self._points, self.announce()
+        self._bounds = shard_bounds(
+            points.rows, points.shard_rows, points.rows + other_rows, len(self._takers)
+        )
+        count = len(self._bounds) - 1
+        _, first_slot = self.announce(count)
+        ring = Ring({name: member.host for name, member in self._takers.items()}, self._dataset)
+        return {index: ring.holders(first_slot + index) for index in range(count)}
+
+    def _in_doubt(self) -> dict[int, Iterable[str]]:
+        stays = {(member.name, member.incarnation) for member in self._takers.values()}
+        return {
+            index: shard.file.nodes
+            for index, shard in self._stored.items()
+            if any((member.name, member.incarnation) not in stays for member in shard.members)
+        }
+
+    def _store(self, index: int, planned: Iterable[str]) -> _Stored:
+        start, stop = self._bounds[index : index + 2]
+        name, data = f"shard-{index:05}.parquet", self._points.shard(start, stop)
+        path, nodes = f"{self.folder}/{name}", self._takers
+        holders: list[Member] = []
+        checksum = ""
+        order = [*planned, *random.sample(list(nodes), len(nodes))]
+        untried = [nodes[node] for node in dict.fromkeys(order) if node in nodes]
+        while len(holders) < COPY_COUNT:
+            if self._session.lost:
+                raise FolderLost
+            untried = [m for m in untried if all(m.host != holder.host for holder in holders)]
+            if not untried:
+                raise explain(f"no second host took {name}, so nothing was added", self._failures.values())
+            member = min(untried, key=lambda member: member.name in self._failures)
+            untried.remove(member)
+            try:
+                checksum = self._send(member, path, data, holders, checksum)
+                holders.append(member)
+            except _native.StoreError as error:
+                self._failures[member.name] = error
+        names = tuple(member.name for member in holders)
+        return _Stored(DurableFile(name, len(data), checksum, stop - start, names), holders)
+
+    def _send(
+        self, member: Member, path: str, data: _native.Blob, holders: list[Member], checksum: str
+    ) -> str:
+        """The second holder pulls from the first, so the client's link carries each byte once."""
+        if holders:
+            try:
+                return self._client.copy(member.peer, path, checksum, [holders[0].peer]).checksum
+            except _native.StoreError:
+                pass  # Either end may be at fault. Sending directly finds out which.
+        return self._client.put(member.peer, path, data).checksum
