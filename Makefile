@@ -7,7 +7,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 # Tests of real clusters use several cores each.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build demo test lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo test faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -19,6 +19,12 @@ demo: build  ## Make card-like data, run a job in one process, check it against 
 test: build test-tools  ## Every test, Rust and Python
 	cargo test --release --locked --workspace --exclude kestrel-python
 	pytest --numprocesses $(TEST_WORKERS)
+
+faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
+	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
+
+planted-bugs: build test-tools  ## Show that the promise check catches four bugs planted in a scratch copy
+	python -m tests.faults plant
 
 lint: build-tools .venv/installed  ## Formatting and lints, without changing anything
 	cargo fmt --all --check

@@ -12,6 +12,7 @@ from pathlib import Path
 from .campaign import can_make_sandboxes, judge, run_campaign
 from .client import Client
 from .history import History
+from .plant import BUGS, is_caught
 from .points import Points
 from .run import PATIENCE_SECONDS, run_against, run_in_sandbox
 
@@ -31,6 +32,11 @@ def campaign(args: argparse.Namespace) -> bool:
     seeds = iter(args.seeds) if args.seeds else itertools.count(secrets.randbelow(10**9))
     seconds = 60 * (args.minutes or (float("inf") if args.seeds else 5))
     return run_campaign(seeds, seconds, args.parallel, args.kestrel, args.out, args.keep)
+
+
+def plant(args: argparse.Namespace) -> bool:
+    missed = [bug for bug in args.bug or BUGS if not is_caught(bug, args.out)]
+    return not missed
 
 
 def against(args: argparse.Namespace) -> bool:
@@ -83,6 +89,10 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     sub.add_argument("--out", type=absolute, default="target/faults")
     sub.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
+
+    sub = command(plant, "show that the check catches bugs planted in a scratch copy")
+    sub.add_argument("--bug", action="append", choices=BUGS, help="default: all")
+    sub.add_argument("--out", type=absolute, default="target/planted")
 
     sub = command(against, "clients and checker alone, on a cluster that someone else breaks and heals")
     sub.add_argument("cluster", type=absolute, help="its cluster.toml")

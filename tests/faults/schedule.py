@@ -4,13 +4,13 @@ from dataclasses import dataclass
 from random import Random
 
 ROUNDS = {
-    "round 0": ["sample", "plan"],
-    "round 1": ["route", "home"],
-    "round 2": ["support", "absorb"],
-    "round 3": ["reach"],
+    "round 0": ["sample", "survey", "probe", "plan"],
+    "round 1": ["route", "check-ids", "home"],
+    "round 2": ["repeats", "support"],
+    "round 3": ["absorb", "reach"],
     "round 4": ["finish"],
 }
-WRITE = ["store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
+WRITE = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
 
 PHASES = {
     **{

@@ -1,0 +1,62 @@
+"""Checks the check: builds a scratch copy of Kestrel with a known bug in it, which must then be caught."""
+
+import itertools
+import os
+import shutil
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import schedule
+from .campaign import REPOSITORY, run_seed
+from .cluster import LEASE_SECONDS
+from .machines import sh
+
+BUGS = {
+    # The patch in planted/: the fault that should expose it, and the promise that it should break.
+    "early-acknowledgement": ("ambush an acknowledgement", {"durable"}),
+    "no-lease-check": ("depose a coordinator", {"fenced"}),
+    "early-result": ("depose a coordinator", {"atomic"}),
+    "dropped-support": (None, {"exact"}),
+}
+RUNS = 4
+
+
+def build(source: Path, bug: str, site: Path) -> None:
+    patch, tools = Path(__file__).with_name("planted") / f"{bug}.patch", Path(sys.executable).parent
+    sh("git", "-C", source, "checkout", "--quiet", "--", ".")
+    sh("git", "-C", source, "apply", patch)
+    shutil.rmtree(site, ignore_errors=True)
+    sh("env", "-C", source, tools / "maturin", "build", "--release", "--out", site)
+    sh(tools / "pip", "install", "--no-deps", "--target", site, *site.glob("*.whl"))
+
+
+def seeds_with(action: str | None) -> list[int]:
+    """The first seeds that use this fault, and no other at the same time."""
+
+    def uses(seed: int) -> bool:
+        return action in (None, *(fault.action for fault in schedule.draw(seed, LEASE_SECONDS).faults))
+
+    return list(itertools.islice(filter(uses, itertools.count(2, 2)), RUNS))
+
+
+def is_caught(bug: str, out: Path) -> bool:
+    """Plants the bug in the last commit. Each of a few runs has its chance, and one must take it."""
+    (action, promises), source, site = BUGS[bug], out / "source", out / bug / "site"
+    if not source.exists():
+        sh("git", "clone", "--quiet", REPOSITORY, source)
+    sh("git", "-C", source, "fetch", "--quiet", REPOSITORY, "HEAD")
+    sh("git", "-C", source, "reset", "--quiet", "--hard", "FETCH_HEAD")
+    build(source, bug, site)
+    os.environ["PYTHONPATH"] = str(site)
+
+    def run(slot: int, seed: int) -> bool:
+        verdict = run_seed(seed, site / "bin" / "kestrel", out / bug / f"seed-{seed}", slot)
+        found = next((each for each in verdict.violations if each.promise in promises), None)
+        print(f"{bug}, seed {seed}: {found or 'not caught'}", flush=True)
+        return found is not None
+
+    with ThreadPoolExecutor(RUNS) as pool:
+        caught = sum(pool.map(run, range(RUNS), seeds_with(action)))
+    print(f"{bug}: caught in {caught} of {RUNS} runs", flush=True)
+    return caught > 0
