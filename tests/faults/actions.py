@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from random import Random
@@ -45,6 +46,13 @@ def kill_node(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
 @action("kill process")
 def kill_process(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     signal_all([victim.pid] if victim.pid else [], signal.SIGKILL)
+    yield
+
+
+@action("stall")
+def stall(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """One thread stays at its failpoint, while its node looks well. It goes on as if nothing had happened."""
+    time.sleep(rng.uniform(2, 8))
     yield
 
 

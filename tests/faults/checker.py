@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from .history import History, Op, Outcome
-from .points import Points, Rows, batches_of
+from .points import Points, Rows, batches_of, local_outlier_factor
 
 READS = ("export", "neighbors")
 
@@ -126,6 +126,8 @@ class Checker:
             truth = self.points.brute_force(batches, job.runs[0].sent["k"])
             if difference := differ(rows, truth):
                 yield Violation("exact", f"{op}: {difference}")
+            elif "scores" in job.runs[0].sent and not scores_agree(rows, truth):
+                yield Violation("exact", f"{op}: the scores are missing or wrong")
             for lookup in job.of("neighbors"):
                 if lookup.ok and not lookup_agrees(lookup, truth):
                     yield Violation("exact", f"{lookup} of id {lookup.sent['id']} got {lookup.got}")
@@ -244,6 +246,10 @@ def differ(rows: Rows, truth: Rows) -> str | None:
     if not len(wrong):
         return None
     return f"{len(wrong)} of {len(rows.ids)} rows differ from brute force, first id {rows.ids[wrong[0]]}"
+
+
+def scores_agree(rows: Rows, truth: Rows) -> bool:
+    return rows.lof is not None and np.allclose(rows.lof, local_outlier_factor(truth), rtol=1e-5, atol=0)
 
 
 def lookup_agrees(lookup: Op, truth: Rows) -> bool:

@@ -59,7 +59,7 @@ class Client:
         return self._call("batches", None, [self.dataset, "--json"], parse)
 
     def run(self, job: str, options: dict) -> Op:
-        flags = [f"--{name}={value}" for name, value in options.items()]
+        flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in options.items()]
         return self._call("run", job, [self.dataset, "--job", job, *flags], sent=options)
 
     def cancel(self, job: str) -> Op:
@@ -138,4 +138,5 @@ def read_rows(folder: Path) -> Rows:
             raise ValueError(f"{name} is not a column of equally long lists of {dtype.__name__}")
         return values.reshape(len(table), -1)
 
-    return Rows(table["id"].to_numpy(), matrix("neighbors", np.uint64), matrix("distances", np.float32))
+    lof = table["lof"].to_numpy() if "lof" in table.column_names else None
+    return Rows(table["id"].to_numpy(), matrix("neighbors", np.uint64), matrix("distances", np.float32), lof)

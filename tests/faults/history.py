@@ -84,7 +84,7 @@ class History:
     def keep_rows(self, rows: Rows) -> str:
         """Stores a result, in order of id, and returns a name that equal results share."""
         order = np.argsort(rows.ids, kind="stable")
-        columns = {name: column[order] for name, column in vars(rows).items()}
+        columns = {name: column[order] for name, column in vars(rows).items() if column is not None}
         name = hashlib.sha256(b"".join(column.tobytes() for column in columns.values())).hexdigest()[:16]
         with self._lock:
             if not (path := self.folder / "rows" / f"{name}.npz").exists():

@@ -16,6 +16,14 @@ class Rows:
     ids: np.ndarray
     neighbors: np.ndarray
     distances: np.ndarray
+    lof: np.ndarray | None = None
+
+
+def local_outlier_factor(rows: Rows) -> np.ndarray:
+    """scikit-learn's formula, over lists in order of id."""
+    neighbors, distances = np.searchsorted(rows.ids, rows.neighbors), rows.distances.astype(np.float64)
+    density = 1 / (np.maximum(distances, distances[neighbors, -1]).mean(axis=1) + 1e-10)
+    return density[neighbors].mean(axis=1) / density
 
 
 def batches_of(ids: np.ndarray) -> frozenset[int]:

@@ -34,6 +34,7 @@ TARGETS = {
     "kill process": ["holder", "ray head", "etcd leader"],
     "kill host": ONE + MANY,
     "power loss": [*ONE, *MANY, "everything"],
+    "stall": ["holder"],
     "pause node": ["holder", "coordinator"],
     "pause host": ONE + MANY,
     "partition": [*ONE, "etcd quorum"],

@@ -1,11 +1,13 @@
 """The checker, held against histories made by hand: it must catch each bad one, and pass each legal one."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from .checker import Checker
 from .history import History, Op, Outcome
-from .points import Points, Rows
+from .points import Points, Rows, local_outlier_factor
 
 POINTS = Points(seed=1, dim=5, batch_points=40)
 K = 4
@@ -81,6 +83,13 @@ def shorten(rows):
 @pytest.mark.parametrize("edit", [swap_a_tie, nudge_a_distance, take(np.s_[1:]), take([0, 0]), shorten])
 def test_any_wrong_row_is_caught(story, edit):
     assert story.run().export(0, edit=edit).broken() == {"exact"}
+
+
+@pytest.mark.parametrize(("factor", "broken"), [(1, set()), (1.001, {"exact"})])
+def test_scores_are_compared_too(story, factor, broken):
+    story.op("run", "j", sent={"k": K, "scores": True})
+    story.export(0, edit=lambda rows: replace(rows, lof=local_outlier_factor(rows) * factor))
+    assert story.broken() == broken
 
 
 def test_a_wrong_lookup_is_caught(story):

@@ -71,6 +71,8 @@ class Workload:
     def new_job(self, rng: Random, **options) -> str:
         name = f"{self.client.dataset}-{rng.getrandbits(24):06x}"
         self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), "regions": rng.choice([2, 3, 5, 8]), **options}
+        if rng.random() < 0.25:
+            self.jobs[name] |= {"scores": True, "scoring": "scikit-learn"}
         return name
 
     def run(self, client: Client, job: str) -> Op:
