@@ -226,6 +226,10 @@ class Checker:
         for op in self.ops:
             if op.outcome == Outcome.LOST and op.end < deleted.get(op.subject, math.inf):
                 yield Violation("durable", f"{op}: {op.stderr}")
+        for op in self.of("stuck"):
+            status = op.got.get("status") or {"nodes": [], "without_a_live_copy": []}
+            if status["without_a_live_copy"] and all(node["state"] == "up" for node in status["nodes"]):
+                yield Violation("durable", f"{op}: no node has {status['without_a_live_copy']}")
 
     def explicit_and_timely(self) -> Iterator[Violation]:
         for op in self.ops:

@@ -178,5 +178,13 @@ def test_a_legal_history_passes(story, case):
     assert not LEGAL[case](story).broken()
 
 
+def test_a_file_that_no_node_has_is_lost(story):
+    status = {"nodes": [{"state": "up"}], "without_a_live_copy": ["batch 0"]}
+    assert story.op("stuck", got={"why": "short of a copy", "status": status}).broken() == {
+        "durable",
+        "recovers",
+    }
+
+
 def test_overlapping_faults_may_fail_a_job(tmp_path):
     assert not Story(tmp_path, one_at_a_time=False).ingest(0).run(FAILED).run().export(0).broken()
