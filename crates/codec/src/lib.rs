@@ -6,7 +6,6 @@
 mod bits;
 mod packing;
 mod sketch;
-mod walk;
 
 pub use packing::{pack, unpack};
 pub use sketch::{Sketches, can_sketch, read_sketches, sketch, sketch_scale};

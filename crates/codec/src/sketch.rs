@@ -6,13 +6,13 @@
 
 use kestrel_search::squared_distance;
 
-use crate::bits::{BitReader, BitWriter, exponent_of, fold_sign, power_of_two, unfold_sign};
-use crate::walk::{CELL_MAX, Walk};
+use crate::bits::{BitReader, BitWriter, bit_length, exponent_of, fold_sign, power_of_two, unfold_sign};
 
 /// The typical distance from a point to its sketch, as a share of the radius.
 const ERROR_SHARE: f64 = 0.04;
 /// Covers the rounding of a contract distance (under 2^-42 at 1,024 dimensions) and of our own few operations.
 const ROUND_UP: f64 = 1.0 + 1e-9;
+const GRID_COORDINATE_MAX: f64 = (1u64 << 40) as f64;
 /// Reaches are rounded up to this fraction of the scale.
 const REACH_STEPS: f64 = 64.0;
 const REACH_BITS: u32 = 7;
@@ -36,7 +36,7 @@ pub fn can_sketch(vector: &[f32], radius: f64) -> bool {
     if !(1e-30..1e30).contains(&radius) {
         return false;
     }
-    let largest = (grid_step(sketch_scale(radius), vector.len()) * CELL_MAX / 2.0).min(1e37);
+    let largest = (grid_step(sketch_scale(radius), vector.len()) * GRID_COORDINATE_MAX).min(1e37);
     vector.iter().all(|&x| f64::from(x).abs() < largest)
 }
 
@@ -55,15 +55,13 @@ fn error_share() -> f64 {
 pub fn sketch(dim: usize, points: &[(&[f32], f64)]) -> Vec<u8> {
     let mut out = BitWriter::default();
     let (mut cell, mut centre) = (vec![0i64; dim], vec![0f32; dim]);
-    let (mut model, mut last) = (Walk::new(dim), 0);
     for run in points.chunk_by(|a, b| sketch_scale(a.1) == sketch_scale(b.1)) {
         let scale = sketch_scale(run[0].1);
         let (step, unit) = (grid_step(scale, dim), power_of_two(scale) / REACH_STEPS);
         out.reserve(256);
         out.put_sized(run.len() as u64);
         out.put_sized(fold_sign(scale.into()));
-        model.rescale(power_of_two(std::mem::replace(&mut last, scale) - scale));
-        let mut error_max = 0f64;
+        let (mut model, mut error_max) = (Model::new(dim), 0f64);
         for &(vector, radius) in run {
             for ((cell, centre), &x) in cell.iter_mut().zip(&mut centre).zip(vector) {
                 let steps = f64::from(x) / step;
@@ -72,8 +70,8 @@ pub fn sketch(dim: usize, points: &[(&[f32], f64)]) -> Vec<u8> {
             }
             let error = squared_distance(vector, &centre).sqrt() * ROUND_UP;
             error_max = error_max.max(error);
+            out.reserve(dim * 128 + 256);
             model.write(&cell, &mut out);
-            out.reserve(64);
             let steps = ((radius + error) * ROUND_UP / unit) as u64 + 1 - REACH_STEPS as u64;
             out.put(steps, REACH_BITS);
         }
@@ -85,22 +83,74 @@ pub fn sketch(dim: usize, points: &[(&[f32], f64)]) -> Vec<u8> {
 /// Appends `count` sketches to `sketches`. `None` if the bytes are not that.
 pub fn read_sketches(bytes: &[u8], dim: usize, count: usize, sketches: &mut Sketches) -> Option<()> {
     let (mut input, mut left) = (BitReader::new(bytes), count);
-    let (mut model, mut last, mut cells) = (Walk::new(dim), 0, vec![0; dim]);
     while left > 0 {
         let length = input.take_sized()? as usize;
         left = left.checked_sub(length)?;
         let scale = i32::try_from(unfold_sign(input.take_sized()?)).ok().filter(|scale| scale.abs() < 128)?;
         let (step, unit) = (grid_step(scale, dim), power_of_two(scale) / REACH_STEPS);
-        model.rescale(power_of_two(std::mem::replace(&mut last, scale) - scale));
+        let mut model = Model::new(dim);
         for _ in 0..length {
-            model.read(&mut input, &mut cells)?;
-            sketches.centres.extend(cells.iter().map(|&cell| (cell as f64 * step) as f32));
+            sketches.centres.extend(model.read(&mut input)?.iter().map(|&cell| (cell as f64 * step) as f32));
             sketches.reaches.push((input.take(REACH_BITS)? as f64 + REACH_STEPS) * unit);
         }
         let error = f32::from_bits(input.take(32)? as u32);
         sketches.errors.resize(sketches.reaches.len(), error.into());
     }
     Some(())
+}
+
+/// What both ends know before each point: the last one, and how large recent steps were on each axis.
+struct Model {
+    previous: Vec<i64>,
+    /// Sixteen times a moving mean of the folded steps.
+    spreads: Vec<u64>,
+}
+
+/// A quotient this large is followed by the value itself.
+const ESCAPE: u32 = 12;
+
+impl Model {
+    fn new(dim: usize) -> Self {
+        Self { previous: vec![0; dim], spreads: vec![16 * 32; dim] }
+    }
+
+    fn write(&mut self, cell: &[i64], out: &mut BitWriter) {
+        for ((previous, spread), &cell) in self.previous.iter_mut().zip(&mut self.spreads).zip(cell) {
+            let (folded, shift) = (fold_sign(cell - *previous), rice_shift(*spread));
+            let quotient = (folded >> shift).min(ESCAPE.into()) as u32;
+            out.put(1 << quotient, quotient + 1);
+            if quotient == ESCAPE {
+                out.put_sized(folded);
+            } else {
+                out.put(folded & ((1 << shift) - 1), shift);
+            }
+            *previous = cell;
+            learn(spread, folded);
+        }
+    }
+
+    fn read(&mut self, input: &mut BitReader) -> Option<&[i64]> {
+        for (previous, spread) in self.previous.iter_mut().zip(&mut self.spreads) {
+            let (quotient, shift) = (input.peek()?.trailing_zeros().min(ESCAPE), rice_shift(*spread));
+            input.skip(quotient + 1);
+            let folded = match quotient {
+                ESCAPE => input.take_sized()?,
+                _ => u64::from(quotient) << shift | input.take(shift)?,
+            };
+            *previous = previous.wrapping_add(unfold_sign(folded));
+            learn(spread, folded);
+        }
+        Some(&self.previous)
+    }
+}
+
+fn rice_shift(spread: u64) -> u32 {
+    bit_length(spread / 32).min(44)
+}
+
+/// One jump to a distant point must not spoil the codes of those after it.
+fn learn(spread: &mut u64, folded: u64) {
+    *spread = (*spread - *spread / 16 + folded.min(*spread / 4 + 2)).min(1 << 50);
 }
 
 #[cfg(test)]
