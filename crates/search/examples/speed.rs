@@ -4,8 +4,10 @@
 //!
 //! `FILE` is raw little-endian float32, as NumPy's `tofile` writes it. `KESTREL_KERNEL` picks the kernel.
 
+use std::hint::black_box;
 use std::time::Instant;
 
+use kestrel_search::simd::{LANES, Simd, vectorised, with_simd};
 use kestrel_search::{Index, Kernel, Lists, Points, squared_distance};
 
 #[global_allocator]
@@ -28,7 +30,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let lists = timed("search", rows, || index.self_neighbours(k, None, &|| false)).ok_or("cancelled")?;
     check(index.points(), &lists);
     time_foreign_queries(index.points(), &lists);
-    println!();
+    println!(" limit {:.1} pairs/ns", with_simd!(Kernel::chosen(), simd => pairs_per_nanosecond(simd, dim)));
     Ok(())
 }
 
@@ -64,4 +66,25 @@ fn time_foreign_queries(points: &Points, lists: &Lists) {
         (inside..points.len()).map(|row| lists.row(row).1.last().copied().unwrap_or(0.0)).collect();
     let queries = &points.coords[inside * points.dim..];
     timed("foreign", limits.len(), || region.neighbours_of(queries, &limits, lists.k, &|| false));
+}
+
+/// The kernel's limit: how many pairs it could compare if it did nothing but their dot products.
+fn pairs_per_nanosecond<S: Simd>(simd: S, dim: usize) -> f64 {
+    const STEPS: usize = 20_000_000;
+    let (start, chains) = (cpu_time::ThreadTime::now(), 4 * S::QUERIES);
+    vectorised!(simd, {
+        let (mut sums, factor) = (black_box([simd.splat_int(1); 16]), black_box(simd.splat_int(1)));
+        for _ in 0..STEPS {
+            for sum in &mut sums[..4 * S::QUERIES] {
+                *sum = if S::MULTIPLIES_BYTES {
+                    simd.dot_bytes(*sum, *sum, factor)
+                } else {
+                    simd.dot_pairs(*sum, *sum, factor)
+                };
+            }
+        }
+        black_box(sums);
+    });
+    let products = STEPS * chains * LANES * if S::MULTIPLIES_BYTES { 4 } else { 2 };
+    products as f64 / dim as f64 / start.elapsed().as_nanos() as f64
 }

@@ -33,7 +33,10 @@ pub(crate) struct Cell {
 pub(crate) struct Tiles {
     /// Words in a vector.
     pub width: usize,
-    pub entries: Vec<u32>,
+    /// How many vectors there are.
+    pub count: usize,
+    /// Padded to whole leaves.
+    entries: Vec<i32>,
     /// For each leaf its squared norms, then the words of −2 times its vectors.
     leaves: Vec<LeafRow>,
     /// The boxes of the leaves and those of the groups, 16 at a time.
@@ -131,12 +134,24 @@ impl Tiles {
         for at in (0..width).rev() {
             tails[at] = tails[at + 1] + energies[at].0.iter().sum::<f32>() / count as f32;
         }
-        Self { width, entries, leaves, boxes, tails }
+        let mut entries: Vec<i32> = bytemuck::cast_vec(entries);
+        entries.resize(count.next_multiple_of(LEAF), 0);
+        Self { width, count, entries, leaves, boxes, tails }
     }
 
     #[inline(always)]
     pub fn leaf_count(&self) -> usize {
-        self.entries.len().div_ceil(LEAF)
+        self.count.div_ceil(LEAF)
+    }
+
+    #[inline(always)]
+    pub fn entries(&self) -> &[u32] {
+        bytemuck::cast_slice(&self.entries[..self.count])
+    }
+
+    #[inline(always)]
+    pub fn leaf_entries(&self, leaf: usize) -> &[[i32; LANES]] {
+        &self.entries.as_chunks().0[leaf * LEAF_TILES..][..LEAF_TILES]
     }
 
     /// The fewest leading words that leave a mean squared norm of at most `energy` to the rest.
@@ -154,7 +169,7 @@ impl Tiles {
     /// Boxes `16 * set` and on of a level, and a mask of those that exist.
     #[inline(always)]
     pub fn boxes(&self, level: Level, set: usize) -> (&[BoxRow], u16) {
-        let count = self.entries.len().div_ceil([LEAF, GROUP][level as usize]);
+        let count = self.count.div_ceil([LEAF, GROUP][level as usize]);
         (&self.boxes[level as usize][set * self.width..][..self.width], first_lanes(count - set * LANES))
     }
 }

@@ -6,13 +6,11 @@
 //! writes masks or lists for the next, so that no branch depends on a single comparison.
 
 use super::probes::{LIMIT, NORM, ProbeTable, Probes};
-use super::shortlist::{Offer, Shortlists};
+use super::shortlist::Shortlists;
 use super::sieve::Sieve;
 use crate::cell::{BoxRow, Level, Tiles};
-use crate::layout::{Frame, GROUP, LEAF, LEAF_TILES};
-use crate::simd::{
-    Floats, Ints, LANES, Lanes, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised,
-};
+use crate::layout::{Frame, GROUP, LEAF_TILES};
+use crate::simd::{Ints, LANES, Lanes, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
 
 /// Queries that passed one test, followed by room for a vector's worth of anything.
 #[derive(Default)]
@@ -32,17 +30,8 @@ pub(super) struct Scanner {
     sieved: Vec<[u16; LANES]>,
     /// Indices of the masks in `sieved` that are not empty.
     hits: Vec<i32>,
-    found: Found,
     /// How many words of the boxes are tested.
     box_width: usize,
-}
-
-/// Points within reach: the squared distance between images, and `query << 16 | vector in the cell`.
-#[derive(Default)]
-struct Found {
-    squared: Vec<i32>,
-    tags: Vec<i32>,
-    len: usize,
 }
 
 impl Scanner {
@@ -65,7 +54,7 @@ impl Scanner {
 
         self.lists[0].queries[..count].copy_from_slice(&probes.near);
         self.lists[0].close(count);
-        for set in 0..tiles.entries.len().div_ceil(GROUP * LANES) {
+        for set in 0..tiles.count.div_ceil(GROUP * LANES) {
             let (boxes, present) = tiles.boxes(Level::Group, set);
             let boxes = &boxes[..self.box_width];
             let reached = test_boxes(simd, boxes, probes.table(), &self.lists[0], &mut self.reached[0]);
@@ -77,6 +66,7 @@ impl Scanner {
                 });
             }
         }
+        vectorised!(simd, tighten(simd, probes, shortlists, 1));
     }
 
     fn make_room(&mut self, count: usize) {
@@ -85,8 +75,6 @@ impl Scanner {
             self.reached.iter_mut().for_each(|masks| masks.resize(count / LANES + 1, [0; LANES]));
             self.sieved.resize(count / 4 + 1, [0; LANES]);
             self.hits.resize(LEAF_TILES * (count + LANES), 0);
-            self.found.squared.resize(Found::CAPACITY, 0);
-            self.found.tags.resize(Found::CAPACITY, 0);
         }
     }
 
@@ -105,7 +93,7 @@ impl Scanner {
         let reached =
             test_boxes(simd, &boxes[..self.box_width], probes.table(), in_group, &mut self.reached[1]);
         let mut leaves = set_bits(reached & present).map(|lane| group * LANES + lane).peekable();
-        let mut untightened = 0;
+        let mut any_hits = false;
         while let Some(leaf) = leaves.next() {
             if let Some(&next) = leaves.peek() {
                 tiles.leaf(next).1[..probes.sieve.width]
@@ -124,30 +112,39 @@ impl Scanner {
             );
             let hits = list_hits(simd, &self.sieved, in_leaf.len * LEAF_TILES, &mut self.hits);
 
-            for hits in hits.chunks(Found::FLUSH) {
-                vectorised!(simd, self.found.measure(simd, tiles, leaf, probes.table(), queries, hits));
-                if self.found.len >= Found::FLUSH {
-                    untightened += self.found.flush(simd, tiles, probes, shortlists);
-                }
-            }
-            // New limits pay for themselves once each query has found a few points.
-            if untightened > 4 * in_group.len {
-                vectorised!(simd, tighten(simd, probes, shortlists));
-                untightened = 0;
+            any_hits |= !hits.is_empty();
+            let mut hits = hits.iter();
+            while let Some(full) = measure(simd, tiles, leaf, probes.table(), queries, &mut hits, shortlists)
+            {
+                vectorised!(simd, {
+                    shortlists.absorb(simd, full, probes.ruler);
+                    probes.tighten(
+                        simd,
+                        full / LANES,
+                        1 << (full % LANES),
+                        shortlists.reaches()[full / LANES],
+                    );
+                });
             }
         }
-        if untightened + self.found.flush(simd, tiles, probes, shortlists) > 0 {
-            vectorised!(simd, tighten(simd, probes, shortlists));
+        if any_hits {
+            vectorised!(simd, tighten(simd, probes, shortlists, 5));
         }
     }
 }
 
+/// Gives new reaches and limits to the queries that have found at least `least` more points.
 #[inline(always)]
-fn tighten<S: Simd>(simd: S, probes: &mut Probes, shortlists: &mut Shortlists) {
-    let mut start = 0;
-    while let Some((tile, lanes)) = shortlists.shrink_next_tile(start) {
-        probes.tighten(simd, tile, lanes, shortlists.reaches()[tile]);
-        start = tile + 1;
+fn tighten<S: Simd>(simd: S, probes: &mut Probes, shortlists: &mut Shortlists, least: usize) {
+    for index in 0..probes.tiles.len() {
+        let tile = probes.tiles[index];
+        let lanes = shortlists.with_finds(simd, tile, least);
+        if lanes != 0 {
+            for lane in set_bits(lanes) {
+                shortlists.absorb(simd, tile * LANES + lane, probes.ruler);
+            }
+            probes.tighten(simd, tile, lanes, shortlists.reaches()[tile]);
+        }
     }
 }
 
@@ -247,70 +244,41 @@ fn list_hits<'a, S: Simd>(simd: S, masks: &[[u16; LANES]], count: usize, hits: &
     &hits[..len]
 }
 
-impl Found {
-    /// Tiles are measured this many at a time, and this many points are worth handing over.
-    const FLUSH: usize = 128;
-    const CAPACITY: usize = Self::FLUSH * (LANES + 2);
-
-    /// Keeps the points of the tiles in `hits` that are within their queries' limits on all words.
-    #[inline(always)]
-    fn measure<S: Simd>(
-        &mut self,
-        simd: S,
-        tiles: &Tiles,
-        leaf: usize,
-        probes: ProbeTable,
-        queries: &[i32],
-        hits: &[i32],
-    ) {
-        let ((norms, rows), width, mut len) = (tiles.leaf(leaf), tiles.width, self.len);
-        let (all_squared, all_tags) = (&mut self.squared[..Self::CAPACITY], &mut self.tags[..Self::CAPACITY]);
-        specialised!(width in [TUNED_DIM / 2], for &hit in hits {
-            let (query, part) = (queries[hit as usize / LEAF_TILES], hit as usize % LEAF_TILES);
-            let probe = ProbeTable { lines: ProbeTable::lines_for(width), ..probes }.get(query, width);
-            let mut sums = [norms[part], simd.splat_int(probe.header[NORM])];
-            for (row, &word) in rows[..width].iter().zip(probe.words) {
-                sums = [sums[1], simd.dot_pairs(sums[0], row[part], simd.splat_int(word))];
-            }
-            let squared = simd.add_ints(sums[0], sums[1]);
-            let within = simd.at_most(squared, simd.splat_int(probe.header[LIMIT]));
-            let first_tag = simd.splat_int(query << 16 | (leaf * LEAF + part * LANES) as i32);
-            simd.compress(within, squared, &mut all_squared[len..]);
-            simd.compress(within, simd.add_ints(first_tag, Ints::INDICES), &mut all_tags[len..]);
-            len += within.count_ones() as usize;
-        });
-        self.len = len;
-    }
-
-    /// Hands the points to the shortlists, and returns how many there were.
-    fn flush<S: Simd>(
-        &mut self,
-        simd: S,
-        tiles: &Tiles,
-        probes: &Probes,
-        shortlists: &mut Shortlists,
-    ) -> usize {
-        let (len, mut bounds) =
-            (std::mem::take(&mut self.len), [[Floats::default(); Self::FLUSH / LANES]; 2]);
-        vectorised!(
-            simd,
-            for (tags, squared) in self.tags[..len].chunks(Self::FLUSH).zip(self.squared.chunks(Self::FLUSH))
-            {
-                for (index, &squared) in
-                    squared.as_chunks().0.iter().take(tags.len().div_ceil(LANES)).enumerate()
-                {
-                    [bounds[0][index], bounds[1][index]] =
-                        probes.ruler.bounds(simd, simd.to_floats(Lanes(squared)));
+/// Shortlists the points of the tiles in `hits` that are within their queries' limits on all words.
+/// Stops early to return a query whose shortlist is full.
+#[inline(always)]
+fn measure<S: Simd>(
+    simd: S,
+    tiles: &Tiles,
+    leaf: usize,
+    probes: ProbeTable,
+    queries: &[i32],
+    hits: &mut std::slice::Iter<i32>,
+    shortlists: &mut Shortlists,
+) -> Option<usize> {
+    let width = tiles.width;
+    vectorised!(
+        simd,
+        specialised!(width in [TUNED_DIM / 2], {
+            let ((norms, rows), entries, mut inbox) = (tiles.leaf(leaf), tiles.leaf_entries(leaf), shortlists.inbox());
+            let (rows, probes) = (&rows[..width], ProbeTable { lines: ProbeTable::lines_for(width), ..probes });
+            let (mut rest, mut full) = (hits.clone(), None);
+            for &hit in &mut rest {
+                let (query, part) = (queries[hit as u32 as usize / LEAF_TILES], hit as usize % LEAF_TILES);
+                let probe = probes.get(query, width);
+                let mut sums = [norms[part], simd.splat_int(probe.header[NORM])];
+                for (row, &word) in rows.iter().zip(probe.words) {
+                    sums = [sums[1], simd.dot_pairs(sums[0], row[part], simd.splat_int(word))];
                 }
-                let [lowers, uppers] = bounds.each_ref().map(|bounds| bytemuck::cast_slice::<_, f32>(bounds));
-                let offers = tags.iter().zip(lowers).zip(uppers).map(|((&tag, &lower), &upper)| Offer {
-                    query: tag as u32 as usize >> 16,
-                    entry: tiles.entries[tag as usize & 0xFFFF],
-                    bounds: [lower, upper],
-                });
-                shortlists.offer(simd, offers);
+                let squared = simd.add_ints(sums[0], sums[1]);
+                let within = simd.at_most(squared, simd.splat_int(probe.header[LIMIT]));
+                if inbox.add(simd, query as u32 as usize, within, Lanes(entries[part]), squared) {
+                    full = Some(query as usize);
+                    break;
+                }
             }
-        );
-        len
-    }
+            *hits = rest;
+            full
+        })
+    )
 }

@@ -19,7 +19,7 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
     let Worker { search, queries, probes, shortlists, .. } = worker;
     let (tiles, keep) = (home.tiles(simd, search.points), shortlists.keep());
     // With 64 points or more, every bucket has a real one.
-    if keep > KEEP_MAX || tiles.entries.len() < LEAF {
+    if keep > KEEP_MAX || tiles.count < LEAF {
         return;
     }
     queries.fit_hulls(0..shortlists.reaches().len(), shortlists.reaches());
@@ -28,7 +28,7 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
     let mut smallest = [Floats::default(); KEEP_MAX];
     for (tile, words) in probes.tile_words(tiles.width) {
         let middle = entries[(tile * LANES + LANES / 2).min(entries.len() - 1)] & !REPEATED;
-        let leaf = tiles.entries.partition_point(|entry| entry & !REPEATED < middle) / LEAF;
+        let leaf = tiles.entries().partition_point(|entry| entry & !REPEATED < middle) / LEAF;
         let first = (leaf / LEAVES * LEAVES).min(tiles.leaf_count().saturating_sub(LEAVES));
         smallest.fill(simd.splat(f32::INFINITY));
         let mut norms = simd.splat_int(0);

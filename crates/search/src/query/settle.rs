@@ -64,23 +64,27 @@ impl<'a> Ranking<'a> {
     /// half of each distance's bits. Fails if two of those are equal.
     #[inline(always)]
     fn rank_few<S: Simd>(&mut self, simd: S, query: &[f32], entries: &[u32]) -> bool {
-        let mut squared = [[f64::INFINITY; 8]; FEW / 8];
+        let mut squared = [[0.0; 8]; FEW / 8];
         for (squared, rows) in squared.iter_mut().zip(entries.chunks(8)) {
             *squared = self.points.squared_distances(simd, query, rows);
         }
-        let squared = squared.as_flattened_mut();
+        let squared = squared.as_flattened();
         let mut keys = [Ints::default(); 2];
-        for (index, key) in bytemuck::cast_slice_mut::<_, i32>(&mut keys).iter_mut().enumerate() {
-            *key = if index < entries.len() { (squared[index].to_bits() >> 32) as i32 } else { i32::MAX };
+        for (key, squared) in bytemuck::cast_slice_mut::<_, i32>(&mut keys).iter_mut().zip(squared) {
+            *key = (squared.to_bits() >> 32) as i32;
+        }
+        let mut ranks = [simd.splat_int(0); 2];
+        for &key in &bytemuck::cast_slice(&keys)[..entries.len()] {
+            let key = simd.splat_int(key);
+            ranks = [simd.count_below(ranks[0], key, keys[0]), simd.count_below(ranks[1], key, keys[1])];
         }
         let (positions, ranked) = (&mut self.positions[..FEW], &mut self.squared[..FEW]);
-        let mut taken = 0u64;
-        for (index, &entry) in entries.iter().enumerate() {
-            let key = simd.splat_int(keys[index / LANES % 2].0[index % LANES]);
-            let not_nearer =
-                simd.at_most(key, keys[0]).count_ones() + simd.at_most(key, keys[1]).count_ones();
-            let rank = (FEW - not_nearer as usize) % FEW;
-            (positions[rank], ranked[rank]) = (entry, squared[index]);
+        let mut taken = 0u32;
+        for ((&entry, &squared), &rank) in
+            entries.iter().zip(squared).zip(bytemuck::cast_slice::<_, u32>(&ranks))
+        {
+            let rank = rank as usize % FEW;
+            (positions[rank], ranked[rank]) = (entry, squared);
             taken |= 1 << rank;
         }
         taken.count_ones() as usize == entries.len()

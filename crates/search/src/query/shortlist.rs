@@ -4,54 +4,59 @@
 //! `keep`-th smallest upper bound, as `keep` different points lie within it. A vector whose lower bound
 //! is *above* the reach therefore comes after `keep` others, whatever the ids; all others stay.
 //! A pile of repeats counts once here, which can only leave the reach too long.
+//!
+//! Finding is cheap and ranking is not, so finds are only appended, in the steps of the cell in hand,
+//! and later *absorbed* 16 at a time. All must be absorbed before the next cell.
 
 use super::SLACK;
+use super::probes::Ruler;
 use super::settle::Ranking;
 use crate::cell::{Cell, REPEATED};
 use crate::layout::Matrix;
 use crate::simd::{
-    Floats, Ints, LANES, Lanes, Simd, first_lanes, prefetch_row, set_bits, specialised, vectorised,
+    Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, specialised, vectorised,
 };
 use crate::squared_distance;
 
-/// A vector that may be among a query's nearest.
-pub(super) struct Offer {
-    pub query: usize,
-    pub entry: u32,
-    /// A lower and an upper bound on its distance.
-    pub bounds: [f32; 2],
-}
-
-/// Each query has a record of whole vectors: first its smallest upper bounds in ascending order, in
-/// `depth` vectors; then its candidates in no order, a vector of entries and one of lower bounds in turn.
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
     /// How many points each query wants.
     keep: usize,
-    depth: usize,
     /// Each query's vector and squared limit.
     queries: Vec<(&'a [f32], f64)>,
-    records: Vec<Ints>,
-    /// How many candidates each query has.
-    lengths: Vec<u32>,
     reaches: Vec<Floats>,
-    /// For each tile, the queries that have had offers since their reaches were last updated.
-    offered: Vec<u16>,
-    /// The candidates of an even and of an odd query, side by side.
-    entries: [Vec<i32>; 2],
+    /// For each query, its smallest upper bounds in ascending order, in `depth` vectors.
+    uppers: Vec<Floats>,
+    depth: usize,
+    /// For each query, `places` entries in no order, then as many values: the bits of a lower bound
+    /// for the first `absorbed`, and a squared distance in steps for the rest of `lengths`.
+    candidates: Vec<Ints>,
+    places: usize,
+    lengths: Vec<Ints>,
+    absorbed: Vec<Ints>,
     ranking: Ranking<'a>,
 }
 
-/// How many candidates a record has room for: at least twice `keep`.
-#[inline(always)]
-fn capacity(depth: usize) -> usize {
-    (2 * depth + 1) * LANES
+/// The part of the shortlists that finds are appended to.
+pub(super) struct Inbox<'a> {
+    candidates: &'a mut [i32],
+    lengths: &'a mut [i32],
+    places: usize,
 }
 
-/// How many vectors a record has.
-#[inline(always)]
-fn stride(depth: usize) -> usize {
-    depth + 2 * capacity(depth) / LANES
+impl Inbox<'_> {
+    /// Appends the lanes in `mask`, which must be new to the query. Returns whether the query must be
+    /// absorbed before any more are added.
+    #[inline(always)]
+    pub fn add<S: Simd>(&mut self, simd: S, query: usize, mask: u16, entries: Ints, values: Ints) -> bool {
+        let length = &mut self.lengths[query];
+        let free =
+            &mut self.candidates[2 * query * self.places + *length as u32 as usize..][..self.places + LANES];
+        simd.compress(mask, entries, free);
+        simd.compress(mask, values, &mut free[self.places..]);
+        *length += mask.count_ones() as i32;
+        *length as usize + LANES > self.places
+    }
 }
 
 impl<'a> Shortlists<'a> {
@@ -59,33 +64,37 @@ impl<'a> Shortlists<'a> {
         Self {
             points,
             keep: 0,
-            depth: 0,
             queries: Vec::new(),
-            records: Vec::new(),
-            lengths: Vec::new(),
             reaches: Vec::new(),
-            offered: Vec::new(),
-            entries: Default::default(),
+            uppers: Vec::new(),
+            depth: 0,
+            candidates: Vec::new(),
+            places: 0,
+            lengths: Vec::new(),
+            absorbed: Vec::new(),
             ranking: Ranking::new(points, ids),
         }
     }
 
     /// Starts a batch whose queries want their first `keep` points within a squared distance.
+    #[inline(always)]
     pub fn reset(&mut self, keep: usize, vectors: &[&'a [f32]], limit_squared: impl Fn(usize) -> f64) {
-        let count = vectors.len();
+        let (count, tiles) = (vectors.len(), vectors.len().div_ceil(LANES));
         (self.keep, self.depth) = (keep, keep.div_ceil(LANES));
+        self.places = (2 * self.depth + 2) * LANES;
         self.queries.clear();
         self.queries
             .extend(vectors.iter().enumerate().map(|(query, &vector)| (vector, limit_squared(query))));
-        self.records.resize(self.records.len().max(count * stride(self.depth)), Ints::default());
-        self.lengths = vec![0; count];
-        self.reaches = vec![Floats::default(); count.div_ceil(LANES)];
-        self.offered = vec![0; count.div_ceil(LANES)];
-        self.entries.iter_mut().for_each(|entries| entries.resize(capacity(self.depth), 0));
-        for (query, record) in self.records.chunks_exact_mut(stride(self.depth)).take(count).enumerate() {
-            record[..self.depth].fill(Lanes([f32::INFINITY; LANES]).as_ints());
-            self.reaches[query / LANES].0[query % LANES] = bounds(self.queries[query].1)[1];
+        self.reaches = vec![Floats::default(); tiles];
+        for (reach, query) in bytemuck::cast_slice_mut(&mut self.reaches).iter_mut().zip(&self.queries) {
+            *reach = bounds(query.1)[1];
         }
+        self.uppers.clear();
+        self.uppers.resize(count * self.depth, Lanes([f32::INFINITY; LANES]));
+        self.candidates
+            .resize(self.candidates.len().max((count + 1) * 2 * self.places / LANES), Ints::default());
+        self.lengths = vec![Ints::default(); tiles];
+        self.absorbed = vec![Ints::default(); tiles];
     }
 
     #[inline(always)]
@@ -99,16 +108,10 @@ impl<'a> Shortlists<'a> {
         &self.reaches
     }
 
-    #[inline(always)]
-    fn reach(&self, query: usize) -> f32 {
-        self.reaches[query / LANES].0[query % LANES]
-    }
-
     /// The median reach of a few of the given queries.
     pub fn typical_reach(&self, queries: &[i32]) -> f32 {
-        let mut some: [u32; 7] =
-            std::array::from_fn(|index| self.reach(queries[index * queries.len() / 7] as usize).to_bits());
-        f32::from_bits(*some.select_nth_unstable(3).1)
+        let reach = |index: usize| lane(&self.reaches, queries[index * queries.len() / 7] as usize).to_bits();
+        f32::from_bits(*std::array::from_fn::<_, 7, _>(reach).select_nth_unstable(3).1)
     }
 
     /// Sets the reaches of a tile of queries that have no limits.
@@ -117,126 +120,127 @@ impl<'a> Shortlists<'a> {
         self.reaches[tile] = reaches;
     }
 
-    /// Adds vectors, each of which must be new to its query. Reaches follow only when asked to.
     #[inline(always)]
-    pub fn offer<S: Simd>(&mut self, simd: S, mut offers: impl Iterator<Item = Offer>) {
+    pub fn inbox(&mut self) -> Inbox<'_> {
+        let (candidates, lengths) = (&mut self.candidates[..], &mut self.lengths[..]);
+        Inbox {
+            candidates: bytemuck::cast_slice_mut(candidates),
+            lengths: bytemuck::cast_slice_mut(lengths),
+            places: self.places,
+        }
+    }
+
+    /// The queries of a tile with at least `least` finds to absorb.
+    #[inline(always)]
+    pub fn with_finds<S: Simd>(&self, simd: S, tile: usize, least: usize) -> u16 {
+        simd.at_most(simd.splat_int(least as i32), simd.sub_ints(self.lengths[tile], self.absorbed[tile]))
+    }
+
+    /// Turns a query's finds into bounds, and shrinks its reach.
+    #[inline(always)]
+    pub fn absorb<S: Simd>(&mut self, simd: S, query: usize, ruler: Ruler) {
+        let (mut start, length) = (lane(&self.absorbed, query) as usize, lane(&self.lengths, query) as usize);
+        while start < length {
+            let values = &mut candidates_of(&mut self.candidates, self.places, query)[self.places + start..];
+            let values: &mut [i32; LANES] = values.first_chunk_mut().expect("padded");
+            let (found, squared) = (first_lanes(length - start), Lanes(*values));
+            let [lower, upper] = ruler.bounds(simd, simd.to_floats(squared));
+            // The spare lanes may be the next query's.
+            *values = simd.select(found, lower, squared.as_floats()).as_ints().0;
+            self.shrink(simd, query, simd.select(found, upper, simd.splat(f32::INFINITY)));
+            start += LANES;
+        }
+        self.close(simd, query);
+    }
+
+    #[inline(always)]
+    fn shrink<S: Simd>(&mut self, simd: S, query: usize, new_uppers: Floats) {
         let depth = self.depth;
-        while let Some(full) = specialised!(depth in [2], self.offer_until_full(simd, depth, &mut offers)) {
-            vectorised!(simd, self.make_room(simd, full));
-        }
+        specialised!(depth in [2], merge_into(simd, &mut self.uppers[query * depth..][..depth], new_uppers));
+        let last = self.uppers[query * depth + depth - 1].0[(self.keep - 1) % LANES];
+        let reach = lane_mut(&mut self.reaches, query);
+        *reach = if last < *reach { last } else { *reach };
     }
 
+    /// Records that all of a query's finds are absorbed, and leaves room for more.
     #[inline(always)]
-    fn offer_until_full<S: Simd>(
-        &mut self,
-        simd: S,
-        depth: usize,
-        offers: &mut impl Iterator<Item = Offer>,
-    ) -> Option<usize> {
-        let (records, lengths, offered) =
-            (&mut self.records[..], &mut self.lengths[..], &mut self.offered[..]);
-        for Offer { query, entry, bounds: [lower, upper] } in offers {
-            let (uppers, candidates) = records[query * stride(depth)..][..stride(depth)].split_at_mut(depth);
-            // To insert into a sorted list, each place takes the median of itself, its predecessor
-            // and the new value.
-            let (new, mut before) = (simd.splat(upper), simd.splat(0.0));
-            for place in uppers {
-                let sorted = place.as_floats();
-                *place = simd.min(sorted, simd.max(simd.shift_in(before, sorted), new)).as_ints();
-                before = sorted;
+    fn close<S: Simd>(&mut self, simd: S, query: usize) {
+        if lane(&self.lengths, query) as usize + LANES > self.places {
+            vectorised!(simd, self.make_room(simd, query));
+        }
+        *lane_mut(&mut self.absorbed, query) = lane(&self.lengths, query);
+    }
+
+    /// If bounds cannot free enough places, as among ties, exact ranking does.
+    #[inline(always)]
+    fn make_room<S: Simd>(&mut self, simd: S, query: usize) {
+        let length = self.prune::<S, true>(simd, query);
+        if 2 * length > self.keep + self.places - LANES {
+            let (entries, lowers) =
+                candidates_of(&mut self.candidates, self.places, query).split_at_mut(self.places);
+            let best = self.ranking.best_entries(
+                simd,
+                self.queries[query].0,
+                bytemuck::cast_slice(&entries[..length]),
+                self.keep,
+            );
+            for (place, &(squared, entry)) in best.iter().enumerate() {
+                (entries[place], lowers[place]) = (entry as i32, bounds(squared)[0].to_bits() as i32);
             }
-            let length = lengths[query] as usize;
-            put(candidates, length, entry, lower);
-            lengths[query] += 1;
-            offered[query / LANES] |= 1 << (query % LANES);
-            if length + 1 == capacity(depth) {
-                return Some(query);
+            *lane_mut(&mut self.lengths, query) = best.len() as i32;
+        }
+    }
+
+    /// Drops the candidates that are out of reach, and counts the rest. Their lower bounds are lost
+    /// unless `LOWERS`.
+    #[inline(always)]
+    fn prune<S: Simd, const LOWERS: bool>(&mut self, simd: S, query: usize) -> usize {
+        let (length, reach) = (lane(&self.lengths, query) as usize, simd.splat(lane(&self.reaches, query)));
+        let (entries, lowers) =
+            candidates_of(&mut self.candidates, self.places, query).split_at_mut(self.places);
+        let mut count = 0;
+        for index in 0..length.div_ceil(LANES) {
+            let bounds = Lanes(lowers.as_chunks().0[index]);
+            let kept = first_lanes(length - index * LANES) & !simd.above(bounds.as_floats(), reach);
+            simd.compress(kept, Lanes(entries.as_chunks().0[index]), &mut entries[count..]);
+            if LOWERS {
+                simd.compress(kept, bounds, &mut lowers[count..]);
             }
+            count += kept.count_ones() as usize;
         }
-        None
-    }
-
-    /// Updates the reaches of the first tile from `start` that has had offers, and says which lanes had.
-    #[inline(always)]
-    pub fn shrink_next_tile(&mut self, start: usize) -> Option<(usize, u16)> {
-        let tile = start + self.offered[start..].iter().position(|&lanes| lanes != 0)?;
-        let lanes = std::mem::take(&mut self.offered[tile]);
-        for lane in set_bits(lanes) {
-            self.shrink(tile * LANES + lane);
-        }
-        Some((tile, lanes))
-    }
-
-    #[inline(always)]
-    fn shrink(&mut self, query: usize) {
-        let last = self.records[query * stride(self.depth) + self.depth - 1].0[(self.keep - 1) % LANES];
-        let reach = &mut self.reaches[query / LANES].0[query % LANES];
-        *reach = f32::from_bits(reach.to_bits().min(last as u32));
+        *lane_mut(&mut self.lengths, query) = count as i32;
+        count
     }
 
     /// Offers a cell's vectors by their exact distances: the slow way, for a query that is too far
-    /// from the cell for its frame. That is rare, since its reach must span several such cells.
+    /// from the cell for its frame. That is rare, since its reach must be wider than the whole cell.
     #[inline(always)]
     pub fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, cell: &Cell) {
         let vector = self.queries[query].0;
         let gap = squared_distance(vector, &cell.frame.centre).sqrt() / SLACK - cell.frame.radius * SLACK;
-        if gap > f64::from(self.reach(query)) {
+        if gap > f64::from(lane(&self.reaches, query)) {
             return;
         }
 
-        for entries in cell.tiles(simd, self.points).entries.chunks(8) {
+        for entries in cell.tiles(simd, self.points).entries().chunks(8) {
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
-            let reach = f64::from(self.reach(query));
-            for (&entry, squared) in entries.iter().zip(self.points.squared_distances(simd, vector, &rows)) {
+            let (reach, squared) =
+                (f64::from(lane(&self.reaches, query)), self.points.squared_distances(simd, vector, &rows));
+            let (mut found, mut within) = ([simd.splat(f32::INFINITY); 3], 0);
+            for (index, (&entry, squared)) in entries.iter().zip(squared).enumerate() {
                 if squared <= reach * reach * SLACK {
-                    self.offer(simd, std::iter::once(Offer { query, entry, bounds: bounds(squared) }));
-                    self.shrink(query);
+                    [found[0].0[index], found[1].0[index]] = bounds(squared);
+                    (found[2].0[index], within) = (f32::from_bits(entry), within | 1 << index);
                 }
             }
-        }
-        // It has no probe in this cell to tighten.
-        self.offered[query / LANES] &= !(1 << (query % LANES));
-    }
-
-    /// Lists a query's candidates that are within reach in `self.entries[query % 2]`, and counts them.
-    #[inline(always)]
-    fn list<S: Simd>(&mut self, simd: S, query: usize) -> usize {
-        let (length, reach) = (self.lengths[query] as usize, simd.splat(self.reach(query)));
-        let candidates =
-            &self.records[query * stride(self.depth) + self.depth..][..2 * length.div_ceil(LANES)];
-        let (out, mut count) = (&mut self.entries[query % 2][..], 0);
-        for (index, &[entries, lowers]) in candidates.as_chunks().0.iter().enumerate() {
-            let kept = first_lanes(length - index * LANES) & !simd.above(lowers.as_floats(), reach);
-            simd.compress(kept, entries, &mut out[count..]);
-            count += kept.count_ones() as usize;
-        }
-        count
-    }
-
-    /// Frees places in a full record. If bounds cannot, as among ties, exact ranking does.
-    #[inline(always)]
-    fn make_room<S: Simd>(&mut self, simd: S, query: usize) {
-        self.shrink(query);
-        let (mut count, reach) = (self.list(simd, query), self.reach(query));
-        let candidates = &mut self.records[query * stride(self.depth)..][self.depth..stride(self.depth)];
-        if 2 * count > self.keep + capacity(self.depth) {
-            let entries = bytemuck::cast_slice(&self.entries[query % 2][..count]);
-            let best = self.ranking.best_entries(simd, self.queries[query].0, entries, self.keep);
-            for (place, &(squared, entry)) in best.iter().enumerate() {
-                put(candidates, place, entry, bounds(squared)[0]);
-            }
-            count = best.len();
-        } else {
-            let mut kept = 0;
-            for place in 0..capacity(self.depth) {
-                let [entry, lower] =
-                    [0, 1].map(|half| candidates[place / LANES * 2 + half].0[place % LANES] as u32);
-                put(candidates, kept, entry, f32::from_bits(lower));
-                kept += usize::from(f32::from_bits(lower) <= reach);
+            if within != 0 {
+                let [lowers, uppers, entries] = found;
+                self.inbox().add(simd, query, within, entries.as_ints(), lowers.as_ints());
+                self.shrink(simd, query, uppers);
+                self.close(simd, query);
             }
         }
-        self.lengths[query] = count as u32;
     }
 
     /// The query's answer, once every cell has been visited. Queries are settled in order, so that the
@@ -244,24 +248,34 @@ impl<'a> Shortlists<'a> {
     #[inline(always)]
     pub fn settle<S: Simd>(&mut self, simd: S, query: usize) -> &mut Ranking<'a> {
         for next in query + usize::from(query > 0)..self.queries.len().min(query + 2) {
-            let count = self.list(simd, next);
-            self.lengths[next] = count as u32;
-            for &entry in &self.entries[next % 2][..count] {
+            let count = self.prune::<S, false>(simd, next);
+            for &entry in &candidates_of(&mut self.candidates, self.places, next)[..count] {
                 prefetch_row(simd, self.points.coords, self.points.dim, entry as u32 & !REPEATED);
             }
         }
         let (vector, limit_squared) = self.queries[query];
-        let entries = &self.entries[query % 2][..self.lengths[query] as usize];
+        let entries =
+            &candidates_of(&mut self.candidates, self.places, query)[..lane(&self.lengths, query) as usize];
 
         self.ranking.rank(simd, vector, bytemuck::cast_slice(entries), limit_squared, self.keep);
         &mut self.ranking
     }
 }
 
+/// A query's entries and values, and whatever follows them.
 #[inline(always)]
-fn put(candidates: &mut [Ints], place: usize, entry: u32, lower: f32) {
-    let [entries, lowers] = &mut candidates.as_chunks_mut().0[place / LANES];
-    (entries.0[place % LANES], lowers.0[place % LANES]) = (entry as i32, lower.to_bits() as i32);
+fn candidates_of(candidates: &mut [Ints], places: usize, query: usize) -> &mut [i32] {
+    &mut bytemuck::cast_slice_mut(candidates)[2 * places * query..]
+}
+
+#[inline(always)]
+fn lane<T: Copy>(tiles: &[Lanes<T>], query: usize) -> T {
+    tiles[query / LANES].0[query % LANES]
+}
+
+#[inline(always)]
+fn lane_mut<T>(tiles: &mut [Lanes<T>], query: usize) -> &mut T {
+    &mut tiles[query / LANES].0[query % LANES]
 }
 
 /// The floats just below and just above the root of an exact squared distance.

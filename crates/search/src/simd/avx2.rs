@@ -55,8 +55,8 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn prefetch<T>(self, value: &T) {
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    fn prefetch<T>(self, address: *const T) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 
     methods! {
@@ -76,6 +76,7 @@ impl Simd for Avx2 {
         to_floats(a: Ints) -> Floats = _mm256_cvtepi32_ps(a);
         add_ints(a: Ints, b: Ints) -> Ints = _mm256_add_epi32(a, b);
         sub_ints(a: Ints, b: Ints) -> Ints = _mm256_sub_epi32(a, b);
+        count_below(counts: Ints, a: Ints, b: Ints) -> Ints = _mm256_sub_epi32(counts, _mm256_cmpgt_epi32(b, a));
         halve_ints(a: Ints) -> Ints = _mm256_srai_epi32::<1>(a);
         make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm256_add_epi32(sums, _mm256_madd_epi16(a, b));
@@ -128,13 +129,27 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn shift_in(self, before: Floats, a: Floats) -> Floats {
+    fn swap_lanes(self, a: Floats, xor: u8) -> Floats {
         unsafe {
-            let [before, a]: [[__m256; 2]; 2] = transmute([before, a]);
-            let up = _mm256_setr_epi32(7, 0, 1, 2, 3, 4, 5, 6);
-            let (low, high) = (_mm256_permutevar8x32_ps(a[0], up), _mm256_permutevar8x32_ps(a[1], up));
-            let carried = _mm256_permutevar8x32_ps(before[1], up);
-            transmute([_mm256_blend_ps::<1>(low, carried), _mm256_blend_ps::<1>(high, low)])
+            let a: [__m256; 2] = transmute(a);
+            let first = usize::from(xor / 8 % 2);
+            let order =
+                _mm256_xor_si256(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(xor.into()));
+            transmute([
+                _mm256_permutevar8x32_ps(a[first], order),
+                _mm256_permutevar8x32_ps(a[1 - first], order),
+            ])
+        }
+    }
+
+    #[inline(always)]
+    fn select(self, mask: u16, a: Floats, b: Floats) -> Floats {
+        unsafe {
+            let [a, b]: [[__m256; 2]; 2] = transmute([a, b]);
+            let to_sign = _mm256_setr_epi32(31, 30, 29, 28, 27, 26, 25, 24);
+            let low = _mm256_castsi256_ps(_mm256_sllv_epi32(_mm256_set1_epi32(mask.into()), to_sign));
+            let high = _mm256_castsi256_ps(_mm256_sllv_epi32(_mm256_set1_epi32((mask >> 8).into()), to_sign));
+            transmute([_mm256_blendv_ps(b[0], a[0], low), _mm256_blendv_ps(b[1], a[1], high)])
         }
     }
 

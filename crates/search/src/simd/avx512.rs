@@ -55,8 +55,8 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn prefetch<T>(self, value: &T) {
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
+    fn prefetch<T>(self, address: *const T) {
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
     }
 
     methods! {
@@ -73,7 +73,11 @@ impl Simd for Avx512 {
         max(a: Floats, b: Floats) -> Floats = _mm512_max_ps(a, b);
         root(a: Floats) -> Floats = _mm512_sqrt_ps(a);
         above(a: Floats, b: Floats) -> u16 = _mm512_cmp_ps_mask::<_CMP_GT_OQ>(a, b);
-        shift_in(before: Floats, a: Floats) -> Floats = _mm512_alignr_epi32::<15>(a, before);
+        select(mask: u16, a: Floats, b: Floats) -> Floats = _mm512_mask_blend_ps(mask, b, a);
+        swap_lanes(a: Floats, xor: u8) -> Floats =
+            _mm512_permutexvar_ps(_mm512_xor_si512(transmute(Ints::INDICES), _mm512_set1_epi32(u8::into(xor))), a);
+        count_below(counts: Ints, a: Ints, b: Ints) -> Ints =
+            _mm512_mask_add_epi32(counts, _mm512_cmplt_epi32_mask(a, b), counts, _mm512_set1_epi32(1));
         round(a: Floats) -> Ints = _mm512_cvtps_epi32(a);
         truncate(a: Floats) -> Ints = _mm512_cvttps_epi32(a);
         to_floats(a: Ints) -> Floats = _mm512_cvtepi32_ps(a);

@@ -14,6 +14,7 @@ pub(crate) mod avx512;
 mod kernel;
 #[cfg(target_arch = "aarch64")]
 pub(crate) mod neon;
+mod sort;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use std::array::from_fn;
 
 pub(crate) use kernel::specialised;
 pub use kernel::{Choice, Kernel};
+pub(crate) use sort::merge_into;
 
 use crate::squared_distance;
 pub use crate::{vectorised, with_simd};
@@ -105,9 +107,9 @@ pub trait Simd: Copy + Send + Sync {
         work()
     }
 
-    /// A hint that the first cache line of `value` will soon be read.
+    /// A hint that a cache line will soon be read. Any address is harmless.
     #[inline(always)]
-    fn prefetch<T>(self, _value: &T) {}
+    fn prefetch<T>(self, _address: *const T) {}
 
     #[inline(always)]
     fn splat(self, value: f32) -> Floats {
@@ -181,10 +183,16 @@ pub trait Simd: Copy + Send + Sync {
         mask_of(zip(a, b, |a, b| a > b))
     }
 
-    /// The last lane of `before`, then all of `a` but its last.
+    /// Lane `lane ^ xor` in each lane.
     #[inline(always)]
-    fn shift_in(self, before: Floats, a: Floats) -> Floats {
-        Lanes(from_fn(|lane| if lane == 0 { before.0[LANES - 1] } else { a.0[lane - 1] }))
+    fn swap_lanes(self, a: Floats, xor: u8) -> Floats {
+        Lanes(from_fn(|lane| a.0[lane ^ usize::from(xor)]))
+    }
+
+    /// `a` in the lanes of `mask`, and `b` in the others.
+    #[inline(always)]
+    fn select(self, mask: u16, a: Floats, b: Floats) -> Floats {
+        Lanes(from_fn(|lane| if mask >> lane & 1 == 1 { a.0[lane] } else { b.0[lane] }))
     }
 
     /// Moves bits without reading them, so it serves for integers too.
@@ -236,6 +244,12 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn at_most(self, a: Ints, b: Ints) -> u16 {
         mask_of(zip(a, b, |a, b| a <= b))
+    }
+
+    /// `counts`, plus one in the lanes where `a < b`.
+    #[inline(always)]
+    fn count_below(self, counts: Ints, a: Ints, b: Ints) -> Ints {
+        self.add_ints(counts, zip(a, b, |a, b| i32::from(a < b)))
     }
 
     /// The lanes of `masks` that have any of `bits`.
@@ -352,11 +366,10 @@ fn gather_columns<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Fl
     }
 }
 
-/// Hints that a row of a row-major matrix will soon be read. The hardware follows longer rows itself.
+/// Hints that a row of a row-major matrix will soon be read. The hardware fills in longer rows.
 #[inline(always)]
 pub(crate) fn prefetch_row<S: Simd>(simd: S, coords: &[f32], dim: usize, row: u32) {
-    let row = &coords[row as usize * dim..][..dim];
-    simd.prefetch(&row[0]);
-    simd.prefetch(&row[dim / 2]);
-    simd.prefetch(&row[dim - 1]);
+    let start = coords.as_ptr().wrapping_add(row as usize * dim);
+    simd.prefetch(start);
+    simd.prefetch(start.wrapping_add(dim - 1));
 }

@@ -15,7 +15,13 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
     let of_floats = [
         [simd.add(a, b), simd.sub(a, b), simd.mul(a, b), simd.min(a, b), simd.max(a, b)],
-        [simd.root(a), simd.shift_in(a, b), simd.load(&a.0[..count]), simd.to_floats(x), simd.splat(a.0[0])],
+        [
+            simd.root(a),
+            simd.select(mask, a, simd.swap_lanes(b, mask as u8 % 16)),
+            simd.load(&a.0[..count]),
+            simd.to_floats(x),
+            simd.splat(a.0[0]),
+        ],
     ];
     let of_ints = [
         [simd.round(a), simd.add_ints(x, y), simd.sub_ints(x, y), simd.halve_ints(x), simd.truncate(a)],
@@ -26,7 +32,13 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
             simd.gap_pairs(words, y, z),
             simd.splat_int(x.0[0]),
         ],
-        [x, y, z, simd.dot_bytes(z, x, words), simd.coarsen_pairs(words, (mask >> 6) as i16)],
+        [
+            x,
+            y,
+            simd.count_below(z, x, y),
+            simd.dot_bytes(z, x, words),
+            simd.coarsen_pairs(words, (mask >> 6) as i16),
+        ],
     ];
     let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
@@ -47,5 +59,14 @@ proptest! {
             let found = with_simd!(kernel, simd => every_operation(simd, &floats, ints, mask));
             prop_assert_eq!(&found, &expected, "{:?}", kernel);
         }
+    }
+
+    #[test]
+    fn merging_keeps_the_smallest_in_order(chunks in prop::collection::vec(prop::array::uniform16(0u8..99), 3..8)) {
+        let mut smallest = [Portable.splat(f32::INFINITY); 3];
+        chunks.iter().for_each(|chunk| merge_into(Portable, &mut smallest, Lanes(chunk.map(f32::from))));
+        let mut all = chunks.concat();
+        all.sort_unstable();
+        prop_assert!(smallest.iter().flat_map(|sorted| sorted.0).eq(all[..3 * LANES].iter().map(|&value| f32::from(value))));
     }
 }
