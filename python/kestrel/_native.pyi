@@ -71,7 +71,9 @@ class StoreClient:
     def find_row(self, peer: _Peer, files: _list[_File], id: int) -> tuple[int, int] | None:
         """Which of these result files has ``id``, and at which row."""
     ROWS_READ_MAX: int
-    def read_rows(self, peer: _Peer, file: _File, positions: _list[int]) -> _list[tuple[int, _list[int], _list[float]]]:
+    def read_rows(
+        self, peer: _Peer, file: _File, positions: _list[int]
+    ) -> _list[tuple[int, _list[int], _list[float]]]:
         """The id, neighbours and distances at each of these ascending rows of a result file."""
 
 class StoreServer:

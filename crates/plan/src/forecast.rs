@@ -92,6 +92,9 @@ fn makespan(seconds: &[f64], workers: u32) -> f64 {
 
 /// The bytes of one packed point with its id, from packing sampled points as a shard would.
 fn packed_bytes(spec: &JobSpec, terrain: &Terrain, plan: &Plan, cells: &[u32]) -> f64 {
+    if spec.stays_in_place(plan.regions()) {
+        return costs::point_bytes(spec);
+    }
     let message = (spec.points / u64::from(spec.shards.max(1)) / u64::from(plan.regions())).clamp(1, 1024);
     let rows = grouped(plan.regions() as usize, cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     let (mut bytes, mut weight) = (0.0, 0.0);

@@ -19,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    // By default it hands blocks above 32 MiB straight back, and a region's arrays are all such blocks.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (16 << 20).into());
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     certificates::register(module)?;
     etcd::register(module)?;

@@ -6,11 +6,19 @@ use kestrel_search::Points;
 use kestrel_task::{Result, Section};
 use rayon::prelude::*;
 
-use kestrel_task::columns::{F64, U8, U64, batch, batch_items, column, list, malformed};
+use kestrel_task::columns::{F32, F64, U8, U64, batch, batch_items, column, list, malformed};
+
+/// How the vectors of a message are stored. Readers tell the two apart by the column's name.
+#[derive(Clone, Copy)]
+pub enum Form {
+    Packed,
+    /// Quicker, for points that never leave their process.
+    Plain,
+}
 
 /// Whole points, and some numbers about them whose meaning depends on the kind of file.
 /// There is always at least one batch, so that notes can travel without points.
-pub fn write_points(points: &Points, rows: &[u32], notes: &[u64]) -> Vec<RecordBatch> {
+pub fn write_points(points: &Points, rows: &[u32], notes: &[u64], form: Form) -> Vec<RecordBatch> {
     let (row_count, note_count) = (batch_items(8 + 5 * points.dim), batch_items(8));
     let batches = rows.len().div_ceil(row_count).max(notes.len().div_ceil(note_count)).max(1);
     (0..batches)
@@ -18,13 +26,13 @@ pub fn write_points(points: &Points, rows: &[u32], notes: &[u64]) -> Vec<RecordB
         .map(|at| {
             let rows = rows.chunks(row_count).nth(at).unwrap_or_default();
             let ids: Vec<u64> = rows.iter().map(|&row| points.ids[row as usize]).collect();
-            let vectors = pack(points.dim, rows.iter().map(|&row| points.vector(row as usize)));
+            let vectors = rows.iter().map(|&row| points.vector(row as usize));
+            let vectors = match form {
+                Form::Packed => ("vectors", list::<U8>(pack(points.dim, vectors))),
+                Form::Plain => ("coords", list::<F32>(vectors.collect::<Vec<_>>().concat())),
+            };
             let notes = notes.chunks(note_count).nth(at).unwrap_or_default().to_vec();
-            batch([
-                ("ids", list::<U64>(ids)),
-                ("vectors", list::<U8>(vectors)),
-                ("notes", list::<U64>(notes)),
-            ])
+            batch([("ids", list::<U64>(ids)), vectors, ("notes", list::<U64>(notes))])
         })
         .collect()
 }
@@ -37,7 +45,11 @@ pub fn read_points(dim: usize, sections: &[Section]) -> Result<Points> {
     let mut rest = &mut points.coords[..];
     let pieces: Vec<_> = ids.iter().filter_map(|ids| rest.split_off_mut(..ids.len() * dim)).collect();
     pieces.into_par_iter().zip(sections).try_for_each(|(coords, section)| {
-        unpack(column::<U8>(&section.batch, "vectors")?, dim, coords).ok_or_else(|| malformed("points"))
+        let filled = match column::<F32>(&section.batch, "coords") {
+            Ok(plain) => (plain.len() == coords.len()).then(|| coords.copy_from_slice(plain)),
+            Err(_) => unpack(column::<U8>(&section.batch, "vectors")?, dim, coords),
+        };
+        filled.ok_or_else(|| malformed("points"))
     })?;
     Ok(points)
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 
 use kestrel_search::Points;
 use kestrel_task::{Facts, Kind, PileFinding, Result};
+use rayon::prelude::*;
 
 use crate::Context;
 use crate::rows::{Group, group_rows, write_groups};
@@ -71,17 +72,12 @@ pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<
     }
     let k = context.spec.list_length();
     let mut starts: HashMap<u64, usize> = asked.iter().map(|&(_, leader)| (leader, 0)).collect();
-    let mut start = 0;
-    for row in 1..=points.len() {
-        if row < points.len() && points.vector(row) == points.vector(start) {
-            continue;
+    let are_equal = |a: usize, b: usize| points.vector(a) == points.vector(b);
+    let starts_a_pile = |&row: &usize| are_equal(row, row + k) && (row == 0 || !are_equal(row, row - 1));
+    for start in (0..points.len() - k).into_par_iter().filter(starts_a_pile).collect::<Vec<_>>() {
+        for row in (start..points.len()).take_while(|&row| are_equal(start, row)) {
+            starts.entry(points.ids[row]).and_modify(|found| *found = start);
         }
-        if row - start > k {
-            for id in &points.ids[start..row] {
-                starts.entry(*id).and_modify(|found| *found = start);
-            }
-        }
-        start = row;
     }
     let shards = asked.chunk_by(|a, b| a.0 == b.0).flat_map(|asked| asked.chunks(batch_items(8 + 8 * k)));
     let sections = shards.map(|asked| {

@@ -15,9 +15,9 @@ pub struct Group {
     pub distances: Vec<f32>,
 }
 
-/// 65,536 rows at k = 20.
+/// 32,768 rows at k = 20, which encode smallest.
 pub fn group_rows(k: usize) -> usize {
-    (20 << 16) / k.max(20)
+    (20 << 15) / k.max(20)
 }
 
 /// Stores the lists of `rows`, which no later round can change.
@@ -60,6 +60,7 @@ pub fn write_groups<T: Sync>(
     let storage = |error: std::io::Error| TaskError::Storage(error.to_string());
     let k = context.spec.list_length();
     let mut writer = ResultWriter::new(context.files.create(kind)?).map_err(storage)?;
+    let mut encoded = Vec::new();
     for wave in groups.chunks(rayon::current_num_threads()) {
         if context.files.cancelled() {
             return Err(TaskError::Cancelled);
@@ -67,10 +68,13 @@ pub fn write_groups<T: Sync>(
         let encode = |Group { ids, slots, distances }| {
             encode_group(Rows { k, ids: &ids, slots: &slots, dictionary, distances: &distances })
         };
-        for group in wave.par_iter().map(&fill).map(encode).collect::<Vec<_>>() {
-            writer.append(group).map_err(storage)?;
-        }
+        // One thread writes the last wave while the others encode this one.
+        let write = || encoded.drain(..).try_for_each(|group| writer.append(group));
+        let (written, next) = rayon::join(write, || wave.par_iter().map(&fill).map(encode).collect());
+        written.map_err(storage)?;
+        encoded = next;
     }
+    encoded.into_iter().try_for_each(|group| writer.append(group)).map_err(storage)?;
     let written = writer.finish().map_err(storage)?;
     Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() })
 }

@@ -9,7 +9,7 @@ use kestrel_task::{Facts, Kind, Result, Section};
 
 use crate::Context;
 use crate::lists::queries_at_once;
-use crate::messages::{address, read_query_batch, read_sketch_batch, write_points};
+use crate::messages::{Form, address, read_query_batch, read_sketch_batch, write_points};
 use crate::state::load_index;
 
 /// Covers the rounding of a contract distance (under 2^-42 at 1,024 dimensions) and of our own few operations.
@@ -106,8 +106,11 @@ fn lend(
         sections.iter().try_for_each(|section| answer(&index, &section.batch, &mut loan))?;
         let positions = loan.positions();
         let is_empty = positions.is_empty() && loan.refused.is_empty();
-        let batches =
-            if is_empty { Vec::new() } else { write_points(index.points(), &positions, &loan.refused) };
+        let batches = if is_empty {
+            Vec::new()
+        } else {
+            write_points(index.points(), &positions, &loan.refused, Form::Packed)
+        };
         Ok((positions.len() as u64, (sections[0].from, batches)))
     };
     let sections = context.files.read(asks, context.index)?;

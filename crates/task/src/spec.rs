@@ -43,6 +43,11 @@ impl JobSpec {
         self.points * (8 + 4 * self.dim as u64)
     }
 
+    /// With one worker and one region no point crosses a network, so none is worth packing.
+    pub fn stays_in_place(&self, regions: u32) -> bool {
+        self.workers == 1 && regions == 1
+    }
+
     /// Ids are checked for repeats in buckets of about two million.
     pub fn id_buckets(&self) -> u32 {
         self.points.div_ceil(2 << 20).max(1) as u32

@@ -7,9 +7,10 @@ use super::Options;
 
 /// A shard's task holds its points, their packed copy, and tables for cells, repeats and ids.
 const SHARD_COPIES: u64 = 4;
+/// A thread's search buffers, its row group, and what the allocator keeps for it.
+const THREAD_BYTES: u64 = 12 << 20;
 const ID_BUCKET_BYTES: u64 = 64 << 20;
 /// Enough shards to keep many threads busy, if each can have enough rows to be worth a task.
-/// Neither depends on the threads, so that they do not change the bytes that are exchanged.
 const SHARDS_WANTED: u64 = 32;
 const SHARD_ROWS_MIN: u64 = 32 << 10;
 
@@ -19,14 +20,16 @@ pub(super) struct Budget {
     /// For all the tasks that run at once.
     pub task_bytes: u64,
     pub shards: u64,
+    /// Fewer than were asked for, if memory is too short for them all.
+    pub threads: u64,
     shard_task_bytes: u64,
-    threads: u64,
 }
 
 impl Budget {
     pub fn new(input: &Input, options: &Options) -> Self {
         let (rows, shelf_bytes) = (input.rows(), options.memory_bytes / 4);
-        let task_bytes = options.memory_bytes - shelf_bytes;
+        let threads = (options.memory_bytes / 4 / THREAD_BYTES).clamp(1, options.threads as u64);
+        let task_bytes = options.memory_bytes - shelf_bytes - threads * THREAD_BYTES;
         let row_bytes = SHARD_COPIES * (8 + 4 * input.dim().max(24) as u64);
         let shards = match options.shard_rows {
             Some(shard_rows) => rows.div_ceil(shard_rows),
@@ -36,7 +39,7 @@ impl Budget {
             }
         };
         let shard_task_bytes = rows.div_ceil(shards) * row_bytes;
-        Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads: options.threads as u64 }
+        Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads }
     }
 
     /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.

@@ -5,13 +5,14 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_array::RecordBatch;
 use bytes::Bytes;
 use kestrel_search::Points;
-use kestrel_task::{FileId, Files, Kind, Result, Section, TaskError, TaskId};
+use kestrel_task::{Class, FileId, Files, Kind, Result, Section, TaskError, TaskId};
 
-use super::Job;
+use super::{Job, kind_of, last_inputs};
 use crate::protocol::{Read, Written};
 
 pub(super) struct TaskFiles<'a> {
@@ -19,6 +20,8 @@ pub(super) struct TaskFiles<'a> {
     task: TaskId,
     written: Tab,
     read: Tab,
+    /// Inputs whose memory is freed by reading them, and whether that has happened.
+    consumed: BTreeMap<Kind, AtomicBool>,
 }
 
 /// Bytes by kind.
@@ -36,8 +39,11 @@ impl Tab {
 }
 
 impl<'a> TaskFiles<'a> {
-    pub fn new(job: &'a Job, task: TaskId) -> Self {
-        Self { job, task, written: Tab::default(), read: Tab::default() }
+    /// A task that is alone in its stage is the last to need the stage's mail, which may be the whole input.
+    pub fn new(job: &'a Job, task: TaskId, is_alone: bool) -> Self {
+        let mail = last_inputs(task.stage).map(kind_of).filter(|kind| kind.class() == Class::Exchange);
+        let consumed = mail.filter(|_| is_alone).map(|kind| (kind, AtomicBool::new(false))).collect();
+        Self { job, task, written: Tab::default(), read: Tab::default(), consumed }
     }
 
     pub fn into_traffic(self) -> (Vec<Written>, Vec<Read>) {
@@ -65,6 +71,10 @@ impl Files for TaskFiles<'_> {
             let (batches, bytes) = self.job.shelf.read(&file, key)?;
             self.read.add(kind, bytes);
             sections.extend(batches.into_iter().map(|batch| Section { from: file.id.index, batch }));
+        }
+        if let Some(is_consumed) = self.consumed.get(&kind) {
+            assert!(!is_consumed.swap(true, Ordering::Relaxed), "{} read {kind:?} twice", self.task);
+            self.job.shelf.discard(kind, ..);
         }
         Ok(sections)
     }

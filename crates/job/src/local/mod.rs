@@ -71,12 +71,13 @@ pub fn run(
         deadline_seconds: options.deadline_seconds,
         scores: options.scores,
         workers: 1,
-        worker_threads: options.threads as u32,
+        worker_threads: budget.threads as u32,
         worker_memory_bytes: budget.task_bytes,
         worker_disk_bytes: options.disk_bytes,
         explain: false,
     };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).stack_size(STACK_BYTES).build();
+    let pool =
+        rayon::ThreadPoolBuilder::new().num_threads(budget.threads as usize).stack_size(STACK_BYTES).build();
     let pool = pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))?;
     let shelf = Shelf::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
@@ -130,6 +131,8 @@ impl Job<'_> {
         let (tasks, cpu_before) = (self.tasks(stage, plan), ProcessTime::now());
         let round = stage.spec().round;
         let report = |done| (self.observe)(Event::Progress { round, stage, done, tasks: tasks.len() });
+        let is_alone =
+            stage.spec().width == Width::Regions && plan.is_some_and(|plan| plan.chosen.regions == 1);
         report(0);
 
         let (queue, receipts) = (Mutex::new(tasks.iter()), Mutex::new(Vec::new()));
@@ -138,7 +141,7 @@ impl Job<'_> {
         // take up a whole lane, and hold its own task back until the end of the stage.
         let lane = || {
             while let Some(&task) = next() {
-                let receipt = self.pool.install(|| self.run_task(task));
+                let receipt = self.pool.install(|| self.run_task(task, is_alone));
                 let mut receipts = receipts.lock().unwrap();
                 receipts.push(receipt);
                 report(receipts.len());
@@ -181,8 +184,8 @@ impl Job<'_> {
         indices.into_iter().map(|index| TaskId { stage, index }).collect()
     }
 
-    fn run_task(&self, task: TaskId) -> Receipt {
-        let (files, start) = (TaskFiles::new(self, task), self.started.elapsed().as_secs_f64());
+    fn run_task(&self, task: TaskId, is_alone: bool) -> Receipt {
+        let (files, start) = (TaskFiles::new(self, task, is_alone), self.started.elapsed().as_secs_f64());
         let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, &self.spec, &files)))
             .unwrap_or_else(|_| {
                 Err(TaskError::Malformed(format!("state in {task}: this is a bug in Kestrel")))

@@ -48,19 +48,22 @@ pub(super) fn list_levels(rows: usize, length: usize) -> Vec<u8> {
 
 /// The values of a dictionary-encoded page: a width, and one bit-packed run.
 pub(super) fn pack_indices(indices: &[u32], bit_width: u32, out: &mut Vec<u8>) {
+    assert!((1..32).contains(&bit_width));
     out.push(bit_width as u8);
     push_packed_header(out, indices.len());
-    let (start, size) = (out.len(), indices.len().div_ceil(8) * bit_width as usize);
-    out.resize(start + size + 8, 0);
-    let (mut at, mut pending, mut pending_bits) = (start, 0u64, 0);
-    for &index in indices {
-        pending |= u64::from(index) << pending_bits;
-        pending_bits += bit_width;
-        // Always store a whole word, and step over only the bytes that are complete: no branch.
-        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-        at += (pending_bits / 8) as usize;
-        pending >>= pending_bits & !7;
-        pending_bits &= 7;
+    let (start, width) = (out.len(), bit_width as usize);
+    let (groups, rest) = indices.as_chunks::<8>();
+    let mut last = [0; 8];
+    last[..rest.len()].copy_from_slice(rest);
+    let size = indices.len().div_ceil(8) * width;
+    // Eight indices fill `width` whole bytes. Each group stores 32, and the next overwrites the excess.
+    out.resize(start + size + 32, 0);
+    for (number, group) in groups.iter().chain([&last]).enumerate() {
+        let pair = |at: usize| u128::from(u64::from(group[at]) | u64::from(group[at + 1]) << width);
+        let (low, high) = (pair(0) | pair(2) << (2 * width), pair(4) | pair(6) << (2 * width));
+        let bytes = &mut out[start + number * width..][..32];
+        bytes[..16].copy_from_slice(&(low | high << (4 * width)).to_le_bytes());
+        bytes[16..].copy_from_slice(&(high >> (128 - 4 * width)).to_le_bytes());
     }
     out.truncate(start + size);
 }

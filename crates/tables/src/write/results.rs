@@ -97,8 +97,7 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
             chunk.push_page(entries, Encoding::PLAIN, &[&levels]);
             continue;
         }
-        indices.clear();
-        indices.extend(page.slots.iter().map(|&slot| dictionary.index(slot)));
+        dictionary.look_up(page.slots, &mut indices);
         packed.clear();
         pack_indices(&indices, dictionary.bit_width(), &mut packed);
         chunk.push_page(entries, Encoding::RLE_DICTIONARY, &[&levels, &packed]);
@@ -112,14 +111,18 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
 fn distances(rows: Rows, compressor: &mut Compressor) -> Chunk {
     let mut chunk = ChunkBuilder::new(SCHEMA.column(2), Some(compressor));
     let encoding = if rows.k == 0 { Encoding::PLAIN } else { Encoding::BYTE_STREAM_SPLIT };
-    let mut planes: [Vec<u8>; 4] = Default::default();
+    let mut planes = Vec::new();
     for page in rows.pages() {
-        for (plane, shift) in planes.iter_mut().zip([0, 8, 16, 24]) {
-            plane.clear();
-            plane.extend(page.distances.iter().map(|distance| (distance.to_bits() >> shift) as u8));
-        }
-        let (levels, [a, b, c, d]) = (list_levels(page.ids.len(), rows.k), &planes);
-        chunk.push_page(entries(page.ids.len(), rows.k), encoding, &[&levels, a, b, c, d]);
+        planes.clear();
+        let bits = || page.distances.iter().map(|distance| distance.to_bits());
+        planes.extend(bits().map(|bits| bits as u8));
+        planes.extend(bits().map(|bits| (bits >> 8) as u8));
+        planes.extend(bits().map(|bits| (bits >> 16) as u8));
+        planes.extend(bits().map(|bits| (bits >> 24) as u8));
+        // The low planes are noise. Together they are long enough for zstd to see that from a sample.
+        let (noise, high) = planes.split_at(planes.len() / 2);
+        let (levels, (middle, top)) = (list_levels(page.ids.len(), rows.k), high.split_at(high.len() / 2));
+        chunk.push_page(entries(page.ids.len(), rows.k), encoding, &[&levels, noise, middle, top]);
     }
     chunk.finish(rows.ids.len())
 }
