@@ -34,6 +34,8 @@ pub struct Assignment {
     /// Nodes on other hosts for the second copy of durable outputs, best first. If none takes it the
     /// task still succeeds, and the coordinator has the file copied later.
     pub mirrors: Vec<NodeId>,
+    /// Scratch outputs up to this size get a second copy too, never synced, to shorten a recovery.
+    pub spare_bytes_max: u64,
 }
 
 /// One stored file of a dataset.

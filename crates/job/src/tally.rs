@@ -43,6 +43,8 @@ pub struct Traffic {
     pub read_bytes: u64,
     /// Read from other nodes, or sent to them as second copies.
     pub network_bytes: u64,
+    /// Second copies.
+    pub copied_bytes: u64,
     /// What counts as replication: see [`Class`].
     pub replicated_bytes: u64,
 }
@@ -180,9 +182,20 @@ impl Tally {
         self.timeline.push(Span { task, node, start, end, cpu_seconds: 0.0, ending: Ending::Lost });
     }
 
-    /// Counts a second copy of a durable file.
+    /// Counts a second copy.
     pub fn add_copy(&mut self, kind: Kind, bytes: u64) {
-        self.kinds.entry(kind).or_default().network_bytes += bytes;
+        let traffic = self.kinds.entry(kind).or_default();
+        traffic.network_bytes += bytes;
+        traffic.copied_bytes += bytes;
+    }
+
+    /// The second copies of scratch files so far.
+    pub fn spare_bytes(&self) -> u64 {
+        self.kinds
+            .iter()
+            .filter(|(kind, _)| !kind.is_durable())
+            .map(|(_, traffic)| traffic.copied_bytes)
+            .sum()
     }
 
     pub fn add_fault(&mut self, fault: Fault) {
@@ -217,7 +230,7 @@ impl Tally {
         }
         for (kind, traffic) in &mut kinds {
             traffic.replicated_bytes = match kind.class() {
-                Class::Exchange => traffic.written_bytes.max(traffic.read_bytes),
+                Class::Exchange => traffic.written_bytes.max(traffic.read_bytes) + traffic.copied_bytes,
                 Class::State => traffic.network_bytes,
                 Class::Input | Class::Control | Class::Result => 0,
             };

@@ -81,6 +81,7 @@ impl Nodes {
             inputs: sources,
             wanted: stage.spec().outputs.to_vec(),
             mirrors: vec![2],
+            spare_bytes_max: 0,
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Kind};
+use kestrel_task::{Class, FileId, Kind, Width};
 
-use super::lineage::{File, Survey, kinds, readers};
+use super::lineage::{File, Need, Survey, kinds, readers};
 use super::messages::{ChoreId, StoredFile};
 use super::{Action, Failure, Schedule};
 use crate::protocol::NodeId;
@@ -12,6 +12,10 @@ use crate::protocol::NodeId;
 const COPIES_PER_NODE_MAX: u32 = 2;
 /// Above this many times the input on all disks, scratch that only a recovery would read goes too.
 const STORED_PER_INPUT_MAX: u64 = 9;
+
+/// Spare copies of scratch stop at this share of the input, and need this much room under the limit.
+const SPARE_SHARE_MAX: f64 = 0.05;
+const SPARE_SLACK: f64 = 0.5;
 
 pub struct Chore {
     node: NodeId,
@@ -50,6 +54,24 @@ fn is_result(kind: &Kind) -> bool {
 }
 
 impl Schedule {
+    /// How large a scratch file of this task may be and still get a spare copy. Each file that survives its
+    /// node takes one link out of the chain of recovery, so a little spare replication buys much time.
+    pub(super) fn spare_bytes_max(&self, need: &Need) -> u64 {
+        let (spec, stage) = (&self.setup.spec, need.task.stage.spec());
+        let Some(forecast) = self.plan().map(|plan| &plan.chosen) else { return 0 };
+        let input_bytes = spec.input_bytes() as f64;
+        // Fixed regions leave no limit to measure the slack by, and must count what one process counts.
+        let has_slack = spec.regions.is_none()
+            && spec.max_replication.is_none_or(|limit| forecast.replication + SPARE_SLACK < limit)
+            && (self.tally.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
+        if !has_slack || need.is_redo || stage.width != Width::Regions {
+            return 0;
+        }
+        // The early files are the large ones, and must leave most of the share to the replies.
+        let share = if stage.round >= 2 { 0.25 } else { 0.02 };
+        (share * input_bytes / f64::from(forecast.regions)) as u64
+    }
+
     pub(super) fn lose_copy(&mut self, file: FileId, node: NodeId) {
         self.lineage.drop_holder(file, node);
         self.custody.confirmed.remove(&(file, node));
@@ -101,6 +123,10 @@ impl Schedule {
     pub(super) fn restore_copies(&mut self, has_tasks: bool) {
         let laggards = self.laggards();
         let mut busy = vec![0u32; self.nodes.ids().len()];
+        let mut tasks = vec![0u32; self.nodes.ids().len()];
+        self.attempts
+            .values()
+            .for_each(|attempt| tasks[attempt.node as usize] += 1 + u32::from(attempt.is_redo));
         let mut under_way: BTreeMap<FileId, Vec<NodeId>> = BTreeMap::new();
         for chore in self.custody.chores.values().filter(|chore| chore.source.is_some()) {
             busy[chore.node as usize] += 1;
@@ -133,7 +159,8 @@ impl Schedule {
                     && !laggards.contains(node)
             };
             let scatter = |node: NodeId| (node + id.index * 7 + id.kind as u32) % self.nodes.ids().end;
-            let rank = |node: &NodeId| (self.nodes.is_slow(*node), busy[*node as usize], scatter(*node));
+            let load = |node: NodeId| 2 * busy[node as usize] + tasks[node as usize];
+            let rank = |node: &NodeId| (self.nodes.is_slow(*node), load(*node), scatter(*node));
             if let Some(node) = self.nodes.ids().filter(fits).min_by_key(rank) {
                 busy[node as usize] += 1;
                 self.order_copy(id, source, node);

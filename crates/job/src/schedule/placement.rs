@@ -235,6 +235,7 @@ impl Schedule {
             inputs,
             wanted: need.wanted(),
             mirrors,
+            spare_bytes_max: self.spare_bytes_max(need),
         }
     }
 

@@ -29,6 +29,10 @@ pub struct Rows<'a> {
     writer: Option<BlobWriter>,
 }
 
+fn durability(kind: Kind) -> Durability {
+    if kind.is_durable() { Durability::Soon } else { Durability::Scratch }
+}
+
 impl Attempt<'_> {
     pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
         let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
@@ -52,8 +56,7 @@ impl Attempt<'_> {
             return failure.map_or(Ok(()), Err);
         }
         for (kind, sealed, keys) in sealed {
-            let durability = if kind.is_durable() { Durability::Soon } else { Durability::Scratch };
-            let stat = sealed.publish(durability).map_err(|error| self.cannot_store(error))?;
+            let stat = sealed.publish(durability(kind)).map_err(|error| self.cannot_store(error))?;
             written.push(Written {
                 kind,
                 bytes: stat.bytes,
@@ -62,19 +65,22 @@ impl Attempt<'_> {
                 mirror: None,
             });
         }
-        for file in written.iter_mut().filter(|file| file.kind.is_durable()) {
+        let spare_bytes_max = self.assignment.spare_bytes_max;
+        for file in written.iter_mut().filter(|file| file.kind.is_durable() || file.bytes <= spare_bytes_max)
+        {
             failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
-            file.mirror = self.mirror(&self.output_name(file.kind)?, file.bytes)?;
+            file.mirror = self.mirror(file.kind, file.bytes)?;
         }
         Ok(())
     }
 
     /// The first of the mirrors to take a copy, if any does.
-    fn mirror(&self, name: &Name, bytes: u64) -> Result<Option<String>> {
+    fn mirror(&self, kind: Kind, bytes: u64) -> Result<Option<String>> {
+        let name = self.output_name(kind)?;
         let timeout = MIRROR_TIMEOUT + Duration::from_secs(bytes / MIRROR_BYTES_PER_SECOND_MIN);
         let client = self.worker.client.impatient(MIRROR_SILENCE, Some(timeout));
         for peer in self.mirrors() {
-            match client.put_file(&peer, &self.worker.folder, name, Durability::Soon, self.stop) {
+            match client.put_file(&peer, &self.worker.folder, &name, durability(kind), self.stop) {
                 Ok(_) => return Ok(Some(peer.node)),
                 Err(error) if error.kind == ErrorKind::Cancelled => return Err(TaskError::Cancelled),
                 Err(error) if error.kind == ErrorKind::Unreachable => {

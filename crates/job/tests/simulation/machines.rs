@@ -181,7 +181,8 @@ impl Machines {
                 let id = FileId { kind, index: assignment.task.index };
                 let Some(truth) = model.truth.get(&id) else { continue };
                 let content = Model::content(id, read) ^ u64::from(self.all[node].is_faulty);
-                let mirror = mirror.filter(|_| kind.is_durable());
+                let mirror =
+                    mirror.filter(|_| kind.is_durable() || truth.bytes <= assignment.spare_bytes_max);
                 for holder in [node].into_iter().chain(mirror) {
                     self.all[holder].disk.entry(id).or_insert(Stored { content, is_synced: false });
                 }
