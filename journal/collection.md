@@ -64,6 +64,30 @@ An unlisted copy is not garbage either. A node may start once on an empty disk, 
 everything, and then return with the real one. If two good copies cannot be shown elsewhere, it fsyncs its
 own and lists it again.
 
+## The gap between storing and recording
+
+Open folders are neither collected nor repaired. The first version of ingest checked that its holders were
+still members and then recorded. A client held between the two, with its lease alive, could acknowledge a
+batch whose disks had both been replaced meanwhile. Now the record compares each holder's membership revision,
+and a client that fails it sends those shards again. A transaction has room for 120 holders; any further ones
+have only the earlier check.
+
+## Whether the tests hold it
+
+Each guard was removed in turn, and `tests/data` run.
+
+| Removed | Failing test |
+|---|---|
+| Repair avoids a node that is leaving | `a_paused_collector_is_sent_nothing...` |
+| Other copies are read before a spare one goes | `a_spare_copy_stays_while_another_is_bad` |
+| Pins hold a dropped batch | `nothing_is_seen_before_the_commit_and_a_drop...` |
+| Sealing needs an open folder | `an_ingest_in_flight_keeps_its_files...` |
+| The collector looks for `writing/F` | the same |
+| The record needs the contents to be new | `the_same_points_are_one_batch...` |
+
+The last passed at first: its racing clients were also creating the dataset, and that comparison shut out the
+losers. It now holds one client just before its record while another wins.
+
 ## What was considered instead
 
 These were weighed on paper, not built.

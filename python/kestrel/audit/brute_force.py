@@ -1,12 +1,14 @@
 """The definition of the answer, for a few queries against any number of points."""
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
-# A tile of float64 products that stays in the second-level cache.
-_TILE_POINTS = 512
-_TILE_QUERIES = 128
+# Near the size of a cache, yet long enough to work on that threads seldom wait for the GIL.
+_TILE_PAIRS = 1 << 19
+# Bounds the coordinates that are gathered for exact distances.
+_VALUES_AT_ONCE = 1 << 21
 
 
 class Queries(NamedTuple):
@@ -50,31 +52,35 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
     Trusting the claim that far hides no error. A right list lies within it and is found whole.
     A wrong one either lists a point that is not found there, or omits one that is.
     """
+    # In a pile of equal points every distance ties at zero, and only ids decide.
+    id_limit = np.where(queries.last_distance == 0, queries.last_neighbor, np.iinfo(np.uint64).max)
+    best = nearest([], k)
+    for query, point in _within_claims(queries, vectors):
+        wanted = (ids[point] != queries.ids[query]) & (ids[point] <= id_limit[query])
+        query, point = query[wanted], point[wanted]
+        squared = squared_distances(queries.vectors[query], vectors[point])
+        best = nearest([best, Pairs(query, squared, ids[point])], k)
+    return best
+
+
+def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Every pair of a query and a point within its claimed distance, and a few more, some at a time."""
     # |q|² - 2 q·x + |x|² is within (dim + 3) · 2⁻⁵² · (|q|² + |x|²) of the true squared distance, and
     # the defined one is as near again. No float32 overflows or underflows when squared in float64.
     shrink = 1 - (vectors.shape[1] + 8) * 2.0**-49
     with np.errstate(over="ignore"):
         radius = np.nextafter(queries.last_distance, np.float32(np.inf)).astype(np.float64)
-    q = queries.vectors.astype(np.float64)
-    rows = np.column_stack([q, np.ones(len(q))])
-    limit = (radius**2 - shrink * (q**2).sum(axis=1))[:, None]
-    # In a pile of equal points every distance ties at zero, and only ids decide.
-    id_limit = np.where(queries.last_distance == 0, queries.last_neighbor, np.iinfo(np.uint64).max)
+    q, x = queries.vectors.astype(np.float64), vectors.astype(np.float64)
+    limit = radius**2 - shrink * (q**2).sum(axis=1)
+    columns = np.column_stack([-2 * q, np.ones(len(q))]).T.copy()
+    rows = np.column_stack([x, shrink * (x**2).sum(axis=1)])
 
-    found, pending = [], 0
-    for start in range(0, len(ids), _TILE_POINTS):
-        x = vectors[start : start + _TILE_POINTS].astype(np.float64)
-        columns = np.column_stack([-2 * x, shrink * (x**2).sum(axis=1)]).T
-        for first in range(0, len(q), _TILE_QUERIES):
-            tile = slice(first, first + _TILE_QUERIES)
-            near = np.flatnonzero(rows[tile] @ columns <= limit[tile])
-            if not len(near):
-                continue
-            query, point = near // len(x) + first, near % len(x) + start
-            wanted = (ids[point] != queries.ids[query]) & (ids[point] <= id_limit[query])
-            query, point = query[wanted], point[wanted]
-            found.append(Pairs(query, squared_distances(q[query], vectors[point]), ids[point]))
-            pending += len(query)
-            if pending > 1 << 20:
-                found, pending = [nearest(found, k)], 0
-    return nearest(found, k)
+    step, found, count = max(1, _TILE_PAIRS // len(q)), [], 0
+    for start in range(0, len(x), step):
+        found.append(np.flatnonzero(rows[start : start + step] @ columns <= limit) + start * len(q))
+        count += len(found[-1])
+        if count * q.shape[1] >= _VALUES_AT_ONCE or start + step >= len(x):
+            pairs = np.concatenate(found)
+            for part in np.array_split(pairs, count * q.shape[1] // _VALUES_AT_ONCE + 1):
+                yield np.divmod(part, len(q))[::-1]
+            found, count = [], 0

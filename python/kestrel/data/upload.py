@@ -10,7 +10,7 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Clause, Created, Etcd, Get, Session
+from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Session
 from kestrel.cluster.membership import NODES, Member
 from kestrel.data import catalog, keys
 from kestrel.data.failures import explain
@@ -59,23 +59,9 @@ class Upload:
         self._bounds: list[int] = []
         self._stored: dict[int, _Stored] = {}
 
-    def announce(self, shards: int = 0) -> tuple[int, int]:
-        """Opens the folder, or updates its note. Returns the rows and the ring slots of all other batches
-        of the dataset, acknowledged or on their way. Each caller sees those before it, and so takes the
-        slots after theirs."""
-        note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
-        mine, uploads = keys.writing(self.folder), keys.writing(catalog.batch_purpose(self._dataset) + "-")
-        gets = [Get(uploads, True), Get(keys.batch(self._dataset), True), Get(keys.dataset(self._dataset))]
-        # The put cannot reopen a dead folder: etcd rejects it once the lease is gone.
-        opening = catalog.open_folder(self.folder, note, self._session.id)
-        try:
-            notes, batches, record = self._etcd.txn(then=opening + gets, idempotent=True).reads
-        except Rejected:
-            raise FolderLost from None
-        others = [e.value for e in notes if e.key != mine and e.value["dataset"] == self._dataset]
-        others += [entry.value for entry in batches]
-        slots = sum(other["shards"] for other in others) + (record[0].value["slots_dropped"] if record else 0)
-        return sum(other["points"] for other in others), slots
+    def announce(self) -> None:
+        """Opens the folder."""
+        self._note(shards=0)
 
     def store(self, progress: Callable[[int], None]) -> list[DurableFile]:
         """Sends every shard. Called again, it resends those with a holder that has died or restarted
@@ -99,14 +85,31 @@ class Upload:
         return [Created(NODES + name, incarnation) for name, incarnation in compared]
 
     def _plan(self) -> dict[int, Iterable[str]]:
-        points, (other_rows, _) = self._points, self.announce()
-        self._bounds = shard_bounds(
-            points.rows, points.shard_rows, points.rows + other_rows, len(self._takers)
-        )
+        points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")
+        census = [Get(uploads, prefix=True), Get(keys.batch(self._dataset), prefix=True)]
+        rows = points.rows + self._sum("points", self._etcd.txn(then=census, fast=True).reads)
+        self._bounds = shard_bounds(points.rows, points.shard_rows, rows, len(self._takers))
         count = len(self._bounds) - 1
-        _, first_slot = self.announce(count)
+        # Claiming and counting are one step, so each client takes the slots after all earlier claims.
+        record, *others = self._note(count, Get(keys.dataset(self._dataset)), *census)
+        first_slot = self._sum("shards", others) + (record[0].value["slots_dropped"] if record else 0)
         ring = Ring({name: member.host for name, member in self._takers.items()}, self._dataset)
         return {index: ring.holders(first_slot + index) for index in range(count)}
+
+    def _note(self, shards: int, *gets: Clause) -> list[list[Entry]]:
+        note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
+        # This cannot reopen a dead folder: etcd rejects it once the lease is gone.
+        opening = catalog.open_folder(self.folder, note, self._session.id)
+        try:
+            return self._etcd.txn(then=[*opening, *gets], idempotent=True).reads
+        except Rejected:
+            raise FolderLost from None
+
+    def _sum(self, field: str, census: list[list[Entry]]) -> int:
+        """Over the dataset's other batches, on their way or acknowledged."""
+        (notes, batches), mine = census, keys.writing(self.folder)
+        others = [note for note in notes if note.key != mine and note.value["dataset"] == self._dataset]
+        return sum(entry.value[field] for entry in others + batches)
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
         stays = {(member.name, member.incarnation) for member in self._takers.values()}
