@@ -55,6 +55,26 @@ One node's share of a 1,000-node exchange of 20 kB sections (1,000 connections o
 took 0.15 CPU s, or 0.87 s with the handshakes, in 200 MB and 19 threads. The sockets carried 1.03 times the
 counted bytes, or 1.12 with the handshakes.
 
+On `cards` at 12.5M (8 one-core nodes), the store's own threads took 7 to 9% of the nodes' CPU.
+
+On `cards` at 50M, every process of a 32-node cluster together (workers, stores, Ray, etcd; from `/proc`)
+used 449 CPU s from submit to commit, against 287 s for `kestrel knn`: **1.57 times**, with the same digest.
+That is one run of each at a load average near 150, and the cluster's includes 20 tasks run twice. The
+report's `cpu_seconds` said 371: it counts tasks, and not the stores' threads, Ray or etcd.
+
+## Two tasks on one core
+
+`cards` at 12.5M on 8 one-core nodes, three runs each, alternately. The other variant is the same code with
+`Turn::new` never taking the core.
+
+| | Peak memory of a worker, MB | Task CPU s | Seconds |
+|---|---|---|---|
+| Taking turns | 531, 577, 543 | 58.8, 58.3, 61.2 | 13.6, 18.1, 14.5 |
+| Left to the kernel | 749, 772, 745 | 57.9, 60.7, 53.7 | 18.1, 19.8, 10.5 |
+
+We expected turns to save time. On this loaded machine no difference in time shows. They are kept because
+they need 27% less memory, which is what limits a region's size on a 4 GiB node.
+
 ## Wrong guesses
 
 - We expected the cipher to be the cost of a transfer. It was about 14% of it; copies (tonic, rustls,
