@@ -1,62 +1,82 @@
-//! Plans a job as a cluster would, without running it, and times round 0 on one core.
+//! Plans a job as a cluster would, and times round 0. With `measure`, also searches every region at home,
+//! and prints its forecast beside its cost. All times are CPU times.
 //!
-//!     cargo run --release --example round_zero -- INPUT WORKERS [REGIONS | inf | explain]
+//!     cargo run --release --example round_zero -- INPUT WORKERS [REGIONS] [inf] [explain] [measure]
 
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use cpu_time::ProcessTime;
-
+use cpu_time::{ProcessTime, ThreadTime};
+use kestrel_search::{Index, Points};
 use kestrel_tables::{Input, InputOptions};
-
-const SHARD_ROWS: u64 = 1 << 19;
+use kestrel_task::Kind;
+use rayon::prelude::*;
+use support::Planned;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let has = |word: &str| arguments.iter().any(|argument| argument == word);
     let input =
         Input::open(&[arguments[0].clone().into()], &InputOptions::default()).expect("a readable input");
-    let shards = input.rows().div_ceil(SHARD_ROWS);
-    let mut spec = support::cluster_job(
-        input.dim(),
-        input.rows(),
-        shards as u32,
-        arguments[1].parse().expect("a count"),
-    );
-    match arguments.get(2).map(String::as_str) {
-        Some("inf") => spec.max_replication = None,
-        Some("explain") => spec.explain = true,
-        regions => spec.regions = regions.map(|regions| regions.parse().expect("a count")),
-    }
-    let edge = |shard: u32| input.rows() * u64::from(shard) / shards;
-    let shard = |shard| input.read(edge(shard)..edge(shard + 1)).expect("valid rows");
+    let shards = input.cut(input.rows().div_ceil(input.shard_rows_max()));
+    let workers = arguments[1].parse().expect("a count of workers");
+    let mut spec = support::cluster_job(input.dim(), input.rows(), shards.len() as u32, workers);
+    spec.regions = arguments.get(2).and_then(|regions| regions.parse().ok());
+    spec.max_replication = spec.max_replication.filter(|_| !has("inf"));
+    spec.explain = has("explain");
+    let shard = |shard: u32| input.read(shards[shard as usize].clone()).expect("valid rows");
 
-    rayon::ThreadPoolBuilder::new().num_threads(1).build_global().expect("the first pool");
-    let planned = support::run_round_zero(&spec, &shard);
-    let (plan, summary) = (planned.plan, planned.summary);
-    for (stage, seconds) in planned.seconds {
-        print!("{stage:?} {seconds:.3} s, ");
+    let planned = alone(|| support::run_round_zero(&spec, &shard));
+    describe(&planned);
+    let (plan, points) = (&planned.plan, shard(0));
+    let start = ProcessTime::now();
+    alone(|| plan.assign(&points));
+    println!("assign: {} ns a point", start.elapsed().as_nanos() as usize / points.len());
+
+    if has("measure") {
+        let mut regions = vec![Points::with_capacity(spec.dim, 0); plan.regions() as usize];
+        for points in (0..spec.shards).map(shard) {
+            for (row, cell) in plan.assign(&points).into_iter().enumerate() {
+                regions[plan.region_of(cell) as usize].push(points.ids[row], points.vector(row));
+            }
+        }
+        println!("region,points,forecast_seconds,search_seconds,visits_seconds,visits");
+        regions.into_iter().enumerate().par_bridge().for_each(|(region, points)| {
+            let measured = || alone(|| measure(&planned, region as u32, points, spec.k));
+            std::thread::scope(|scope| scope.spawn(measured).join().expect("no panic"));
+        });
     }
-    let bytes: usize = planned.files[&(kestrel_task::Kind::Plan, 0)]
-        .iter()
-        .map(|section| section.1.get_array_memory_size())
-        .sum();
-    println!("{} cells, {} kB", plan.cells(), bytes / 1000);
+}
+
+/// Runs `work` on one thread, as a one-core worker would.
+fn alone<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread").install(work)
+}
+
+fn describe(Planned { plan, summary, files, seconds }: &Planned) {
+    seconds.iter().for_each(|(stage, seconds)| print!("{stage:?} {seconds:.3} s, "));
+    let bytes: usize = files[&(Kind::Plan, 0)].iter().map(|section| section.1.get_array_memory_size()).sum();
+    println!("{} cells, {} tiles, {} kB", plan.cells(), plan.tile_group(0).len(), bytes / 1000);
+    let longest = summary.region_seconds.iter().copied().fold(0.0, f32::max);
+    let unevenness = longest * plan.regions() as f32 / summary.region_seconds.iter().sum::<f32>();
     println!(
-        "dimension {:.1}, repeats {:.3}, warning {:?}",
+        "dimension {:.1}, repeats {:.3}, longest region {unevenness:.2} of the mean, warning {:?}",
         summary.intrinsic_dimension, summary.repeat_share, summary.warning
     );
     for forecast in &summary.alternatives {
         println!("{} {forecast:.3?}", if *forecast == summary.chosen { '*' } else { ' ' });
     }
-    let longest = summary.region_seconds.iter().copied().fold(0.0, f32::max);
-    let mean = summary.region_seconds.iter().sum::<f32>() / plan.regions() as f32;
-    let points = shard(0);
-    let start = ProcessTime::now();
-    std::hint::black_box(plan.assign(&points));
-    let nanoseconds = start.elapsed().as_nanos() as usize / points.len();
-    println!(
-        "longest region {:.2} of the mean, {} tiles, assign {nanoseconds} ns",
-        longest / mean,
-        plan.tile_group(0).len()
-    );
+}
+
+fn measure(planned: &Planned, region: u32, points: Points, k: usize) {
+    let (count, start) = (points.len(), ThreadTime::now());
+    let index = Index::build(points);
+    let lists = index.self_neighbours(k, None, &|| false).expect("not cancelled");
+    let search = start.elapsed().as_secs_f64();
+    let radii: Vec<f64> =
+        (0..count).map(|row| lists.row(row).1.get(k - 1).copied().unwrap_or(f64::INFINITY)).collect();
+    let start = ThreadTime::now();
+    let visits = planned.plan.visits(region, index.points(), &radii).len();
+    let forecast = planned.summary.region_seconds[region as usize];
+    println!("{region},{count},{forecast:.3},{search:.3},{:.3},{visits}", start.elapsed().as_secs_f64());
 }

@@ -1,14 +1,18 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
-use crate::diagram::voronoi_biases;
-use crate::lanes::{Columns, Podium, dot, padded, widely};
-use crate::stats::grouped;
+use crate::diagram::{rounded, voronoi_biases};
+use crate::lanes::{Columns, Podium, dot, square, widely};
 
 /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
 const STRAY_LENGTH: f32 = 5.0;
 const SHAPING_ROUNDS: usize = 12;
 const BALANCING_ROUNDS: usize = 24;
-const TOLERANCE: f64 = 0.04;
+/// The share of the load that may end up in parts that were already full.
+const EXCESS_MAX: f64 = 0.2;
+const TOLERANCE: f64 = 0.03;
+/// The density at zero of exponential leads on both sides of a wall, in terms of their mean root.
+const CONDUCTANCE: f64 = 0.4;
+const LEAK: f64 = 1.03;
 
 /// Weighted rows in local coordinates.
 pub struct Cloud<'a> {
@@ -61,9 +65,9 @@ impl Cloud<'_> {
         self.long_axis(0..self.loads.len() as u32).1
     }
 
-    /// Sorts `rows` along their direction of greatest spread.
-    pub fn sort_lengthwise(&self, rows: &mut [u32]) {
-        let (axis, _) = self.long_axis(rows.iter().copied());
+    /// Sorts `rows` along their direction of greatest spread, and returns it.
+    pub fn sort_lengthwise(&self, rows: &mut [u32]) -> Vec<f32> {
+        let axis = rounded(&self.long_axis(rows.iter().copied()).0);
         let mut keyed = Vec::with_capacity(rows.len());
         widely(
             #[inline(always)]
@@ -75,6 +79,19 @@ impl Cloud<'_> {
         );
         keyed.sort_by(|a, b| a.0.total_cmp(&b.0));
         rows.iter_mut().zip(keyed).for_each(|(row, keyed)| *row = keyed.1);
+        axis
+    }
+
+    /// How many of these rows carry the share of the first half of the targets.
+    fn middle(&self, rows: &[u32], targets: &[f64]) -> usize {
+        let total: f64 = rows.iter().map(|&row| self.loads[row as usize]).sum();
+        let mut wanted =
+            total * targets[..targets.len() / 2].iter().sum::<f64>() / targets.iter().sum::<f64>();
+        let taken = rows.iter().take_while(|&&row| {
+            wanted -= self.loads[row as usize];
+            wanted > -0.5 * self.loads[row as usize]
+        });
+        taken.count()
     }
 
     /// Gives each row its part, by halving lengthwise again and again.
@@ -84,72 +101,142 @@ impl Cloud<'_> {
         }
         self.sort_lengthwise(rows);
         let (left, right) = targets.split_at(targets.len() / 2);
-        let total: f64 = rows.iter().map(|&row| self.loads[row as usize]).sum();
-        let mut wanted = total * left.iter().sum::<f64>() / targets.iter().sum::<f64>();
-        let taken = rows.iter().take_while(|&&row| {
-            wanted -= self.loads[row as usize];
-            wanted > -0.5 * self.loads[row as usize]
-        });
-        let (left_rows, right_rows) = rows.split_at_mut(taken.count());
+        let (left_rows, right_rows) = rows.split_at_mut(self.middle(rows, targets));
         self.bisect(left_rows, left, first, parts);
         self.bisect(right_rows, right, first + left.len() as u32, parts);
     }
 
     /// Pivots and biases whose parts carry about the target loads: k-means, with each pivot's bias
-    /// moved to shed or attract the rows that it holds or misses most narrowly.
+    /// moved in every round to shed or attract load.
     pub fn split(&self, targets: &[f64]) -> (Vec<f32>, Vec<f32>) {
         let count = self.loads.len();
         let mut parts = vec![0; count];
         self.bisect(&mut (0..count as u32).collect::<Vec<_>>(), targets, 0, &mut parts);
         let columns = Columns::from_rows(self.dim, self.local);
         let (mut pivots, mut bonuses) = (vec![0.0; targets.len() * self.dim], vec![0.0; targets.len()]);
-        let mut best = (f64::INFINITY, Vec::new());
-        for round in 0..SHAPING_ROUNDS + BALANCING_ROUNDS {
-            if round < SHAPING_ROUNDS {
-                let members = grouped(targets.len(), parts.iter().copied().zip(0..));
-                for (pivot, rows) in pivots.chunks_exact_mut(self.dim).zip(members) {
-                    self.mean(&rows).inspect(|mean| pivot.copy_from_slice(mean));
-                }
-            }
-            let mut biases = voronoi_biases(self.dim, &pivots);
-            biases.iter_mut().zip(&bonuses).for_each(|(bias, bonus)| *bias += bonus);
-            let padded = padded(biases.iter().copied(), f32::NEG_INFINITY);
-            let podiums = columns.podiums::<true>(&Columns::from_rows(self.dim, &pivots), &padded);
+        let biases = |pivots: &[f32], bonuses: &[f32]| {
+            Vec::from_iter(
+                voronoi_biases(self.dim, pivots).iter().zip(bonuses).map(|(bias, bonus)| bias + bonus),
+            )
+        };
+        for round in 0..SHAPING_ROUNDS {
+            self.recentre(&mut pivots, &parts, round > 0);
+            let podiums = columns.podiums_among(&pivots, &biases(&pivots, &bonuses));
             parts = podiums.iter().map(|podium| podium.first).collect();
-            let excess = self.rebalance(&podiums, targets, &mut bonuses);
-            if round + 1 >= SHAPING_ROUNDS && excess < best.0 {
-                best = (excess, biases);
-            }
-            if best.0 < TOLERANCE {
-                break;
-            }
+            let shifts = self.shifts(&podiums, &self.surplus(&podiums, targets));
+            bonuses.iter_mut().zip(shifts).for_each(|(bonus, shift)| *bonus += 0.7 * shift);
         }
-        (pivots, best.1)
+        let biases = biases(&pivots, &bonuses);
+        (pivots, biases)
     }
 
-    /// Moves each bonus part of the way to the value that would meet its target if no other moved.
-    /// Returns the largest relative excess before the move.
-    fn rebalance(&self, podiums: &[Podium], targets: &[f64], bonuses: &mut [f32]) -> f64 {
+    /// Moves each pivot to the mean of its part. With `robust`, a row pulls no harder for being far from
+    /// the pivot (Weiszfeld's step), so that a pivot settles inside a knot that holds most of its rows.
+    fn recentre(&self, pivots: &mut [f32], parts: &[u32], robust: bool) {
+        let (dim, mut sums, mut weights) =
+            (self.dim, vec![0.0; pivots.len()], vec![0.0; pivots.len() / self.dim]);
+        widely(
+            #[inline(always)]
+            || {
+                for (row, &part) in self.local.chunks_exact(dim).zip(parts) {
+                    let at = part as usize * dim..(part as usize + 1) * dim;
+                    let far = if robust {
+                        square(row, &pivots[at.clone()]).sqrt()
+                    } else {
+                        dot(row, row).sqrt().max(STRAY_LENGTH)
+                    };
+                    let weight = 1.0 / (far + 1e-9);
+                    weights[part as usize] += weight;
+                    sums[at].iter_mut().zip(row).for_each(|(sum, value)| *sum += weight * value);
+                }
+            },
+        );
+        for ((pivot, sums), weight) in
+            pivots.chunks_exact_mut(dim).zip(sums.chunks_exact(dim)).zip(weights).filter(|part| part.1 > 0.0)
+        {
+            pivot.iter_mut().zip(sums).for_each(|(pivot, sum)| *pivot = sum / weight);
+        }
+    }
+
+    /// These pivots as a diagram will hold them, with better biases. `None` if some part stays far too heavy.
+    pub fn level(
+        &self,
+        targets: &[f64],
+        pivots: &[f32],
+        mut biases: Vec<f32>,
+    ) -> Option<(Vec<f32>, Vec<f32>)> {
+        let (columns, pivots) = (Columns::from_rows(self.dim, self.local), rounded(pivots));
+        let (mut error, mut excess, mut best) = (f64::INFINITY, 0.0, biases.clone());
+        let (mut shifts, mut stride) = (Vec::new(), 1.0);
+        for _ in 0..BALANCING_ROUNDS {
+            let podiums = columns.podiums_among(&pivots, &biases);
+            let surplus = self.surplus(&podiums, targets);
+            if surplus.iter().all(|surplus| surplus.abs() < TOLERANCE) {
+                return Some((pivots, biases));
+            }
+            let squares = surplus.iter().map(|surplus| surplus * surplus).sum();
+            if squares < error {
+                (error, best, stride) = (squares, biases, f32::min(2.0 * stride, 1.0));
+                excess =
+                    surplus.iter().map(|surplus| surplus.max(0.0)).sum::<f64>() / targets.iter().sum::<f64>();
+                shifts = self.shifts(&podiums, &surplus);
+            } else {
+                stride *= 0.4;
+            }
+            biases = best.iter().zip(&shifts).map(|(bias, shift)| bias + stride * shift).collect();
+        }
+        (excess < EXCESS_MAX).then_some((pivots, best))
+    }
+
+    /// One wall across the cloud's length, with half the targets on each side. Crude, but it cannot fail.
+    pub fn halve(&self, targets: &[f64]) -> (Vec<f32>, Vec<f32>) {
+        let mut rows: Vec<u32> = (0..self.loads.len() as u32).collect();
+        let axis = self.sort_lengthwise(&mut rows);
+        let at = self.middle(&rows, targets).clamp(1, rows.len() - 1);
+        let wall = dot(self.row(rows[at - 1]), &axis).midpoint(dot(self.row(rows[at]), &axis));
+        ([vec![0.0; self.dim], axis].concat(), vec![0.0, -wall])
+    }
+
+    fn surplus(&self, podiums: &[Podium], targets: &[f64]) -> Vec<f64> {
         let mut surplus: Vec<f64> = targets.iter().map(|target| -target).collect();
         podiums.iter().zip(self.loads).for_each(|(podium, load)| surplus[podium.first as usize] += load);
-        let mut movable = vec![Vec::new(); targets.len()];
+        surplus
+    }
+
+    /// Changes to the biases that would cancel each part's surplus: a step of Newton's method.
+    ///
+    /// Load flows across a wall in proportion to the change in its two biases, like current along a wire.
+    /// Each wall's conductance comes from its own rows, so parts of very different sizes all move at their own scale.
+    fn shifts(&self, podiums: &[Podium], surplus: &[f64]) -> Vec<f32> {
+        let parts = surplus.len();
+        let mut walls = vec![(0.0f32, 0.0f32); parts * parts];
         for (podium, &load) in podiums.iter().zip(self.loads) {
-            if surplus[podium.first as usize] > 0.0 {
-                movable[podium.first as usize].push((podium.lead, load as f32));
-            }
-            if surplus[podium.second as usize] < 0.0 {
-                movable[podium.second as usize].push((podium.lead, load as f32));
+            let (first, second) = (podium.first as usize, podium.second as usize);
+            let wall = &mut walls[first.min(second) * parts + first.max(second)];
+            // Averaging roots keeps a few strays from setting the scale.
+            *wall = (wall.0 + load as f32, wall.1 + load as f32 * podium.lead.sqrt());
+        }
+        let mut wires = vec![Vec::new(); parts];
+        for (at, &(load, roots)) in walls.iter().enumerate().filter(|(_, wall)| wall.1 > 0.0) {
+            let conductance =
+                f64::from(load) * CONDUCTANCE * f64::from(load / roots) * f64::from(load / roots);
+            wires[at / parts].push((at % parts, conductance, f64::from(load)));
+            wires[at % parts].push((at / parts, conductance, f64::from(load)));
+        }
+        let mut shifts = vec![0.0; parts];
+        for _ in 0..40 {
+            for (part, wires) in wires.iter().enumerate().filter(|(_, wires)| !wires.is_empty()) {
+                let (mut pull, mut conductance, mut nearby) = (0.0, 0.0, 0.0);
+                for &(other, wire, load) in wires {
+                    (pull, conductance, nearby) =
+                        (pull + wire * shifts[other], conductance + wire, nearby + load);
+                }
+                // Flow is linear only for a part of the load by the walls, and a leak stops the whole from drifting.
+                shifts[part] =
+                    (pull - surplus[part].clamp(-0.3 * nearby, 0.3 * nearby)) / (LEAK * conductance);
             }
         }
-        for ((bonus, &surplus), mut rows) in bonuses.iter_mut().zip(&surplus).zip(movable) {
-            let total: f64 = rows.iter().map(|row| f64::from(row.1)).sum();
-            if total > 0.0 {
-                let rank = (rows.len() as f64 * (0.6 * surplus.abs() / total).min(0.5)) as usize;
-                let lead = rows.select_nth_unstable_by(rank, |a, b| a.0.total_cmp(&b.0)).1.0;
-                *bonus -= lead * surplus.signum() as f32;
-            }
-        }
-        surplus.iter().zip(targets).map(|(surplus, target)| surplus / target).fold(0.0, f64::max)
+        shifts.into_iter().map(|shift| (shift as f32).clamp(-1e6, 1e6)).collect()
     }
 }
 

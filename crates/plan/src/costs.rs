@@ -7,8 +7,14 @@ pub const SEARCHED_RADII: f64 = 2.4;
 /// One shard's message to one region, whatever it holds.
 pub const SECTION_SECONDS: f64 = 10e-6;
 pub const SECTION_BYTES: f64 = 300.0;
+/// One task fetching from one node, however little.
+pub const FETCH_SECONDS: f64 = 200e-6;
+/// Scheduling one task, and storing its files.
+pub const TASK_SECONDS: f64 = 5e-3;
+/// An id and two floats, for each point in another region's lists.
+pub const SCORING_BYTES: f64 = 16.0;
 /// Each id, in the check for repeated ids.
-pub const ID_BYTES: f64 = 6.5;
+pub const ID_BYTES: f64 = 8.0;
 
 pub fn point_bytes(spec: &JobSpec) -> f64 {
     8.0 + 4.0 * spec.dim as f64
@@ -22,9 +28,12 @@ pub fn row_bytes(spec: &JobSpec) -> f64 {
     8.0 + 12.0 * spec.list_length() as f64
 }
 
-/// The peak memory of a region's task, for each of its points.
-pub fn resident_bytes(spec: &JobSpec) -> f64 {
-    3.0 * point_bytes(spec) + 16.0 * spec.list_length() as f64
+/// The peak memory of a region's tasks, given its points, their visits, and the points that it borrows.
+pub fn task_bytes(spec: &JobSpec, points: f64, visits: f64, borrowed: f64) -> f64 {
+    let lists = 16.0 * spec.list_length() as f64;
+    let home = points * (3.0 * point_bytes(spec) + lists);
+    let absorb = points.min(visits) * (point_bytes(spec) + lists) + borrowed * 3.0 * point_bytes(spec);
+    home.max(absorb) + visits * (24.0 + sketch_bytes(spec))
 }
 
 /// Reading, assigning and packing one point.
@@ -39,15 +48,28 @@ pub fn home_seconds(spec: &JobSpec) -> f64 {
 
 /// One point's search, given the number of points within [`SEARCHED_RADII`] of it.
 pub fn search_seconds(spec: &JobSpec, crowd: f64) -> f64 {
-    point_bytes(spec) / 104.0 * (0.5e-6 + 2e-10 * crowd)
+    point_bytes(spec) / 104.0 * (0.5e-6 + 3e-8 * crowd.sqrt() + 1e-10 * crowd)
 }
 
-/// One visit, at both ends, for a point whose own search takes `search_seconds`.
-pub fn visit_seconds(spec: &JobSpec, search_seconds: f64) -> f64 {
-    10e-9 * point_bytes(spec) + 0.15 * search_seconds
+/// One point's search in a blob of this many points, where nothing prunes.
+pub fn blob_seconds(dim: usize, points: f64) -> f64 {
+    2e-6 + 5e-12 * (dim + 2) as f64 * points
+}
+
+/// Answering one point's sketches and merging the replies.
+pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
+    // Most visits beyond the first only graze a corner.
+    point_bytes(spec) / 104.0 * (1.5e-6 * visits + 4e-8 * (crowd * visits).sqrt())
 }
 
 /// The barriers, fetches and syncs of a job, however small.
 pub fn fixed_seconds(spec: &JobSpec) -> f64 {
     if spec.workers > 1 { 1.0 } else { 0.1 }
+}
+
+/// What a region costs however small it is, chiefly its fetches from every node.
+pub fn region_seconds(spec: &JobSpec) -> f64 {
+    TASK_SECONDS
+        + FETCH_SECONDS * f64::from(spec.workers.min(spec.shards))
+        + SECTION_SECONDS * f64::from(spec.shards)
 }

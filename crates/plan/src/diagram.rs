@@ -29,8 +29,9 @@ pub struct Diagram {
 pub const TINY: f32 = 1.0 / (1u64 << 60) as f32;
 
 impl Diagram {
-    pub fn new(frame: Frame, pivots: Vec<f32>, biases: &[f32]) -> Self {
-        let dim = frame.centre.len();
+    /// Rounds the pivots to 16 bits, which halves the plan that every node must fetch.
+    pub fn new(frame: Frame, pivots: &[f32], biases: &[f32]) -> Self {
+        let (dim, pivots) = (frame.centre.len(), rounded(pivots));
         assert_eq!(pivots.len(), biases.len() * dim);
         Self {
             columns: Columns::from_rows(dim, &pivots),
@@ -116,4 +117,9 @@ pub fn length_above(vector: &[f32]) -> f32 {
 /// The biases that make a plain Voronoi diagram.
 pub fn voronoi_biases(dim: usize, pivots: &[f32]) -> Vec<f32> {
     pivots.chunks_exact(dim).map(|pivot| -0.5 * dot(pivot, pivot)).collect()
+}
+
+/// Pivots as a diagram will hold them, for which to choose its biases.
+pub fn rounded(pivots: &[f32]) -> Vec<f32> {
+    pivots.iter().map(|value| f32::from_bits(value.to_bits().wrapping_add(0x8000) & !0xFFFF)).collect()
 }

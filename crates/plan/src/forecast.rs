@@ -5,7 +5,9 @@ use kestrel_task::{Forecast, JobSpec};
 use libm::pow;
 use rayon::prelude::*;
 
+use crate::bundles::deal_longest_first;
 use crate::costs;
+use crate::draft::Draft;
 use crate::plan::Plan;
 use crate::stats::grouped;
 use crate::terrain::Terrain;
@@ -14,6 +16,12 @@ use crate::visits::Walk;
 /// A sketch reaches this much farther than its point's radius.
 const SKETCH_REACH: f64 = 1.04;
 const PLAYED_PROBES_MAX: usize = 2048;
+
+/// Lending is counted from the probe's own radius. But the points that borrow most have larger radii
+/// than those that they borrow, and a refused sketch borrows twice. Measured: `journal/forecast.md`.
+const LOAN_FACTOR: f64 = 1.27;
+/// A region's few probes are pooled with this many average ones.
+const PRIOR_PROBES: f64 = 6.0;
 
 pub struct Outlook {
     pub forecast: Forecast,
@@ -33,61 +41,102 @@ struct Traffic {
     seconds: f64,
 }
 
-pub fn forecast(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Outlook {
-    let regions = plan.regions() as usize;
+/// What one region holds and does.
+#[derive(Clone, Default)]
+struct Load {
+    points: f64,
+    /// Read from the other tiles of its group.
+    tiled: f64,
+    visits: f64,
+    loans: f64,
+    home_seconds: f64,
+    boundary_seconds: f64,
+}
+
+pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
+    let (plan, count) = (&draft.plan, spec.points as f64);
     let cells = plan.assign(&terrain.vectors);
-    let (mut points, mut seconds) = (vec![0.0; regions], vec![0.0; regions]);
-    for (&cell, site) in cells.iter().zip(&terrain.sites) {
-        points[plan.region_of(cell) as usize] += site.points;
-        seconds[plan.region_of(cell) as usize] += site.seconds;
+    let mut loads = home_loads(terrain, draft, &cells);
+    let traffic = if loads.len() > 1 { play(spec, terrain, plan) } else { Vec::new() };
+    let mean =
+        |part: fn(&Traffic) -> f64| traffic.iter().map(part).sum::<f64>() / traffic.len().max(1) as f64;
+    let (visits, loans, boundary) = (mean(|t| t.visits), mean(|t| t.loans), mean(|t| t.seconds));
+    let probes = grouped(loads.len(), traffic.iter().map(|traffic| (traffic.home, traffic)));
+    for (load, probes) in loads.iter_mut().zip(probes) {
+        let pooled = |part: fn(&Traffic) -> f64, mean: f64| {
+            (probes.iter().copied().map(part).sum::<f64>() + PRIOR_PROBES * mean)
+                / (probes.len() as f64 + PRIOR_PROBES)
+        };
+        load.visits = load.points * pooled(|t| t.visits, visits);
+        load.loans = load.points * pooled(|t| t.loans, loans);
+        load.boundary_seconds = load.points * pooled(|t| t.seconds, boundary);
     }
-    let mut tiled = 0.0;
-    for group in plan.tile_groups().map(|group| group.start as usize..group.end as usize) {
-        tiled += points[group.clone()].iter().sum::<f64>() * (group.len() - 1) as f64;
-        // A hash deals more evenly than the sample shows.
-        for totals in [&mut points[group.clone()], &mut seconds[group]] {
-            totals.fill(totals.iter().sum::<f64>() / totals.len() as f64);
-        }
-    }
+    let each = |part: fn(&Load) -> f64| loads.iter().map(part);
+    let (moved, tiled) = (each(|load| load.points).sum::<f64>(), each(|load| load.tiled).sum::<f64>());
 
-    let traffic = if regions > 1 { play(spec, terrain, plan) } else { Vec::new() };
-    let mass = spec.points as f64 / traffic.len().max(1) as f64;
-    let total = |count: fn(&Traffic) -> f64| mass * traffic.iter().map(count).sum::<f64>();
-    let (visits, loans, boundary) = (total(|t| t.visits), total(|t| t.loans), total(|t| t.seconds));
-    traffic.iter().for_each(|traffic| seconds[traffic.home as usize] += mass * traffic.seconds);
+    let packed = packed_bytes(spec, terrain, plan, &cells);
+    let used = each(|load| load.points).filter(|&points| points > 0.0).count() as f64;
+    let sections = (f64::from(spec.shards) * used).min(moved) + (2.0 * used * used).min(0.1 * count * visits);
+    let scoring = if spec.scores.is_some() {
+        costs::SCORING_BYTES * (0.6 * count * loans + tiled.min(moved * spec.k as f64))
+    } else {
+        0.0
+    };
+    let written = (moved + count * loans) * packed
+        + count * (visits * costs::sketch_bytes(spec) + costs::ID_BYTES)
+        + sections * costs::SECTION_BYTES
+        + scoring;
+    let kept = if loads.len() > 1 { moved * costs::point_bytes(spec) } else { 0.0 }
+        + moved * visits.min(1.0) * (costs::point_bytes(spec) + costs::row_bytes(spec));
+    let results = count * costs::row_bytes(spec) * if spec.workers > 1 { 2.0 } else { 1.0 };
 
-    let (moved, packed) = (points.iter().sum::<f64>(), packed_bytes(spec, terrain, plan, &cells));
-    let sections =
-        (f64::from(spec.shards) * points.iter().filter(|&&points| points > 0.0).count() as f64).min(moved);
-    let exchanged = (moved + tiled + loans) * packed
-        + visits * costs::sketch_bytes(spec)
-        + spec.points as f64 * costs::ID_BYTES
-        + sections * costs::SECTION_BYTES;
-    let state = if regions > 1 { moved * costs::point_bytes(spec) } else { 0.0 }
-        + visits.min(moved) * (costs::point_bytes(spec) + costs::row_bytes(spec));
-    let results = spec.points as f64 * costs::row_bytes(spec) * if spec.workers > 1 { 2.0 } else { 1.0 };
-
-    let routing = spec.points as f64 * costs::route_seconds(spec) + sections * costs::SECTION_SECONDS;
-    let span = routing / f64::from(spec.workers.min(spec.shards).max(1)) + makespan(&seconds, spec.workers);
-    let fullest = points.iter().copied().fold(0.0, f64::max);
+    // Each round waits for its slowest worker.
+    let makespan = |seconds: Vec<f64>| {
+        deal_longest_first(&seconds, spec.workers as usize).1.into_iter().fold(0.0, f64::max)
+    };
+    let span = count * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1))
+        + makespan(
+            each(|load| load.home_seconds).map(|seconds| seconds + costs::region_seconds(spec)).collect(),
+        )
+        + makespan(each(|load| load.boundary_seconds).collect());
+    let region_seconds: Vec<f64> = each(|load| load.home_seconds + load.boundary_seconds).collect();
+    let memory = |load: &Load| {
+        costs::task_bytes(spec, load.points, load.visits, load.loans + load.tiled.min(load.points))
+    };
+    let input_bytes = spec.input_bytes().max(1) as f64;
     Outlook {
         forecast: Forecast {
             regions: plan.regions(),
-            replication: exchanged / spec.input_bytes().max(1) as f64,
+            replication: (written + tiled * packed) / input_bytes,
             seconds: costs::fixed_seconds(spec) + span / f64::from(spec.worker_threads.max(1)),
-            task_memory_bytes: (fullest * costs::resident_bytes(spec)) as u64,
-            disk_bytes: (exchanged - tiled * packed + state + results) as u64,
+            task_memory_bytes: loads.iter().map(memory).fold(0.0, f64::max) as u64,
+            disk_bytes: (written + kept + results) as u64,
         },
-        tiling: tiled * packed / spec.input_bytes().max(1) as f64,
-        boundary_share: boundary / seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE),
-        region_seconds: seconds,
+        tiling: tiled * packed / input_bytes,
+        boundary_share: count * boundary / region_seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE),
+        region_seconds,
     }
 }
 
-/// The time until the last region is done, when each worker takes the longest that is left.
-fn makespan(seconds: &[f64], workers: u32) -> f64 {
-    let (_, totals) = crate::stats::deal_longest_first(seconds, workers as usize);
-    totals.into_iter().fold(0.0, f64::max)
+fn home_loads(terrain: &Terrain, Draft { plan, seconds }: &Draft, cells: &[u32]) -> Vec<Load> {
+    let mut loads = vec![Load::default(); plan.regions() as usize];
+    for ((&cell, site), seconds) in cells.iter().zip(&terrain.sites).zip(seconds) {
+        let load = &mut loads[plan.region_of(cell) as usize];
+        (load.points, load.home_seconds) = (load.points + site.points, load.home_seconds + seconds);
+    }
+    // A hash deals more evenly than the sample shows.
+    for group in plan.tile_groups() {
+        let tiles = &mut loads[group.start as usize..group.end as usize];
+        let mean = |part: fn(&Load) -> f64| tiles.iter().map(part).sum::<f64>() / group.len() as f64;
+        let (points, home_seconds) = (mean(|tile| tile.points), mean(|tile| tile.home_seconds));
+        tiles.fill(Load {
+            points,
+            home_seconds,
+            tiled: points * (group.len() - 1) as f64,
+            ..Load::default()
+        });
+    }
+    loads
 }
 
 /// The bytes of one packed point with its id, from packing sampled points as a shard would.
@@ -140,8 +189,9 @@ fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
             } else {
                 0
             };
-            let (visits, loans) = (visits as f64 * probe.moved, borrowers.len() as f64 * probe.moved);
-            let seconds = visits * costs::visit_seconds(spec, probe.search_seconds);
+            let (visits, loans) =
+                (visits as f64 * probe.moved, LOAN_FACTOR * borrowers.len() as f64 * probe.moved);
+            let seconds = costs::boundary_seconds(spec, probe.crowd, visits);
             traffic.push(Traffic { home: *home, visits, loans, seconds });
         }
         traffic

@@ -80,6 +80,14 @@ impl Columns {
         podiums
     }
 
+    /// The same, with runners-up, for pivots given row by row.
+    pub fn podiums_among(&self, pivots: &[f32], biases: &[f32]) -> Vec<Podium> {
+        self.podiums::<true>(
+            &Self::from_rows(self.dim, pivots),
+            &padded(biases.iter().copied(), f32::NEG_INFINITY),
+        )
+    }
+
     #[inline(always)]
     fn rank<S: Simd, const RUNNER_UP: bool>(
         &self,

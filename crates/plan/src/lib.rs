@@ -13,15 +13,19 @@
 //! Everything gives the same bits on any processor, hence `libm` in place of the system's library.
 
 mod balance;
+mod bundles;
 mod costs;
 mod diagram;
 mod draft;
 mod forecast;
 mod frame;
 mod gaps;
+mod grow;
+mod knot;
 mod lanes;
 mod plan;
 mod planner;
+mod polish;
 mod scan;
 mod stats;
 mod storage;

@@ -6,6 +6,7 @@ use kestrel_search::Points;
 use rayon::prelude::*;
 
 use crate::diagram::Diagram;
+use crate::knot::Sphere;
 use crate::stats::grouped;
 
 /// Where each point lives, and which other regions its neighbours may live in.
@@ -19,10 +20,19 @@ pub struct Plan {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Node {
-    /// One pivot for each child. Without one, vectors are dealt out by hash, and the children are
-    /// cells whose consecutive regions form a tile group.
-    pub diagram: Option<Diagram>,
+    pub rule: Rule,
     pub children: Vec<Child>,
+}
+
+/// How a node chooses a child for a vector.
+#[derive(Clone, Debug)]
+pub(crate) enum Rule {
+    /// One pivot for each child.
+    Diagram(Diagram),
+    /// The inside, then the outside.
+    Sphere(Sphere),
+    /// The children are cells, whose consecutive regions form a tile group.
+    Hash,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,11 +63,13 @@ impl Plan {
     }
 
     pub(crate) fn tile_groups(&self) -> impl Iterator<Item = Range<u32>> {
-        self.nodes.iter().filter(|node| node.diagram.is_none()).filter_map(|node| match node.children[0] {
-            Child::Cell(cell) => {
-                Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
+        self.nodes.iter().filter(|node| matches!(node.rule, Rule::Hash)).filter_map(|node| {
+            match node.children[0] {
+                Child::Cell(cell) => {
+                    Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
+                }
+                Child::Node(_) => None,
             }
-            Child::Node(_) => None,
         })
     }
 
@@ -91,12 +103,15 @@ impl Plan {
 }
 
 impl Node {
-    fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
+    pub fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
         let tiles = self.children.len() as u64;
         let tile = |&row: &u32| (((vector_hash(points.vector(row as usize)) >> 32) * tiles) >> 32) as u32;
-        match &self.diagram {
-            Some(diagram) => diagram.choose(points, rows),
-            None => rows.iter().map(tile).collect(),
+        match &self.rule {
+            Rule::Diagram(diagram) => diagram.choose(points, rows),
+            Rule::Sphere(sphere) => {
+                rows.iter().map(|&row| sphere.part(points.vector(row as usize))).collect()
+            }
+            Rule::Hash => rows.iter().map(tile).collect(),
         }
     }
 }

@@ -21,7 +21,7 @@ const LIMIT_SHARE: f64 = 0.95;
 const FILL: f64 = 0.8;
 
 struct Candidate {
-    /// The plan has fewer regions than this if the data offered no use for them all.
+    /// The plan has more regions than this if it tapers, and fewer if the data had no use for them all.
     asked: u32,
     plan: Plan,
     outlook: Outlook,
@@ -34,7 +34,7 @@ fn task_memory(spec: &JobSpec, regions: u32) -> f64 {
 }
 
 fn region_points_max(spec: &JobSpec, regions: u32) -> f64 {
-    (task_memory(spec, regions) / costs::resident_bytes(spec)).max(1.0)
+    (task_memory(spec, regions) / costs::task_bytes(spec, 1.0, 0.0, 0.0)).max(1.0)
 }
 
 /// The fewest regions that can hold this many points.
@@ -48,7 +48,10 @@ fn regions_min(spec: &JobSpec, points: f64) -> u32 {
 
 /// The most regions worth trying.
 pub fn regions_max(spec: &JobSpec) -> u32 {
-    let wanted = if spec.workers == 1 { 1 } else { REGIONS_PER_WORKER * spec.workers };
+    // With m regions each, a worker loses about half of one to waiting, and pays the overhead of m.
+    let share = 4.0 * costs::home_seconds(spec) * spec.points as f64 / f64::from(spec.workers);
+    let each = ((0.5 * share / costs::region_seconds(spec)).sqrt() as u32).clamp(1, REGIONS_PER_WORKER);
+    let wanted = if spec.workers == 1 { 1 } else { each * spec.workers };
     let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
     spec.regions.unwrap_or(wanted.max(regions_min(spec, spec.points as f64))).max(1)
 }
@@ -76,13 +79,18 @@ struct Planner<'a> {
 
 pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
     let limit = spec.max_replication.filter(|_| spec.regions.is_none()).unwrap_or(f64::INFINITY);
-    let mut planner = Planner { spec, terrain, aim: LIMIT_SHARE * limit, tried: Vec::new() };
+    let mut planner = Planner {
+        spec,
+        terrain,
+        aim: LIMIT_SHARE * spec.max_replication.unwrap_or(f64::INFINITY),
+        tried: Vec::new(),
+    };
     if let Some(regions) = spec.regions {
         planner.attempt(regions.max(1));
     } else {
         planner.search();
     }
-    let chosen = planner.best(limit);
+    let chosen = planner.best();
     if spec.explain {
         let regions = planner.tried[chosen].plan.regions();
         let others = [regions / 16, regions / 4, regions / 2, 2 * regions, 4 * regions, spec.workers];
@@ -159,30 +167,34 @@ impl Planner<'_> {
     }
 
     /// Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
+    /// So they keep to the limit even when the count of regions is fixed, unless the blob is most of the data.
     fn candidate(&self, regions: u32) -> Candidate {
+        let spec = self.spec;
         let make = |tiles_max| {
-            let request =
-                Request { regions, tiles_max, region_points: FILL * region_points_max(self.spec, regions) };
-            let mut plan = draft(self.terrain, &request);
-            if self.spec.regions.is_none() {
-                plan.regions = plan.cell_regions.iter().max().map_or(1, |last| last + 1);
+            let taper_for = (spec.regions.is_none() && spec.workers > 1 && regions > spec.workers)
+                .then_some(spec.workers);
+            let region_points = FILL * region_points_max(spec, regions);
+            let mut draft = draft(self.terrain, &Request { regions, region_points, tiles_max, taper_for });
+            if spec.regions.is_some() {
+                draft.plan.regions = regions;
             }
-            Candidate { asked: regions, outlook: forecast(self.spec, self.terrain, &plan), plan }
+            Candidate { asked: regions, outlook: forecast(spec, self.terrain, &draft), plan: draft.plan }
         };
-        let first = make(self.spec.regions.unwrap_or(self.spec.workers));
+        let first = make(spec.regions.unwrap_or(spec.workers));
         let (excess, tiling) = (first.outlook.forecast.replication - self.aim, first.outlook.tiling);
         let tiles = first.plan.tile_groups().map(|group| group.len() as u32).max().unwrap_or(1);
-        if excess <= 0.0 || tiling <= excess {
+        if excess <= 0.0 || tiling <= excess || spec.regions.is_some() && tiling > 0.4 * f64::from(tiles - 1)
+        {
             return first;
         }
         make(1 + (0.98 * f64::from(tiles - 1) * (1.0 - excess / tiling)) as u32)
     }
 
-    fn best(&self, limit: f64) -> usize {
+    fn best(&self) -> usize {
         let rank = |at: usize| {
             let forecast = &self.tried[at].outlook.forecast;
             let (roomy, timely) = (fits_memory(self.spec, forecast), is_timely(self.spec, forecast));
-            let lean = forecast.replication <= self.aim.min(limit);
+            let lean = forecast.replication <= self.aim;
             let measure = match (roomy, timely, lean) {
                 (false, ..) => forecast.task_memory_bytes as f64,
                 (true, true, false) => forecast.replication,

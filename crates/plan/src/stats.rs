@@ -21,21 +21,3 @@ pub fn grouped<T>(count: usize, members: impl IntoIterator<Item = (u32, T)>) -> 
     }
     groups
 }
-
-/// Deals items to `bins` bins, each in turn to the emptiest, heaviest first. Returns each item's bin, and the totals.
-pub fn deal_longest_first(loads: &[f64], bins: usize) -> (Vec<u32>, Vec<f64>) {
-    let mut order: Vec<usize> = (0..loads.len()).collect();
-    order.sort_by(|&a, &b| loads[b].total_cmp(&loads[a]));
-    let (mut dealt, mut totals) = (vec![0; loads.len()], vec![0.0f64; bins.max(1)]);
-    // Totals are not negative, so their bits sort as they do.
-    let mut emptiest: std::collections::BinaryHeap<_> =
-        (0..totals.len()).map(|bin| std::cmp::Reverse((0, bin))).collect();
-    for item in order {
-        let mut top = emptiest.peek_mut().expect("there is a bin");
-        let bin = top.0.1;
-        dealt[item] = bin as u32;
-        totals[bin] += loads[item];
-        top.0.0 = totals[bin].to_bits();
-    }
-    (dealt, totals)
-}

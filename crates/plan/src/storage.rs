@@ -1,36 +1,52 @@
 //! The plan as an Arrow file: a few flat arrays, node after node.
 
-use kestrel_task::columns::{F32, F64, U32, joined, list, malformed, spread};
+use kestrel_task::columns::{F32, F64, U8, U16, U32, joined, list, malformed, spread};
 use kestrel_task::{Files, Kind, Result};
 
 use crate::diagram::Diagram;
 use crate::frame::Frame;
+use crate::knot::Sphere;
 use crate::lanes::flat;
-use crate::plan::{Child, Node, Plan};
+use crate::plan::{Child, Node, Plan, Rule};
 
 /// Marks a child that is a node, not a cell.
 const NODE_BIT: u32 = 1 << 31;
+const HASH: u8 = 0;
+const SPHERE: u8 = 1;
+const DIAGRAM: u8 = 2;
 
 impl Plan {
     pub(crate) fn write(&self, files: &dyn Files) -> Result<()> {
-        let diagrams = || self.nodes.iter().filter_map(|node| node.diagram.as_ref());
-        let floats = |part: fn(&Diagram) -> &[f32]| list::<F32>(diagrams().flat_map(part).copied().collect());
+        let (mut rules, mut sizes, mut centres) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut pivots, mut biases) = (Vec::new(), Vec::new());
+        for node in &self.nodes {
+            let (rule, size, centre) = match &node.rule {
+                Rule::Hash => (HASH, 0.0, &[][..]),
+                Rule::Sphere(sphere) => (SPHERE, sphere.radius, &sphere.centre[..]),
+                Rule::Diagram(diagram) => {
+                    pivots.extend(diagram.pivots.iter().map(|value| (value.to_bits() >> 16) as u16));
+                    biases.extend_from_slice(&flat(&diagram.biases)[..diagram.len()]);
+                    (DIAGRAM, diagram.frame.scale, &diagram.frame.centre[..])
+                }
+            };
+            rules.push(rule);
+            sizes.push(size);
+            centres.extend_from_slice(centre);
+        }
         let children = self.nodes.iter().flat_map(|node| &node.children).map(|child| match *child {
             Child::Node(node) => node | NODE_BIT,
             Child::Cell(cell) => cell,
         });
-        // A node that deals by hash has a scale of zero.
-        let scales =
-            self.nodes.iter().map(|node| node.diagram.as_ref().map_or(0.0, |diagram| diagram.frame.scale));
         let columns = [
             ("regions", list::<U32>(vec![self.regions])),
             ("cell_regions", list::<U32>(self.cell_regions.clone())),
             ("child_counts", list::<U32>(self.nodes.iter().map(|node| node.children.len() as u32).collect())),
             ("children", list::<U32>(children.collect())),
-            ("scales", list::<F64>(scales.collect())),
-            ("centres", floats(|diagram| &diagram.frame.centre)),
-            ("pivots", floats(|diagram| &diagram.pivots)),
-            ("biases", floats(|diagram| &flat(&diagram.biases)[..diagram.len()])),
+            ("rules", list::<U8>(rules)),
+            ("sizes", list::<F64>(sizes)),
+            ("centres", list::<F32>(centres)),
+            ("pivots", list::<U16>(pivots)),
+            ("biases", list::<F32>(biases)),
         ];
         files.write(Kind::Plan, spread(0, columns))
     }
@@ -39,27 +55,34 @@ impl Plan {
     pub fn read(files: &dyn Files) -> Result<Plan> {
         let sections = files.read(Kind::Plan, 0)?;
         let (words, floats) = (|name| joined::<U32>(&sections, name), |name| joined::<F32>(&sections, name));
-        let (children, centres, pivots, biases) =
-            (words("children")?, floats("centres")?, floats("pivots")?, floats("biases")?);
-        let dim = pivots.len() / biases.len().max(1);
+        let (rules, sizes) = (joined::<U8>(&sections, "rules")?, joined::<F64>(&sections, "sizes")?);
+        let (children, centres, biases) = (words("children")?, floats("centres")?, floats("biases")?);
+        let widen = |bits: u16| f32::from_bits(u32::from(bits) << 16);
+        let pivots: Vec<f32> = joined::<U16>(&sections, "pivots")?.into_iter().map(widen).collect();
+        let dim = centres.len() / rules.iter().filter(|&&rule| rule != HASH).count().max(1);
+
         let (mut children, mut centres, mut pivots, mut biases) =
             (&children[..], &centres[..], &pivots[..], &biases[..]);
         let child =
             |&code: &u32| if code & NODE_BIT == 0 { Child::Cell(code) } else { Child::Node(code ^ NODE_BIT) };
-        let node = |(count, scale): (u32, f64)| {
-            let (count, mut diagram) = (count as usize, None);
-            if scale > 0.0 {
-                let frame = Frame { centre: centres.split_off(..dim)?.to_vec(), scale };
-                diagram = Some(Diagram::new(
-                    frame,
-                    pivots.split_off(..count * dim)?.to_vec(),
-                    biases.split_off(..count)?,
-                ));
-            }
-            Some(Node { diagram, children: children.split_off(..count)?.iter().map(child).collect() })
+        let node = |((count, rule), size): ((u32, u8), f64)| {
+            let count = count as usize;
+            let rule = match rule {
+                HASH => Rule::Hash,
+                SPHERE => Rule::Sphere(Sphere { centre: centres.split_off(..dim)?.to_vec(), radius: size }),
+                DIAGRAM => {
+                    let frame = Frame { centre: centres.split_off(..dim)?.to_vec(), scale: size };
+                    Rule::Diagram(Diagram::new(
+                        frame,
+                        pivots.split_off(..count * dim)?,
+                        biases.split_off(..count)?,
+                    ))
+                }
+                _ => return None,
+            };
+            Some(Node { rule, children: children.split_off(..count)?.iter().map(child).collect() })
         };
-        let nodes =
-            words("child_counts")?.into_iter().zip(joined::<F64>(&sections, "scales")?).map(node).collect();
+        let nodes = words("child_counts")?.into_iter().zip(rules).zip(sizes).map(node).collect();
         match (nodes, &words("regions")?[..]) {
             (Some(nodes), &[regions]) => Ok(Plan { nodes, cell_regions: words("cell_regions")?, regions }),
             _ => Err(malformed("plan")),

@@ -7,7 +7,7 @@ use kestrel_task::JobSpec;
 use libm::{exp, log};
 
 use crate::diagram::voronoi_biases;
-use crate::lanes::{Columns, padded};
+use crate::lanes::Podium;
 use crate::plan::vector_hash;
 use crate::stats::median;
 use crate::survey::{HITS, Survey, reserve_stride};
@@ -22,7 +22,8 @@ pub struct Probe {
     pub is_repeat: bool,
     /// The share of its copies that leave their shards.
     pub moved: f64,
-    pub search_seconds: f64,
+    /// How many points lie near enough that a search cannot prune them.
+    pub crowd: f64,
 }
 
 /// A distinct sampled vector, and the job's points that it stands for.
@@ -70,19 +71,24 @@ impl Terrain {
                 dimension: 1.0 / slope,
                 is_repeat: profiles[at][0].0 == 0.0,
                 moved: moved(firsts.get(&vector_hash(sample.vector(at))).map_or(0.0, |first| first.1)),
-                search_seconds: 0.0,
+                crowd: 0.0,
             }
         }));
-        cost_probes(spec, &survey, &profiles, &mut probes);
+        count_crowds(spec, &survey, &profiles, &mut probes);
 
         let mut distinct: Vec<(u32, f64)> = firsts.into_values().collect();
         distinct.sort_unstable_by_key(|first| first.0);
         let rows: Vec<u32> = distinct.iter().map(|first| first.0).collect();
         let sites = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
-            |(&(_, copies), (radius, search))| {
+            |(&(_, copies), (radius, crowd))| {
                 let points = copies * mass * moved(copies - 1.0);
                 let searched = if copies > 1.0 { 1.0 } else { mass };
-                Site { points, seconds: points * costs::home_seconds(spec) + searched * search, radius }
+                Site {
+                    points,
+                    seconds: points * costs::home_seconds(spec)
+                        + searched * costs::search_seconds(spec, crowd),
+                    radius,
+                }
             },
         );
         Self {
@@ -147,7 +153,7 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
 }
 
 /// A search costs what it cannot prune: about the points within a few radii.
-fn cost_probes(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
+fn count_crowds(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
     let reaches: Vec<f64> = probes.iter().map(|probe| costs::SEARCHED_RADII * probe.radius).collect();
     let wide: Vec<u32> = (0..probes.len() as u32)
         .filter(|&at| profiles[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
@@ -167,13 +173,10 @@ fn cost_probes(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &m
         crowds[at as usize] =
             crowds[at as usize].max(f64::from(count) * spec.points as f64 / pool.len() as f64);
     }
-    probes
-        .iter_mut()
-        .zip(crowds)
-        .for_each(|(probe, crowd)| probe.search_seconds = costs::search_seconds(spec, crowd));
+    probes.iter_mut().zip(crowds).for_each(|(probe, crowd)| probe.crowd = crowd.max(spec.k as f64));
 }
 
-/// The radius and search time at each of these rows: those of its two nearest probes, if they are near.
+/// The radius and crowd at each of these rows: those of its two nearest probes, if they are near.
 fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64)> {
     let (sample, dim) = (&survey.sample, survey.sample.dim);
     let searching: Vec<u32> =
@@ -181,7 +184,7 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
     let typical = |value: fn(&Probe) -> f64| {
         median(searching.iter().map(|&at| value(&probes[at as usize]))).unwrap_or(0.0)
     };
-    let typical = (typical(|probe| probe.radius), typical(|probe| probe.search_seconds));
+    let typical = (typical(|probe| probe.radius), typical(|probe| probe.crowd));
     if searching.is_empty() {
         return vec![typical; rows.len()];
     }
@@ -190,17 +193,14 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
     let ranges: Vec<f64> =
         (0..).zip(&survey.neighbours).map(|(at, near)| 3.0 * square(at, near[near.len() - 1])).collect();
     let pivots = survey.frame.place_rows(sample, &searching);
-    let biases = padded(voronoi_biases(dim, &pivots), f32::NEG_INFINITY);
-    let local = survey.frame.place_columns(sample, rows);
-    let podiums = local.podiums::<true>(&Columns::from_rows(dim, &pivots), &biases);
-    let blend = |(podium, &row): (crate::lanes::Podium, &u32)| {
+    let podiums =
+        survey.frame.place_columns(sample, rows).podiums_among(&pivots, &voronoi_biases(dim, &pivots));
+    let blend = |(podium, &row): (Podium, &u32)| {
         let near = [podium.first, podium.second].map(|at| searching[at as usize]);
         let near = near.map(|at| (square(at, row) <= ranges[at as usize]).then(|| &probes[at as usize]));
         match near {
-            [Some(a), Some(b)] => {
-                ((a.radius * b.radius).sqrt(), (a.search_seconds * b.search_seconds).sqrt())
-            }
-            [Some(only), None] | [None, Some(only)] => (only.radius, only.search_seconds),
+            [Some(a), Some(b)] => ((a.radius * b.radius).sqrt(), (a.crowd * b.crowd).sqrt()),
+            [Some(only), None] | [None, Some(only)] => (only.radius, only.crowd),
             [None, None] => typical,
         }
     };

@@ -6,7 +6,7 @@ use kestrel_search::Points;
 use kestrel_search::simd::{Kernel, Simd, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::plan::{Child, Node, Plan};
+use crate::plan::{Child, Node, Plan, Rule};
 use crate::view::View;
 use crate::wall::Wall;
 
@@ -88,7 +88,7 @@ impl<'a> Walk<'a> {
     fn descend<S: Simd>(&mut self, simd: S, query: &[f32], radius: f64, home: &Range<u32>) {
         // While the ball lies in the haven of the last query's leader, looking would leave just that child.
         let mut top = 0;
-        while let Node { diagram: Some(diagram), children } = &self.plan.nodes[top as usize]
+        while let Node { rule: Rule::Diagram(diagram), children } = &self.plan.nodes[top as usize]
             && self.view.is_sheltered(diagram, self.leaders[top as usize], query, radius)
         {
             match children[self.leaders[top as usize]] {
@@ -110,17 +110,20 @@ impl<'a> Walk<'a> {
     #[inline(always)]
     fn enter<S: Simd>(&mut self, simd: S, at: usize, query: &[f32], radius: f64, home: &Range<u32>) {
         let node = &self.plan.nodes[at];
-        let diagram = match &node.diagram {
-            Some(diagram) if self.view.look(simd, diagram, query, radius, &self.entry) => {
+        let diagram = match &node.rule {
+            Rule::Diagram(diagram) if self.view.look(simd, diagram, query, radius, &self.entry) => {
                 self.leaders[at] = self.view.leader;
                 Some(diagram)
             }
-            _ => None,
+            rule => {
+                self.view.survivors.clear();
+                self.view.survivors.extend(match rule {
+                    Rule::Sphere(sphere) => sphere.parts_within(query, radius),
+                    _ => 0..node.children.len(),
+                });
+                None
+            }
         };
-        if diagram.is_none() {
-            self.view.survivors.clear();
-            self.view.survivors.extend(0..node.children.len());
-        }
         for survivor in 0..self.view.survivors.len() {
             let index = self.view.survivors[survivor];
             if matches!(node.children[index], Child::Cell(cell) if home.contains(&self.plan.region_of(cell)))

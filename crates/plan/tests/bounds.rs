@@ -11,6 +11,7 @@ use support::{Dice, plan_of};
 enum Shape {
     Cloud,
     Clusters,
+    Knot,
     Lattice,
     AnyBits,
     MixedScales,
@@ -28,7 +29,7 @@ struct Data {
 
 fn any_data() -> impl Strategy<Value = Data> {
     use Shape::*;
-    let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, Lattice, AnyBits, MixedScales]);
+    let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, Knot, Lattice, AnyBits, MixedScales]);
     let dims = prop::sample::select(vec![1, 1, 2, 2, 3, 5, 17, 24, 24, 100, 1024]);
     let offsets = prop::sample::select(vec![0.0, 0.0, 0.0, 3.0, 1e5, -4e6]);
     let scales = prop::sample::select(vec![1.0, 1.0, 0.1, 1e-44, 1e-39, 1e-22, 1e19, 1e31, 3e38]);
@@ -54,6 +55,7 @@ fn generate(data: &Data) -> Points {
             // Few axes matter, so that even in 1,024 dimensions there is something to prune.
             Shape::Cloud => dice.signed() * if axis < 4 { 1.0 } else { 0.001 },
             Shape::Clusters => cluster.signed() + 0.02 * dice.signed(),
+            Shape::Knot => dice.signed() * if id % 3 == 0 { 0.001 } else { 1.0 },
             Shape::Lattice => (3.0 * dice.signed()).round(),
             Shape::AnyBits => dice.signed() * 10f64.powf(45.0 * dice.signed()),
             Shape::MixedScales => size * dice.signed(),

@@ -10,7 +10,7 @@ use arrow_schema::Field;
 use crate::{BATCH_BYTES_MAX, Result, Section, TaskError};
 
 pub use arrow_array::types::{Float32Type as F32, Float64Type as F64};
-pub use arrow_array::types::{UInt8Type as U8, UInt32Type as U32, UInt64Type as U64};
+pub use arrow_array::types::{UInt8Type as U8, UInt16Type as U16, UInt32Type as U32, UInt64Type as U64};
 
 pub fn list<T: ArrowPrimitiveType>(values: Vec<T::Native>) -> ArrayRef {
     Arc::new(PrimitiveArray::<T>::new(values.into(), None))

@@ -1,0 +1,150 @@
+//! Cuts the sample until every cell is light enough: along gaps first, then with balanced pivots.
+//!
+//! A *load* is measured in regions: a cell of load 1 fills one.
+
+use crate::balance::Cloud;
+use crate::bundles::{Bundle, LOAD_MAX, gather};
+use crate::diagram::Diagram;
+use crate::frame::Frame;
+use crate::gaps::{Clusters, find_clusters};
+use crate::knot::find_knot;
+use crate::plan::{Child, Node, Rule};
+use crate::polish::polish;
+use crate::stats::{grouped, median};
+use crate::terrain::Terrain;
+
+const PARTS_MAX: usize = 512;
+const DEPTH_MAX: usize = 64;
+/// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
+const BLOB_REACH: f64 = 1.9;
+/// ... and under this many times, few balls do.
+const POLISHED_REACH: f64 = 0.1;
+const BLOB_SITES_MIN: usize = 32;
+
+/// Sites that no bound can tell apart, and the node that will deal them to tiles.
+pub struct Blob {
+    pub node: usize,
+    pub rows: Vec<u32>,
+    pub load: f64,
+    pub points: f64,
+}
+
+#[derive(Default)]
+pub struct Tree {
+    pub nodes: Vec<Node>,
+    pub cells: u32,
+    pub bundles: Vec<Bundle>,
+    pub blobs: Vec<Blob>,
+}
+
+pub fn grow(terrain: &Terrain, loads: &[f64]) -> Tree {
+    let mut grower = Grower { terrain, loads, tree: Tree::default() };
+    let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
+    if grower.tree.nodes.is_empty() {
+        grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
+    }
+    Tree { bundles, ..grower.tree }
+}
+
+struct Grower<'a> {
+    terrain: &'a Terrain,
+    loads: &'a [f64],
+    tree: Tree,
+}
+
+impl Grower<'_> {
+    fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
+        let cell = self.tree.cells;
+        self.tree.cells += 1;
+        (Child::Cell(cell), vec![Bundle { cells: vec![cell], load }])
+    }
+
+    fn new_node(&mut self) -> usize {
+        self.tree.nodes.push(Node { rule: Rule::Hash, children: Vec::new() });
+        self.tree.nodes.len() - 1
+    }
+
+    fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
+        let Terrain { vectors, sites, .. } = self.terrain;
+        let (count, load) = (rows.len(), rows.iter().map(|&row| self.loads[row as usize]).sum());
+        if load <= LOAD_MAX || count < 2 || depth == DEPTH_MAX {
+            return self.leaf(load);
+        }
+        let (rule, clean) = self.rule_for(&rows);
+        let parts = match &rule {
+            Rule::Diagram(diagram) => diagram.len(),
+            Rule::Sphere(_) => 2,
+            Rule::Hash => {
+                let (node, points) =
+                    (self.new_node(), rows.iter().map(|&row| sites[row as usize].points).sum());
+                self.tree.blobs.push(Blob { node, rows, load, points });
+                return (Child::Node(node as u32), Vec::new());
+            }
+        };
+        let mut node = Node { rule, children: Vec::new() };
+        let parts = grouped(parts, node.choose(vectors, &rows).into_iter().zip(rows));
+        if parts.iter().any(|part| part.len() == count) {
+            return self.leaf(load);
+        }
+
+        let (at, mut bundles, mut places) = (self.new_node(), Vec::new(), Vec::new());
+        for (part, rows) in parts.into_iter().enumerate() {
+            let (child, grown) = self.grow(rows, depth + 1);
+            node.children.push(child);
+            if let Rule::Diagram(diagram) = &node.rule {
+                grown.iter().for_each(|_| places.extend_from_slice(diagram.pivot(part)));
+            }
+            bundles.extend(grown);
+        }
+        self.tree.nodes[at] = node;
+        (Child::Node(at as u32), if clean { bundles } else { gather(vectors.dim, &bundles, &places) })
+    }
+
+    /// The cheapest way to part these rows, and whether its walls are so free that the parts need not stay neighbours.
+    fn rule_for(&self, rows: &[u32]) -> (Rule, bool) {
+        let Terrain { vectors, sites, .. } = self.terrain;
+        if let Some(sphere) = find_knot(vectors, rows) {
+            return (Rule::Sphere(sphere), true);
+        }
+        let frame = Frame::around(vectors, rows);
+        let local = frame.place_rows(vectors, rows);
+        if let Some(Clusters { pivots, biases, clean }) = find_clusters(vectors.dim, &local) {
+            return (Rule::Diagram(Diagram::new(frame, &pivots, &biases)), clean);
+        }
+
+        let sites = || rows.iter().map(|&row| &sites[row as usize]);
+        let loads: Vec<f64> = rows.iter().map(|&row| self.loads[row as usize]).collect();
+        let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads };
+        let reach = median(sites().map(|site| site.radius * frame.scale)).unwrap_or(0.0) / cloud.spread();
+        if reach > BLOB_REACH && rows.len() >= BLOB_SITES_MIN {
+            return (Rule::Hash, true);
+        }
+        let targets = targets(loads.iter().sum(), rows.len());
+        let (mut pivots, mut biases) = cloud.split(&targets);
+        // Polishing takes up to two seconds, and saves a tenth of what crosses the walls. With few rows it only fits their noise.
+        let is_long = sites().map(|site| site.seconds).sum::<f64>() > 30.0 + 2.0 * targets.len() as f64;
+        if is_long && reach > POLISHED_REACH && targets.len() <= (rows.len() / 250).min(64) {
+            let radii: Vec<f32> = sites().map(|site| (site.radius * frame.scale) as f32).collect();
+            polish(&cloud, &radii, &targets, &mut pivots, &mut biases);
+        }
+        let (pivots, biases) =
+            cloud.level(&targets, &pivots, biases).unwrap_or_else(|| cloud.halve(&targets));
+        (Rule::Diagram(Diagram::new(frame, &pivots, &biases)), false)
+    }
+}
+
+/// The loads of the parts of a connected cloud: whole regions, and a remainder if it cannot be spread over them.
+fn targets(load: f64, rows: usize) -> Vec<f64> {
+    let whole = load.round().max(1.0) as usize;
+    if whole > PARTS_MAX.min(rows) {
+        let parts = whole.isqrt().clamp(2, rows);
+        let share = |part| ((part + 1) * whole / parts - part * whole / parts) as f64 / whole as f64;
+        return (0..parts).map(|part| load * share(part)).collect();
+    }
+    if (0.9..1.08).contains(&(load / whole as f64)) {
+        return vec![load / whole as f64; whole];
+    }
+    let mut targets = vec![1.0; load as usize];
+    targets.push(load.fract());
+    targets
+}

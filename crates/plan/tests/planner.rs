@@ -1,0 +1,211 @@
+//! The planner's choices, on data whose shape is known.
+
+mod support;
+
+use kestrel_plan::Plan;
+use kestrel_search::{Index, Points};
+use kestrel_task::JobSpec;
+use support::{Dice, cluster_job, plan_job, plan_of};
+
+const DIM: usize = 24;
+
+/// Rows made by `draw`, which is given each row's number.
+fn points(count: usize, mut draw: impl FnMut(usize, &mut Dice) -> Vec<f64>) -> Points {
+    let (mut points, mut dice) = (Points::with_capacity(DIM, count), Dice::new(7));
+    for row in 0..count {
+        let mut vector: Vec<f32> = draw(row, &mut dice).iter().map(|&value| value as f32).collect();
+        vector.resize(DIM, 0.0);
+        points.push(row as u64, &vector);
+    }
+    points
+}
+
+fn cloud(dimension: usize, dice: &mut Dice) -> Vec<f64> {
+    (0..dimension).map(|_| dice.normal()).collect()
+}
+
+/// A point of a cluster that spreads this far in its first few dimensions.
+fn in_cluster(cluster: usize, dimension: usize, spread: f64, dice: &mut Dice) -> Vec<f64> {
+    let mut vector = cloud(DIM, &mut Dice::new(1000 + cluster as u64));
+    vector[..dimension].iter_mut().for_each(|value| *value += spread * dice.normal());
+    vector
+}
+
+fn job(points: &Points, workers: u32) -> JobSpec {
+    cluster_job(DIM, points.len() as u64, 8, workers)
+}
+
+fn members(plan: &Plan, points: &Points) -> Vec<Vec<u32>> {
+    let mut members = vec![Vec::new(); plan.regions() as usize];
+    (0..).zip(plan.assign(points)).for_each(|(row, cell)| members[plan.region_of(cell) as usize].push(row));
+    members
+}
+
+fn fullest_over_mean(plan: &Plan, points: &Points) -> f64 {
+    let fullest = members(plan, points).iter().map(Vec::len).max().unwrap();
+    fullest as f64 * f64::from(plan.regions()) / points.len() as f64
+}
+
+/// Visits for each point, with the radii that its home would find.
+fn visits(plan: &Plan, points: &Points) -> f64 {
+    let count = |(region, rows): (u32, Vec<u32>)| {
+        let index = Index::build(points.select(&rows));
+        let lists = index.self_neighbours(20, None, &|| false).unwrap();
+        let radii: Vec<f64> =
+            (0..rows.len()).map(|row| lists.row(row).1.get(19).copied().unwrap_or(f64::INFINITY)).collect();
+        plan.visits(region, index.points(), &radii).len()
+    };
+    (0..).zip(members(plan, points)).map(count).sum::<usize>() as f64 / points.len() as f64
+}
+
+#[test]
+fn boundaries_run_through_gaps() {
+    let points = points(100_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
+    let plan = plan_of(&points, 20, 15).plan;
+    assert_eq!(visits(&plan, &points), 0.0);
+    assert!(fullest_over_mean(&plan, &points) < 1.4);
+}
+
+#[test]
+fn sorted_input_in_uneven_shards_is_split_evenly() {
+    let points = points(400_000, |row, dice| vec![row as f64 / 1e5, dice.signed(), dice.signed()]);
+    let edges = [0, 1, 1, 50, 3000, 300_000, 390_000, 399_999, 400_000];
+    let spec = JobSpec { regions: Some(12), ..job(&points, 4) };
+    let shard = |at: u32| points.select(&(edges[at as usize]..edges[at as usize + 1]).collect::<Vec<_>>());
+    let planned = support::run_round_zero(&spec, &shard);
+    assert!(fullest_over_mean(&planned.plan, &points) < 1.25);
+    assert!((2.4..3.6).contains(&planned.summary.intrinsic_dimension), "{:?}", planned.summary);
+}
+
+#[test]
+fn costly_points_get_smaller_regions() {
+    let points = points(400_000, |row, dice| in_cluster(row % 2, [2, 11][row % 2], 0.1, dice));
+    let members = members(&plan_of(&points, 20, 16).plan, &points);
+    let costly = members.iter().filter(|rows| rows.first().is_some_and(|row| row % 2 == 1)).count();
+    assert!(costly >= 10, "{costly} of 16");
+}
+
+#[test]
+fn tight_jitter_is_split_at_its_own_scale() {
+    for tenths in [3, 8] {
+        let is_bot = |row: &u32| row % 10 < tenths;
+        let points = points(200_000, |row, dice| {
+            let mut vector = in_cluster(0, if is_bot(&(row as u32)) { 0 } else { 4 }, 0.2, dice);
+            vector[2..6].iter_mut().for_each(|value| *value += 1e-4 * dice.normal());
+            vector
+        });
+        let plan = plan_of(&points, 20, 20).plan;
+        assert!(fullest_over_mean(&plan, &points) < 1.6);
+        // The same shape at one scale.
+        let plain = self::points(200_000, |_, dice| cloud(4, dice));
+        assert!(visits(&plan, &points) < 1.5 * visits(&plan_of(&plain, 20, 20).plan, &plain));
+    }
+}
+
+#[test]
+fn a_pile_of_repeats_weighs_only_what_travels() {
+    let points = points(200_000, |row, dice| if row % 4 == 0 { cloud(3, dice) } else { vec![0.5] });
+    let planned = plan_of(&points, 20, 8);
+    assert!(
+        fullest_over_mean(&planned.plan, &points.select(&(0..200_000).step_by(4).collect::<Vec<_>>())) < 1.3
+    );
+    assert!((planned.summary.repeat_share - 0.75).abs() < 0.08);
+    assert!(planned.summary.chosen.replication < 0.4);
+}
+
+#[test]
+fn full_rank_noise_is_tiled_as_far_as_the_limit_allows() {
+    let points = points(600_000, |row, dice| match row % 10 {
+        0 => in_cluster(0, DIM, 1e-3, dice),
+        _ => in_cluster(row % 97, 3, 0.2, dice),
+    });
+    let tiles = |limit| {
+        let planned = plan_job(&JobSpec { max_replication: limit, ..job(&points, 16) }, &points);
+        assert!(planned.summary.chosen.replication <= limit.unwrap_or(f64::INFINITY));
+        planned.plan.tile_group(planned.plan.region_of(planned.plan.assign(&points.select(&[0]))[0])).len()
+    };
+    let (limited, free) = (tiles(Some(0.8)), tiles(None));
+    assert!(1 < limited && limited < free, "{limited} and {free} tiles");
+}
+
+#[test]
+fn the_limit_is_kept_by_using_fewer_regions() {
+    let points = points(400_000, |_, dice| cloud(9, dice));
+    let summary = |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 32) }, &points).summary;
+    let (limited, free) = (summary(Some(1.0)), summary(None));
+    assert!(limited.chosen.replication <= 1.0 && free.chosen.replication > 1.0, "{limited:?} {free:?}");
+    assert!(1 < limited.chosen.regions && limited.chosen.regions < free.chosen.regions);
+    assert!(free.chosen.seconds < limited.chosen.seconds);
+    assert_eq!((limited.warning, free.warning), (None, None));
+}
+
+#[test]
+fn memory_and_the_deadline_outrank_the_limit_and_bring_a_warning() {
+    let points = points(400_000, |_, dice| cloud(9, dice));
+    let strict = JobSpec { max_replication: Some(0.7), ..job(&points, 32) };
+    let lean = plan_job(&strict, &points).summary;
+    assert_eq!(lean.warning, None);
+
+    let cramped = plan_job(&JobSpec { worker_memory_bytes: 40 << 20, ..strict.clone() }, &points).summary;
+    assert!(cramped.chosen.task_memory_bytes < 40 << 20);
+    assert!(cramped.warning.unwrap().contains("replication of 0.7"));
+
+    let fastest = plan_job(&JobSpec { max_replication: None, ..strict.clone() }, &points).summary.chosen;
+    let deadline = fastest.seconds.midpoint(lean.chosen.seconds);
+    let hurried = plan_job(&JobSpec { deadline_seconds: Some(deadline), ..strict }, &points).summary;
+    assert!(hurried.chosen.seconds <= deadline && hurried.chosen.replication < fastest.replication);
+    assert!(hurried.warning.unwrap().contains("deadline"));
+}
+
+#[test]
+fn one_process_uses_as_few_regions_as_fit() {
+    let points = points(200_000, |_, dice| cloud(4, dice));
+    assert_eq!(plan_job(&job(&points, 1), &points).plan.regions(), 1);
+    let planned = plan_job(&JobSpec { worker_memory_bytes: 16 << 20, ..job(&points, 1) }, &points);
+    let fullest = members(&planned.plan, &points).iter().map(Vec::len).max().unwrap();
+    assert!(fullest * 3 * (8 + 4 * DIM) < 16 << 20 && planned.plan.regions() < 24);
+    assert_eq!(planned.summary.warning, None);
+}
+
+#[test]
+fn explaining_adds_alternatives_and_leaves_the_choice() {
+    let points = points(200_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
+    let (brief, full) = (
+        plan_job(&job(&points, 4), &points),
+        plan_job(&JobSpec { explain: true, ..job(&points, 4) }, &points),
+    );
+    assert_eq!(brief.summary.chosen, full.summary.chosen);
+    assert!(full.summary.alternatives.len() >= 4 && full.summary.alternatives.contains(&full.summary.chosen));
+    assert!(full.summary.alternatives.is_sorted_by_key(|forecast| forecast.regions));
+}
+
+#[test]
+fn tiny_and_featureless_inputs_get_the_regions_asked_for() {
+    for count in [1, 2, 3, 21, 5000] {
+        for regions in [None, Some(1), Some(7), Some(400)] {
+            for points in [points(count, |_, _| vec![1.5]), points(count, |_, dice| cloud(DIM, dice))] {
+                let planned = plan_job(&JobSpec { regions, explain: true, ..job(&points, 4) }, &points);
+                assert_eq!(planned.plan.regions(), regions.unwrap_or(1));
+                assert_eq!(planned.summary.region_seconds.len(), planned.plan.regions() as usize);
+                assert!(
+                    planned
+                        .summary
+                        .alternatives
+                        .iter()
+                        .all(|forecast| (forecast.replication + forecast.seconds).is_finite())
+                );
+                assert_eq!(members(&planned.plan, &points).concat().len(), count);
+            }
+        }
+    }
+}
+
+#[test]
+fn threads_change_no_file() {
+    let points = points(300_000, |row, dice| in_cluster(row % 5, 6, 0.3, dice));
+    let files = |threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        pool.install(|| plan_job(&job(&points, 8), &points).files)
+    };
+    assert!(files(1) == files(5));
+}
