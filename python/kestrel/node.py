@@ -59,9 +59,9 @@ class NodeProcess:
             while not self._stop.is_set():
                 try:
                     self._stay()
-                except (Unavailable, Rejected) as error:
+                except (Unavailable, Rejected, OSError) as error:
                     log.warning("cannot join yet: %s", error)
-                    self._stop.wait(0.1)
+                    self._stop.wait(0.25)
         finally:
             self._stop.set()
             self._store.stop()
@@ -120,9 +120,11 @@ class NodeProcess:
             [Absent("identity")], [Put("identity", os.urandom(16).hex()), *read], read, idempotent=True
         )
         identity = found.reads[0][0].value
-        if not path.exists():
-            write_durably(path, identity)
-        elif (own := path.read_text(errors="replace")) != identity and len(own) == len(identity):
+        # Written twice, so that a damaged file is not mistaken for another catalog's.
+        own = path.read_text(errors="replace").split() if path.exists() else []
+        if len(own) != 2 or own[0] != own[1]:
+            write_durably(path, f"{identity}\n{identity}\n")
+        elif own[0] != identity:
             remedy = "restore etcd's data, or empty the folder to give its files up"
             raise ConfigError(f"{self._node.dir} belongs to another catalog than the one in etcd: {remedy}")
 

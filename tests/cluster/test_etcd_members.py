@@ -92,6 +92,32 @@ def test_two_hosts_survive_the_loss_of_one_disk(start_cluster):
     assert etcd.get("test").value == "kept"
 
 
+def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    wait_for_mark(cluster, "host2", 1)
+    crash(cluster, "host2")
+    revision = etcd.put("test", "kept")
+    for host in ("host0", "host1"):
+        wait_for_mark(cluster, host, revision)
+    crash(cluster, "host0", "host1")
+    (cluster.dir / "host0/etcd/data/member/snap/db").write_bytes(b"garbage" * 10_000)
+    cluster.up()
+    assert etcd.get("test").value == "kept"
+
+
+def test_the_last_of_three_goes_on_alone_when_told_to(start_cluster):
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    wait_for_mark(cluster, "host2", etcd.put("test", "kept"))
+    crash(cluster, "host0", "host1")
+    for host in ("host0", "host1"):
+        shutil.rmtree(cluster.dir / host)
+    (cluster.dir / "host2/etcd/go-on-alone").touch()
+    cluster.up()
+    assert etcd.get("test").value == "kept"
+
+
 def test_nodes_refuse_an_etcd_that_was_founded_again(start_cluster):
     cluster = start_cluster(1)
     cluster.down()

@@ -20,6 +20,7 @@ def register(commands) -> None:
 def _run(arguments: argparse.Namespace) -> None:
     from kestrel.cluster import etcd, membership, status
     from kestrel.cluster.config import Config
+    from kestrel.data import catalog
     from kestrel.data.health import short_of_copies
     from kestrel.jobs.records import overview
 
@@ -27,6 +28,9 @@ def _run(arguments: argparse.Namespace) -> None:
     client = etcd.connect(config, patience=3)
     members = membership.members(client)
     state = status.describe(config, client, members)
+    draining = catalog.draining(client)
+    for node in state["nodes"]:
+        node["draining"] = node["name"] in draining
     short = short_of_copies(client, members)
     state |= {
         "short_of_copies": len(short),
@@ -48,6 +52,8 @@ def _lines(state: dict):
         seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])
         yield f"etcd    {', '.join(seats)}"
     yield f"ray     {'head on ' + state['ray']['head'] if state['ray']['head'] else 'electing a head'}"
+    if draining := [node["name"] for node in nodes if node["draining"]]:
+        yield f"drain   {', '.join(draining)}"
     short = state["short_of_copies"]
     yield f"files   {f'{short:,} short of a copy' if short else 'every one is on two hosts'}"
     for owner in state["without_a_live_copy"]:

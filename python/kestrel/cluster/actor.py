@@ -13,7 +13,7 @@ import ray
 from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Created, Modified, Put, Session, connect
+from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any
 from kestrel.errors import ConflictError
@@ -24,6 +24,8 @@ log = logging.getLogger(__name__)
 SERVICES_MODULE = "kestrel.node"
 #: The scheduler sends about two tasks at a time. The rest is room for cancelled ones to wind down.
 CALLS_MAX = 4
+#: Giving up on a busy etcd would only add the start of another process to the load.
+JOIN_PATIENCE_SECONDS = 60
 
 
 @ray.remote(
@@ -36,7 +38,7 @@ class NodeWorker:
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
         """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
         config = Config.load(config_path)
-        node, etcd = config.node(node_name), connect(config)
+        node, etcd = config.node(node_name), connect(config, JOIN_PATIENCE_SECONDS)
         site = Site(config, node.host)
         key = WORKERS + node.name
         leader, rival = site.find(node.name), etcd.get(key, fast=True)
@@ -60,11 +62,11 @@ class NodeWorker:
         threading.Thread(target=_tether, args=(leader, session), name="tether", daemon=True).start()
         current = [Created(NODES + node.name, incarnation), Created(HEAD_KEY, epoch)]
         record = {"actor": actor_name, "pid": os.getpid(), "incarnation": incarnation, "epoch": epoch}
-        joined = etcd.txn(
-            [*current, Modified(key, rival.modified if rival else 0)], [Put(key, record, session.id)]
-        )
-        if not joined.succeeded:
+        vacant = Modified(key, rival.modified if rival else 0)
+        joined = etcd.txn([*current, vacant], [Put(key, record, session.id)], [Get(key)], idempotent=True)
+        if not joined.succeeded and [entry.lease for entry in joined.reads[0]] != [session.id]:
             raise ConflictError(f"{node.name} or the head of Ray has changed meanwhile")
+        etcd.patience = PATIENCE_SECONDS
         services.serve_in_worker(Context(config, node, etcd, session))
         return joined.revision
 

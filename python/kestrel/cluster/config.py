@@ -156,6 +156,13 @@ class Config:
     def control_hosts(self) -> list[Host]:
         return list(self.hosts.values())[:CONTROL_HOSTS]
 
+    @cached_property
+    def oversubscription(self) -> float:
+        """How many nodes' cores share a real one, at least 1. Only a cluster on one machine has more."""
+        if len({node.address for node in self.nodes.values()}) > 1:
+            return 1.0
+        return max(1.0, sum(node.cores for node in self.nodes.values()) / os.cpu_count())
+
     def nodes_on(self, host: str) -> list[Node]:
         return [node for node in self.nodes.values() if node.host == host]
 

@@ -9,7 +9,7 @@ from functools import cached_property
 from kestrel import _native
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.membership import Membership
+from kestrel.cluster.membership import NODES, PREFIX, Membership
 
 
 @dataclass
@@ -26,8 +26,8 @@ class Context:
 
     @cached_property
     def membership(self) -> Membership:
-        """Opened on first use, so that a thousand nodes do not all watch each other."""
-        return Membership(self.etcd)
+        """Opened on first use, since each watch costs etcd. Only a worker's shows the workers."""
+        return Membership(self.etcd, prefix=NODES if self.store else PREFIX)
 
     def close(self) -> None:
         self.stop.set()

@@ -20,6 +20,8 @@ from kestrel.cluster.errors import Denied, Rejected, Unavailable, Unknown
 
 log = logging.getLogger(__name__)
 
+PATIENCE_SECONDS = 10.0
+
 
 class Entry(NamedTuple):
     key: str
@@ -157,16 +159,27 @@ class Etcd:
         return False
 
     def changes(self, prefix: str, after_revision: int):
-        """Yields lists of (deleted, entry), and an empty one each idle second, until the watch breaks."""
-        with contextlib.suppress(_native.EtcdError):
-            watch = self.client.watch(self._root + prefix, after_revision)
-            while True:
-                yield [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
+        """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
+
+        It ends if the changes have been compacted away: read again.
+        """
+        while True:
+            try:
+                watch = self.client.watch(self._root + prefix, after_revision)
+                while True:
+                    changes = [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
+                    after_revision = changes[-1][1].modified if changes else after_revision
+                    yield changes
+            except _native.EtcdError as error:
+                if error.args[0] == "rejected":
+                    return
+            yield []
+            time.sleep(0.1)
 
     def call(self, method: Callable, *arguments: Any, idempotent: bool = False) -> Any:
         """Calls a method of `self.client`, again and again while that is safe and may help."""
         deadline = time.monotonic() + self.patience
-        maybe_applied = False
+        maybe_applied, pause = False, 0.02
         while True:
             try:
                 return method(*arguments)
@@ -180,13 +193,14 @@ class Etcd:
             if time.monotonic() > deadline or (maybe_applied and not idempotent):
                 remedy = "check that the cluster is up, with most of its etcd members, and try again"
                 raise (Unknown if maybe_applied else Unavailable)(f"no answer from etcd ({reason}): {remedy}")
-            time.sleep(0.03)
+            time.sleep(pause)
+            pause = min(1.3 * pause, 0.3)
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
         return Entry(key[len(self._root) :], json.loads(text) if text else None, created, modified, lease)
 
 
-def connect(config: Config, patience: float = 10.0) -> Etcd:
+def connect(config: Config, patience: float = PATIENCE_SECONDS) -> Etcd:
     """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts."""
     secrets = config.secrets
     if secrets.read_only:

@@ -9,7 +9,9 @@ from __future__ import annotations
 import contextlib
 import json
 import logging
+import os
 import shutil
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -30,6 +32,12 @@ MARK_PATH = "/etcd-mark"
 ABSENT_VOTER_SECONDS = 5
 #: How long a seat is left for the member that vacated it, or for a learner that is silent.
 VACANCY_SECONDS = 5
+#: A disk on which etcd keeps failing to start counts as empty for this long, so the others need not wait.
+UNFIT_SECONDS = 15
+#: An operator's order, as a file in the etcd folder: the other members are gone for good.
+GO_ON_ALONE = "go-on-alone"
+#: A forgotten order must not split the cluster in some later partition.
+ORDER_SECONDS = 600
 SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -48,7 +56,9 @@ SERVER_FLAGS = (
 
 
 def find_binary(config: Config) -> str:
-    if binary := shutil.which(config.settings.etcd_binary):
+    """On the PATH, or else beside Python, where it travels with a copied environment."""
+    path = os.pathsep.join([os.environ.get("PATH", os.defpath), os.path.dirname(sys.executable)])
+    if binary := shutil.which(config.settings.etcd_binary, path=path):
         return binary
     remedy = f"install Debian's etcd-server, or set etcd_binary in {config.path}"
     raise ConfigError(f"cannot find {config.settings.etcd_binary}: {remedy}")
@@ -65,6 +75,7 @@ class EtcdMember:
         self._since: dict[object, float] = {}
         self._witnessed = Mark()
         self._served = False
+        self._failed_starts, self._unfit_until = 0, 0.0
 
     def mark(self) -> Mark:
         try:
@@ -72,6 +83,7 @@ class EtcdMember:
         except (OSError, ValueError):
             return Mark()
         has_data = has_data and (self._folder / "data" / "member" / "wal").is_dir()
+        has_data = has_data and time.monotonic() >= self._unfit_until
         return Mark(revision, tuple(voters), has_data, self._site.find("etcd") is not None, self._served)
 
     def _save_mark(self, revision: int, voters: tuple[str, ...], has_data: bool) -> None:
@@ -89,7 +101,7 @@ class EtcdMember:
         except Unavailable:
             return False
         if (status := own.client.status(1.0)) and self._me in voters:
-            self._served = True
+            self._served, self._unfit_until = True, 0.0
             self._save_mark(status[2], voters, has_data=True)
             return True
         return False
@@ -97,8 +109,7 @@ class EtcdMember:
     def step(self) -> None:
         """Does the next thing. Call it for as long as the host runs."""
         if process := self._site.find("etcd"):
-            self._since.clear()
-            self._tend(process)
+            self._tend(process)  # A former keeper's.
             return
         self._served = False
         marks = self._gather_marks()
@@ -136,6 +147,13 @@ class EtcdMember:
         return marks | {self._me: self.mark()}
 
     def _decide(self, marks: dict[str, Mark]) -> Start:
+        order = self._folder / GO_ON_ALONE
+        if (
+            order.exists()
+            and time.time() - order.stat().st_mtime < ORDER_SECONDS
+            and marks[self._me].has_data
+        ):
+            return Start.ALONE
         return decide(self._me, marks, self._hosts, self._lasted("no quorum", ABSENT_VOTER_SECONDS))
 
     def _start_without_quorum(self, marks: dict[str, Mark]) -> None:
@@ -146,6 +164,7 @@ class EtcdMember:
         elif start is Start.RESUME:
             self._start(start.value, [self._me], "--initial-cluster-state=existing")
         elif start is Start.ALONE:
+            (self._folder / GO_ON_ALONE).unlink(missing_ok=True)
             self._start(start.value, [self._me], "--force-new-cluster")
         elif self._lasted("no quorum", ABSENT_VOTER_SECONDS):
             log.warning("etcd has no quorum: waiting for the hosts that hold its newest data")
@@ -222,29 +241,34 @@ class EtcdMember:
         ]
         self._folder.mkdir(parents=True, exist_ok=True)
         if not self._stop.is_set():
-            self._site.start("etcd", command, {"GOMAXPROCS": "4"})
+            self._tend(self._site.start("etcd", command, {"GOMAXPROCS": "4"}, start_new_session=True))
 
     def _tend(self, process: Process) -> None:
         """Keeps the mark up to date while etcd runs, and promotes it if it is a learner."""
+        self._since.clear()
         started, pause = time.monotonic(), 0.05
         while not self._stop.is_set() and not process.wait(pause):
             with contextlib.suppress(Unavailable, Rejected, OSError):
                 if self.update_mark():
                     pause = 0.4
+                    self._since.clear()
                 else:
                     self._tend_outside_quorum(process)
         if not self._stop.is_set():
             log.warning("etcd has stopped; see %s", self._site.log_path("etcd"))
+            self._failed_starts = 0 if self._served else self._failed_starts + 1
+            if self._failed_starts >= 3:
+                self._unfit_until = time.monotonic() + UNFIT_SECONDS
             self._stop.wait(max(0.0, started + 1 - time.monotonic()))
 
     def _tend_outside_quorum(self, process: Process) -> None:
-        if (
-            len(self._hosts) == 2
-            and self.mark().has_data
-            and self._decide(self._gather_marks()) is Start.ALONE
-        ):
-            process.kill()
-        elif not self.mark().has_data:
+        if self.mark().has_data:
+            # Not at once: one that was told to go on alone must have time to elect itself.
+            if self._lasted("no quorum", ABSENT_VOTER_SECONDS):
+                del self._since["no quorum"]
+                if self._decide(self._gather_marks()) is Start.ALONE:
+                    process.kill()
+        else:
             seated = seats(self._config, self._others)
             for seat in seated:
                 if seat.host == self._me and seat.learner:

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import itertools
 import json
 import logging
 import os
@@ -72,13 +73,16 @@ class Keeper:
         self._stop = stop_on_signals()
         for name in RAY_PROCESSES:  # A dead keeper's. Its etcd is adopted.
             site.kill(name)
-        self._start_services()
         try:
-            for tick in range(1 << 62):
+            self._start_services()
+            for tick in itertools.count():
                 self._start_nodes(first=tick == 0)
                 site.reap()
                 if tick % 4 == 0:
                     self._replace_frozen()
+                    # Its folder was deleted without `kestrel down`, so nothing else could stop it now.
+                    if not self._config.settings.restart_nodes and not self._config.path.exists():
+                        break
                 if tick % 240 == 0:
                     site.trim_logs()
                 if self._stop.wait(TICK_SECONDS):

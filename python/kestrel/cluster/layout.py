@@ -54,11 +54,7 @@ def parse_settings(assignments: list[str]) -> dict:
 
 def _settings(nodes: int, given: dict) -> Settings:
     # Renewals are most of etcd's load, so a large cluster makes them less often.
-    defaults = {
-        "lease_seconds": 3 if nodes <= 128 else 8,
-        "etcd_binary": os.environ.get("KESTREL_ETCD", "etcd"),
-    }
-    return Settings(id=os.urandom(16).hex(), **defaults | given)
+    return Settings(id=os.urandom(16).hex(), **{"lease_seconds": 3 if nodes <= 128 else 8} | given)
 
 
 def _write(config: Config) -> Config:

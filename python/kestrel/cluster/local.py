@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import multiprocessing
+import os
 import shutil
 import threading
 import time
@@ -46,18 +48,27 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
                 if node.host == name and not site.find(node.name):
                     (site.folder / f"{node.name}.pid").unlink(missing_ok=True)
                     request_node(site, node.name)
-            if not site.find("keeper"):
-                site.start_kestrel(
-                    "keeper", "host", "--name", name, "--no-nodes", "--linger", start_new_session=True
-                )
+        _start_keepers([site for site in sites.values() if not site.find("keeper")])
         _wait_until_ready(config, sites, [node.name for node in nodes])
     except BaseException:
         if was_down:
             down(config)
         raise
-    finally:
-        for site in sites.values():
-            site.reap()
+
+
+def _start_keepers(sites: list[Site]) -> None:
+    """All in one new session. With one each, a hundred hosts would leave etcd a hundredth of the machine."""
+
+    def launch() -> None:
+        os.setsid()
+        for site in sites:
+            site.start_kestrel("keeper", "host", "--name", site.host.name, "--no-nodes", "--linger")
+
+    launcher = multiprocessing.get_context("fork").Process(target=launch)
+    launcher.start()
+    launcher.join()
+    if launcher.exitcode:
+        raise KestrelError("cannot start the hosts: check the limits on processes and memory")
 
 
 def _check_ports(config: Config) -> None:

@@ -60,11 +60,14 @@ def members(etcd: Etcd) -> dict[str, Member]:
 
 
 class Membership:
-    """The same, kept up to date by a watch. `on_change` is called from another thread."""
+    """The same, kept up to date by a watch. `on_change` is called from another thread.
 
-    def __init__(self, etcd: Etcd, on_change: Callable[[], None] | None = None) -> None:
+    With `NODES` for `prefix` it shows no workers, and spares etcd the news of them.
+    """
+
+    def __init__(self, etcd: Etcd, on_change: Callable[[], None] | None = None, prefix: str = PREFIX) -> None:
         self._assembled: tuple[object, dict[str, Member]] = (None, {})
-        self._mirror = Mirror(etcd, PREFIX, on_change)
+        self._mirror = Mirror(etcd, prefix, on_change)
         self._mirror.wait(timeout=etcd.patience)
 
     def members(self) -> dict[str, Member]:

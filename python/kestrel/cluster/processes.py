@@ -164,7 +164,11 @@ class Site:
             process.kill()
 
     def start(self, name: str, command: Sequence[str], env: Mapping[str, str] = {}, **options) -> Process:
-        """Starts a process in a new group of this session, where Ray's workers can join it."""
+        """Starts a process in a new group of this session, where Ray's workers can join it.
+
+        Linux shares the processor between sessions first, so a server that is given a session of its own
+        cannot be starved by busy workers.
+        """
         if not options.get("start_new_session"):
             options["process_group"] = 0
         with self.open_log(name) as log:

@@ -30,7 +30,7 @@ class Start(Enum):
     #: Nobody has ever held a revision.
     FOUND = "found"
     RESUME = "resume"
-    #: Of two hosts, the other has lost its disk. Every write needed both, so this one has them all.
+    #: Of two voters, the other has lost its disk. Every write needed both, so this one has them all.
     ALONE = "alone"
 
 
@@ -50,8 +50,9 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str], waited_enough: boo
     if any(host not in marks for host in voters):
         if not waited_enough or best < furthest.revision:
             return Start.WAIT
-    elif len(hosts) == len(voters) == 2 and holders == [me]:
-        return Start.ALONE
+    elif len(voters) == 2 and len(marks) == len(hosts) and best == furthest.revision:
+        if not any(mark.has_data for host, mark in marks.items() if host != me):
+            return Start.ALONE
 
     majority = len(voters) // 2 + 1
     if len(holders) < majority:

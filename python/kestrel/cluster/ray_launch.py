@@ -134,7 +134,8 @@ def start_head(site: Site, epoch: int, env: dict[str, str]) -> Process:
         "node-id": os.urandom(28).hex(),
         "stdout_filepath": session / "logs" / "gcs_server.out",
     }
-    return site.start("head", [str(_package() / "core/src/ray/gcs/gcs_server"), *_flags(options)], env)
+    command = [str(_package() / "core/src/ray/gcs/gcs_server"), *_flags(options)]
+    return site.start("head", command, env, start_new_session=True)
 
 
 def start_raylet(site: Site, epoch: int, head: dict, env: dict[str, str]) -> Process:

@@ -6,23 +6,27 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, ConnectOptions, Error};
+use etcd_client::{Client, ConnectOptions, Error, StatusResponse};
 use futures::future::select_ok;
 use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 /// A member that answered this recently is taken to be well.
-const FRESH: Duration = Duration::from_millis(1100);
-/// A watch may go for this long on the word of other requests, such as renewals of a lease.
-const WATCH_FRESH: Duration = Duration::from_millis(2200);
+pub const FRESH: Duration = Duration::from_millis(1100);
+/// The same for watches and renewals, which are safe to repeat. Longer than the time between renewals.
+pub const LAX_FRESH: Duration = Duration::from_millis(2200);
 /// How often a waiting request looks at its member.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// How long the member in use may stay silent before the others are asked.
 const HEAD_START: Duration = Duration::from_millis(500);
 const STAGGER: Duration = Duration::from_millis(40);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a partition, a new connection works long before TCP revives the old one. But handshakes are the
+/// last thing that an overloaded member needs, so a silent connection is kept for this long.
+const REDIAL_AFTER: Duration = Duration::from_secs(8);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Fault {
     /// No member with a leader answered, and the request was never sent.
     Unavailable(String),
@@ -56,54 +60,94 @@ pub struct Route {
     term: u64,
 }
 
+#[derive(Clone, Default)]
+struct Link {
+    client: Option<Client>,
+    /// When the oldest probe that is still unanswered was sent.
+    silent_since: Option<Instant>,
+}
+
 pub struct Members {
     urls: Vec<String>,
     options: ConnectOptions,
-    clients: Mutex<Vec<Option<Client>>>,
+    links: Mutex<Vec<Link>>,
     /// The route in use, and when it last worked.
     current: Mutex<(Route, Option<Instant>)>,
+    /// Held during a search for a route, so that all the waiting requests share one. Keeps its failure.
+    search: tokio::sync::Mutex<Option<(Instant, Fault)>>,
 }
 
 impl Members {
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
-        let clients = Mutex::new(vec![None; urls.len()]);
-        Self { urls, options, clients, current: Mutex::new((Route { member: 0, term: 0 }, None)) }
+        let links = Mutex::new(vec![Link::default(); urls.len()]);
+        let current = Mutex::new((Route { member: 0, term: 0 }, None));
+        Self { urls, options, links, current, search: None.into() }
     }
 
-    pub async fn client(&self, member: usize) -> Result<Client, Error> {
-        if let Some(client) = &self.clients.lock().unwrap()[member] {
+    async fn client(&self, member: usize) -> Result<Client, Error> {
+        if let Some(client) = &self.links.lock().unwrap()[member].client {
             return Ok(client.clone());
         }
         let client = Client::connect([&self.urls[member]], Some(self.options.clone())).await?;
-        Ok(self.clients.lock().unwrap()[member].get_or_insert(client).clone())
+        Ok(self.links.lock().unwrap()[member].client.get_or_insert(client).clone())
+    }
+
+    /// None if the member is silent for `limit`.
+    pub async fn status(&self, member: usize, limit: Duration) -> Option<Result<StatusResponse, Error>> {
+        {
+            let link = &mut self.links.lock().unwrap()[member];
+            if link.silent_since.is_some_and(|since| since.elapsed() > REDIAL_AFTER) {
+                *link = Link::default();
+            }
+            link.silent_since.get_or_insert_with(Instant::now);
+        }
+        let reply = timeout(limit, async { self.client(member).await?.status().await }).await.ok()?;
+        self.links.lock().unwrap()[member].silent_since = None;
+        Some(reply)
     }
 
     async fn probe(&self, member: usize) -> Result<Route, Fault> {
         let url = &self.urls[member];
-        let asked = timeout(STATUS_TIMEOUT, async { self.client(member).await?.status().await }).await;
-        match asked {
-            Ok(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
+        match self.status(member, STATUS_TIMEOUT).await {
+            Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
                 Ok(Route { member, term: status.raft_term() })
             }
-            Ok(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),
-            Ok(Err(error)) => Err(match Fault::from(error) {
+            Some(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),
+            Some(Err(error)) => Err(match Fault::from(error) {
                 Fault::Denied(reason) => Fault::Denied(reason),
                 _ => Fault::Unavailable(format!("cannot connect to {url}")),
             }),
-            Err(_) => {
-                // After a partition, a new connection works long before TCP revives the old one.
-                self.clients.lock().unwrap()[member] = None;
-                Err(Fault::Unavailable(format!("{url} is silent")))
-            }
+            None => Err(Fault::Unavailable(format!("{url} is silent"))),
         }
     }
 
-    /// The route in use if it is fresh or still answers, and otherwise the first other one that does.
+    fn recent_route(&self, fresh: Duration) -> Option<Route> {
+        let (route, heard) = *self.current.lock().unwrap();
+        heard.is_some_and(|heard| heard.elapsed() < fresh).then_some(route)
+    }
+
+    /// The route in use if it worked within `fresh`, and otherwise the outcome of a search.
     async fn route(&self, fresh: Duration) -> Result<Route, Fault> {
-        let (last, heard) = *self.current.lock().unwrap();
-        if heard.is_some_and(|heard| heard.elapsed() < fresh) {
-            return Ok(last);
+        if let Some(route) = self.recent_route(fresh) {
+            return Ok(route);
         }
+        let asked = Instant::now();
+        let mut failure = self.search.lock().await;
+        if let Some(route) = self.recent_route(fresh) {
+            return Ok(route);
+        }
+        if let Some((_, fault)) = failure.as_ref().filter(|(ended, _)| *ended > asked) {
+            return Err(fault.clone());
+        }
+        let route =
+            self.find_route().await.inspect_err(|fault| *failure = Some((Instant::now(), fault.clone())))?;
+        *self.current.lock().unwrap() = (route, Some(Instant::now()));
+        Ok(route)
+    }
+
+    /// The member in use if it still answers, and otherwise the first other one that does.
+    async fn find_route(&self) -> Result<Route, Fault> {
+        let last = self.current.lock().unwrap().0;
         let first_failed = tokio::sync::Notify::new();
         let denial = Mutex::new(None);
         let probes = (0..self.urls.len()).map(|rank| {
@@ -125,40 +169,43 @@ impl Members {
             })
         });
         let found = select_ok(probes).await.map(|(route, _)| route);
-        let route = found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))?;
-        *self.current.lock().unwrap() = (route, Some(Instant::now()));
-        Ok(route)
+        found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))
     }
 
-    /// Resolves once requests sent by `route` are no longer worth waiting for.
-    async fn superseded(&self, route: Route, fresh: Duration) {
+    /// Resolves once a request sent by `route` is no longer worth waiting for.
+    async fn superseded(&self, route: Route) {
         loop {
             sleep(PATIENCE).await;
-            if self.route(fresh).await.is_ok_and(|now| now != route) {
+            if self.route(PATIENCE).await.is_ok_and(|now| now != route) {
                 return;
             }
         }
     }
 
-    /// Resolves once a stream opened by `route` has gone deaf. Costs nothing while a lease is being renewed.
+    /// Resolves once a stream opened by `route` may have gone deaf. Free while a lease is being renewed.
     pub async fn deaf(&self, route: Route) {
-        self.superseded(route, WATCH_FRESH).await;
+        loop {
+            sleep(PATIENCE).await;
+            if self.route(LAX_FRESH).await.is_ok_and(|now| now.member != route.member) {
+                return;
+            }
+        }
     }
 
-    /// Sends one request, once.
+    /// Sends one request, once. `fresh` is how recently its member must have been heard from.
     pub async fn send<T, F>(
         &self,
-        limit: Duration,
+        fresh: Duration,
         request: impl FnOnce(Client) -> F,
     ) -> Result<(T, Route), Fault>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let route = self.route(FRESH).await?;
+        let route = self.route(fresh).await?;
         let outcome = tokio::select! {
             reply = request(self.client(route.member).await?) => reply.map_err(Fault::from),
-            () = self.superseded(route, PATIENCE) => Err(Fault::Unknown("its member or leader changed".into())),
-            () = sleep(limit) => Err(Fault::Unknown("the request timed out".into())),
+            () = self.superseded(route) => Err(Fault::Unknown("its member or leader changed".into())),
+            () = sleep(REQUEST_TIMEOUT) => Err(Fault::Unknown("the request timed out".into())),
         };
         let mut current = self.current.lock().unwrap();
         if current.0 == route {

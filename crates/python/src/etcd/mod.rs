@@ -10,19 +10,18 @@ use etcd_client::{
     Identity, KeyValue, MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
     WatchStream,
 };
-use failover::{Fault, Members, Route};
+use failover::{FRESH, Fault, LAX_FRESH, Members, Route};
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 /// One thread, which neither the GIL nor a busy store can keep from renewing a lease.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
 });
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLY_BYTES_MAX: usize = 256 << 20;
 
 pyo3::create_exception!(
@@ -88,7 +87,7 @@ impl EtcdClient {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        Ok(py.detach(|| RUNTIME.block_on(self.0.send(REQUEST_TIMEOUT, request)))?.0)
+        Ok(py.detach(|| RUNTIME.block_on(self.0.send(FRESH, request)))?.0)
     }
 }
 
@@ -139,7 +138,7 @@ impl EtcdClient {
 
     fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
         let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
-        let open = self.0.send(REQUEST_TIMEOUT, |client| async move {
+        let open = self.0.send(LAX_FRESH, |client| async move {
             client
                 .watch_client()
                 .max_decoding_message_size(REPLY_BYTES_MAX)
@@ -172,9 +171,8 @@ impl EtcdClient {
 
     /// The first member's own id, its leader's (0 for none), and its revision. Needs no quorum.
     fn status(&self, py: Python<'_>, seconds: f64) -> Option<(u64, u64, i64)> {
-        let ask = async { self.0.client(0).await?.status().await };
-        let limited = async { timeout(Duration::from_secs_f64(seconds), ask).await };
-        let status = py.detach(|| RUNTIME.block_on(limited)).ok()?.ok()?;
+        let ask = self.0.status(0, Duration::from_secs_f64(seconds));
+        let status = py.detach(|| RUNTIME.block_on(ask))?.ok()?;
         status.header().map(|header| (header.member_id(), status.leader(), header.revision()))
     }
 }
@@ -183,7 +181,7 @@ async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Se
     let mut pause = period;
     while !*lost.borrow() {
         sleep(pause).await;
-        let renewal = members.send(REQUEST_TIMEOUT, |mut client| async move {
+        let renewal = members.send(LAX_FRESH, |mut client| async move {
             match client.lease_keep_alive(id).await {
                 Err(Error::LeaseKeepAliveError(reason)) if reason.contains("not found") => Ok(false),
                 other => other.map(|_| true),
@@ -193,7 +191,7 @@ async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Se
             Ok((true, _)) => pause = period,
             Ok((false, _)) => drop(lost.send_replace(true)),
             // Only etcd may say that a lease is over: without a quorum it expires nothing.
-            Err(_) => pause = period / 8,
+            Err(_) => pause = period / 6,
         }
     }
 }
@@ -233,13 +231,15 @@ struct Watch {
 #[pymethods]
 impl Watch {
     /// The next changes, each with whether it is a deletion; none if `seconds` pass first.
-    /// After an error the watch has a gap, and is of no more use.
+    /// After an error the watch is of no more use.
     fn next(&self, py: Python<'_>, seconds: f64) -> PyResult<Vec<(bool, Entry)>> {
         let receive = async {
             let mut stream = self.stream.lock().await;
             loop {
-                let reply = stream.message().await?.filter(|reply| !reply.canceled());
-                let reply = reply.ok_or(Fault::Unknown("the watch ended".into()))?;
+                let reply = stream.message().await?.ok_or(Fault::Unknown("the watch ended".into()))?;
+                if reply.canceled() {
+                    return Err(Fault::Rejected("the watch began before the last compaction".into()));
+                }
                 let changes = reply.events().iter();
                 let changes =
                     changes.filter_map(|e| Some((e.event_type() == EventType::Delete, entry(e.kv()?))));
