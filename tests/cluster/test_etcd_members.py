@@ -1,11 +1,14 @@
 """Members of etcd that return with an old disk, an empty one, or never."""
 
+import json
 import shutil
 import signal
 
+from kestrel.cluster import etcd_marks, web
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.etcd_seats import seats
 from kestrel.cluster.processes import Site
+from kestrel.cluster.quorum import Mark
 
 
 def voters(status):
@@ -35,24 +38,36 @@ def copy_of_disk(cluster, host):
     return restore
 
 
+def mark_of(cluster, host):
+    config = cluster.config
+    return Mark(
+        *json.loads(web.fetch(config, ("127.0.0.1", config.hosts[host].port), etcd_marks.PATH, timeout=60))
+    )
+
+
 def wait_for_mark(cluster, host, revision):
-    mark = cluster.dir / host / "etcd" / "mark.json"
-    cluster.wait_for(lambda _: mark.exists() and int(mark.read_text()[1:].split(",")[0]) >= revision)
+    cluster.wait_for(lambda _: mark_of(cluster, host).revision >= revision)
 
 
-def test_a_member_with_an_old_or_empty_disk_comes_back_as_a_new_one(start_cluster):
+def test_a_member_keeps_its_seat_unless_its_disk_is_old_or_empty(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
     restore = copy_of_disk(cluster, "host0")
-    for spoil in (restore, lambda: shutil.rmtree(cluster.dir / "host0")):
+
+    def reseated_after(spoil):
         before = {seat.host: seat.id for seat in seats(cluster.config, etcd)}
-        etcd.put("test", before)
+        revision = etcd.put("test", before)
+        cluster.wait_for(lambda _: mark_of(cluster, "host1").shown.get("host0", 0) >= revision)
         crash(cluster, "host0")
         spoil()
         cluster.up()
-        after = {seat.host: seat.id for seat in seats(cluster.config, etcd)}
-        assert [host for host in sorted(after) if after[host] != before[host]] == ["host0"]
         assert etcd.get("test").value == before
+        return [seat.host for seat in seats(cluster.config, etcd) if seat.id != before[seat.host]]
+
+    # Leaving would leave two members, of whom neither could be lost.
+    assert reseated_after(lambda: None) == []
+    assert reseated_after(restore) == ["host0"]
+    assert reseated_after(lambda: shutil.rmtree(cluster.dir / "host0")) == ["host0"]
 
 
 def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):

@@ -11,7 +11,8 @@ import threading
 import ray
 
 from kestrel import _native
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, Node
+from kestrel.cluster.errors import Rejected, Unavailable
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
@@ -38,8 +39,17 @@ class NodeWorker:
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
         """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
         config = Config.load(config_path)
-        node, etcd = config.node(node_name), connect(config, JOIN_PATIENCE_SECONDS)
+        node = config.node(node_name)
         site = Site(config, node.host)
+        try:
+            return self._join(site, node, incarnation, epoch, actor_name)
+        except Exception as error:
+            if not isinstance(error, ConflictError | Unavailable | Rejected):  # Then no retry will help.
+                site.record(f"{node.name}.worker", os.getpid(), failure=repr(error))
+            raise
+
+    def _join(self, site: Site, node: Node, incarnation: int, epoch: int, actor_name: str) -> int:
+        config, etcd = site.config, connect(site.config, JOIN_PATIENCE_SECONDS)
         key = WORKERS + node.name
         leader, rival = site.find(node.name), etcd.get(key, fast=True)
         if not leader or (rival and rival.value["incarnation"] == incarnation):

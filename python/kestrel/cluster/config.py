@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import math
 import os
 import socket
 import tomllib
@@ -150,7 +151,12 @@ class Config:
 
     def store_client(self) -> _native.StoreClient:
         secrets = self.secrets
-        return _native.StoreClient(cluster=self.settings.id, token=secrets.token, ca_pem=secrets.authority)
+        return _native.StoreClient(
+            cluster=self.settings.id,
+            token=secrets.token,
+            ca_pem=secrets.authority,
+            slack=math.ceil(self.oversubscription),
+        )
 
     @property
     def control_hosts(self) -> list[Host]:

@@ -1,39 +1,35 @@
 """Keeps this host's seat in etcd: founds the cluster, rejoins it, or stands by to replace a lost member.
 
-While the others have a quorum, a member never restarts on its own disk, which might be old. It is removed,
-comes back empty as a learner, and votes once it has caught up. `quorum` covers the other case.
+While the others have a quorum, a returning member first has them commit an entry without it. After that
+both hold every committed write, so nothing that its disk may have forgotten matters. It then resumes, unless
+the disk is empty or known to be old: that member is removed, comes back as a learner, and votes once it
+has caught up. `quorum` covers the case of no quorum.
 """
 
 from __future__ import annotations
 
 import contextlib
-import json
 import logging
 import os
 import shutil
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from kestrel.cluster import web
-from kestrel.cluster.config import Config, Host, write_durably
+from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
 from kestrel.cluster.etcd import Get, connect_to
+from kestrel.cluster.etcd_marks import Marks
 from kestrel.cluster.etcd_seats import Seat, peer_url, seats
 from kestrel.cluster.processes import Process, Site
 from kestrel.cluster.quorum import VOTERS, Mark, Start, decide
-from kestrel.errors import KestrelError
 
 log = logging.getLogger(__name__)
 
-MARK_PATH = "/etcd-mark"
 #: Without a quorum, how long a majority waits for the mark of a voter that does not answer.
 ABSENT_VOTER_SECONDS = 5
 #: How long a seat is left for the member that vacated it, or for a learner that is silent.
 VACANCY_SECONDS = 5
-#: A disk on which etcd keeps failing to start counts as empty for this long, so the others need not wait.
-UNFIT_SECONDS = 15
 #: An operator's order, as a file in the etcd folder: the other members are gone for good.
 GO_ON_ALONE = "go-on-alone"
 #: A forgotten order must not split the cluster in some later partition.
@@ -69,40 +65,24 @@ class EtcdMember:
         self._site, self._config, self._me, self._stop = site, site.config, site.host.name, stop
         self._binary = find_binary(self._config)
         self._hosts = [host.name for host in self._config.control_hosts]
-        self._folder = site.host.dir / "etcd"
+        self.marks = Marks(site)
+        self._folder = self.marks.folder
         self._others = connect_to(self._config, [h for h in self._hosts if h != self._me] or self._hosts, 0)
         self._each = {host: connect_to(self._config, [host], 0) for host in self._hosts}
         self._since: dict[object, float] = {}
         self._witnessed = Mark()
-        self._served = False
-        self._failed_starts, self._unfit_until = 0, 0.0
+        self._failed_starts = 0
 
-    def mark(self) -> Mark:
-        try:
-            revision, voters, has_data = json.loads((self._folder / "mark.json").read_text())
-        except (OSError, ValueError):
-            return Mark()
-        has_data = has_data and (self._folder / "data" / "member" / "wal").is_dir()
-        has_data = has_data and time.monotonic() >= self._unfit_until
-        return Mark(revision, tuple(voters), has_data, self._site.find("etcd") is not None, self._served)
-
-    def _save_mark(self, revision: int, voters: tuple[str, ...], has_data: bool) -> None:
-        if self.mark()[:3] != (revision, voters, has_data):
-            self._folder.mkdir(parents=True, exist_ok=True)
-            write_durably(self._folder / "mark.json", json.dumps([revision, voters, has_data]))
-
-    def update_mark(self, catch_up: bool = False) -> bool:
+    def _update_mark(self) -> bool:
         """False if this host's member is not a voter with a leader."""
         own = self._each[self._me]
         try:
-            if catch_up:
-                own.get("identity")
             voters = tuple(sorted(seat.host for seat in seats(self._config, own) if not seat.learner))
         except Unavailable:
             return False
         if (status := own.client.status(1.0)) and self._me in voters:
-            self._served, self._unfit_until = True, 0.0
-            self._save_mark(status[2], voters, has_data=True)
+            self.marks.served = True
+            self.marks.save(status[2], voters, has_data=True)
             return True
         return False
 
@@ -111,8 +91,8 @@ class EtcdMember:
         if process := self._site.find("etcd"):
             self._tend(process)  # A former keeper's.
             return
-        self._served = False
-        marks = self._gather_marks()
+        self.marks.served = False
+        marks = self.marks.gather()
         # A member that is waiting for its first quorum answers nobody, so asking it would only cost time.
         if len(marks) < len(self._hosts) or any(mark.served for mark in marks.values()):
             try:
@@ -120,31 +100,15 @@ class EtcdMember:
                 revision = self._others.txn(then=[Get("identity")]).revision
                 seated = seats(self._config, self._others)
             except Unavailable:
-                marks = self._gather_marks()
+                marks = self.marks.gather()
             else:
                 self._since.pop("no quorum", None)
-                self._join(seated, revision)
+                self._join(seated, revision, marks)
                 return
         self._start_without_quorum(marks)
 
     def _lasted(self, condition: object, seconds: float) -> bool:
         return time.monotonic() - self._since.setdefault(condition, time.monotonic()) >= seconds
-
-    def _gather_marks(self) -> dict[str, Mark]:
-        def ask(host: Host) -> tuple[str, Mark | None]:
-            try:
-                revision, voters, *flags = json.loads(
-                    web.fetch(self._config, (host.ip, host.port), MARK_PATH)
-                )
-            except KestrelError:
-                return host.name, None
-            return host.name, Mark(revision, tuple(voters), *flags)
-
-        with ThreadPoolExecutor(len(self._hosts)) as pool:
-            marks = {
-                name: mark for name, mark in pool.map(ask, self._config.control_hosts) if mark is not None
-            }
-        return marks | {self._me: self.mark()}
 
     def _decide(self, marks: dict[str, Mark]) -> Start:
         order = self._folder / GO_ON_ALONE
@@ -170,18 +134,23 @@ class EtcdMember:
             log.warning("etcd has no quorum: waiting for the hosts that hold its newest data")
             self._stop.wait(0.5)
 
-    def _join(self, seated: list[Seat], revision: int) -> None:
+    def _join(self, seated: list[Seat], revision: int, marks: dict[str, Mark]) -> None:
         others = self._others
         if mine := next((seat for seat in seated if seat.host == self._me), None):
+            mark = marks[self._me]
+            is_old = any(other.shown.get(self._me, 0) > mark.revision for other in marks.values())
+            # etcd itself exits if its leader remembers more of this disk than the disk does.
+            if mark.has_data and not (is_old or mine.learner or self._failed_starts):
+                self._start("resume", [self._me], "--initial-cluster-state=existing")
+                return
             # If the quorum is lost halfway, this disk may still vote, but it ranks last.
-            mark = self.mark()
-            self._save_mark(0, mark.voters, mark.has_data)
+            self.marks.save(0, mark.voters, mark.has_data)
             log.info("leaving etcd, to rejoin it empty")
             others.call(others.client.remove, mine.id)
             self._since = {"vacancy": -VACANCY_SECONDS}
             return
         if (self._folder / "data").exists():
-            self._save_mark(0, (), has_data=False)
+            self.marks.save(0, (), has_data=False)
             shutil.rmtree(self._folder / "data")
         voters = tuple(sorted(seat.host for seat in seated if not seat.learner))
         if len(seated) >= VOTERS or len(voters) < len(seated):
@@ -193,7 +162,7 @@ class EtcdMember:
     def _stand_by(self, seated: list[Seat], seen: Mark) -> None:
         """Unseats a member that has long been silent, but only while all the others are well."""
         # The mark lags a step, so that it is never ahead of the members' own for want of time.
-        self._save_mark(*self._witnessed[:3])
+        self.marks.save(*self._witnessed[:3])
         self._witnessed = seen
         silent = [seat for seat in seated if not self._follows_a_leader(seat.host)]
         self._since = {key: since for key, since in self._since.items() if key in silent}
@@ -249,24 +218,24 @@ class EtcdMember:
         started, pause = time.monotonic(), 0.05
         while not self._stop.is_set() and not process.wait(pause):
             with contextlib.suppress(Unavailable, Rejected, OSError):
-                if self.update_mark():
+                if self._update_mark():
                     pause = 0.4
                     self._since.clear()
                 else:
                     self._tend_outside_quorum(process)
         if not self._stop.is_set():
             log.warning("etcd has stopped; see %s", self._site.log_path("etcd"))
-            self._failed_starts = 0 if self._served else self._failed_starts + 1
+            self._failed_starts = 0 if self.marks.served else self._failed_starts + 1
             if self._failed_starts >= 3:
-                self._unfit_until = time.monotonic() + UNFIT_SECONDS
+                self.marks.declare_unfit()
             self._stop.wait(max(0.0, started + 1 - time.monotonic()))
 
     def _tend_outside_quorum(self, process: Process) -> None:
-        if self.mark().has_data:
+        if self.marks.own().has_data:
             # Not at once: one that was told to go on alone must have time to elect itself.
             if self._lasted("no quorum", ABSENT_VOTER_SECONDS):
                 del self._since["no quorum"]
-                if self._decide(self._gather_marks()) is Start.ALONE:
+                if self._decide(self.marks.gather()) is Start.ALONE:
                     process.kill()
         else:
             seated = seats(self._config, self._others)

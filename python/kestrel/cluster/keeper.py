@@ -16,11 +16,11 @@ import signal
 import socket
 import time
 
-from kestrel.cluster import gateway, web
+from kestrel.cluster import etcd_marks, gateway, web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect
-from kestrel.cluster.etcd_member import MARK_PATH, EtcdMember
+from kestrel.cluster.etcd_member import EtcdMember
 from kestrel.cluster.processes import Site, log_to_stderr
 from kestrel.cluster.ray_host import RayHost
 from kestrel.cluster.services import keep_running, stop_on_signals
@@ -100,10 +100,11 @@ class Keeper:
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
             member = None if settings.etcd_endpoints else EtcdMember(site, stop)
             if member:
-                routes[MARK_PATH] = lambda _: json.dumps(member.mark())
+                routes[etcd_marks.PATH] = lambda _: json.dumps(member.marks.own())
             web.serve(site, "keeper", (site.host.ip, site.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)
+                keep_running("marks", member.marks.gather, stop, pause=2)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)

@@ -6,14 +6,13 @@ import contextlib
 import multiprocessing
 import os
 import shutil
-import threading
 import time
 from collections.abc import Sequence
 
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError, Unavailable
-from kestrel.cluster.etcd import Delete, Etcd, Get, connect
-from kestrel.cluster.etcd_member import EtcdMember, find_binary
+from kestrel.cluster.etcd import Delete, Etcd, Get, connect, connect_to
+from kestrel.cluster.etcd_member import find_binary
 from kestrel.cluster.etcd_seats import seats
 from kestrel.cluster.keeper import request_node
 from kestrel.cluster.layout import is_free
@@ -92,13 +91,18 @@ def _wait_until_ready(config: Config, sites: dict[str, Site], nodes: list[str]) 
         if not problem:
             return
         for name in nodes:
-            site = sites[config.nodes[name].host]
-            if (found := site.recall(name)) and not found[0].alive:
-                last = site.log_path(name).read_text(errors="replace").strip().rpartition("\n")[2]
-                raise KestrelError(f"{name} stopped as it started: {last.removeprefix('kestrel: error: ')}")
+            _raise_if_failed(sites[config.nodes[name].host], name)
         if time.monotonic() > deadline:
             raise Unavailable(f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs")
         time.sleep(0.05 + len(nodes) / 1000)
+
+
+def _raise_if_failed(site: Site, node: str) -> None:
+    if (found := site.recall(node)) and not found[0].alive:
+        last = site.log_path(node).read_text(errors="replace").strip().rpartition("\n")[2]
+        raise KestrelError(f"{node} stopped as it started: {last.removeprefix('kestrel: error: ')}")
+    if (found := site.recall(f"{node}.worker")) and "failure" in found[1]:
+        raise KestrelError(f"the worker of {node} cannot start: {found[1]['failure']}")
 
 
 def _what_is_missing(config: Config, etcd: Etcd, sites: dict[str, Site], nodes: list[str]) -> str | None:
@@ -107,11 +111,15 @@ def _what_is_missing(config: Config, etcd: Etcd, sites: dict[str, Site], nodes: 
         worker = member and sites[member.host].find(f"{member.name}.worker")
         return bool(worker) and worker.pid == member.worker_pid
 
+    def follows_a_leader(host: str) -> bool:
+        status = connect_to(config, [host], 0).client.status(1.0)
+        return bool(status and status[1])
+
     alive = members(etcd)
     if late := next((name for name in nodes if not ready(alive.get(name))), None):
         return f"{late} has no worker" if late in alive else f"{late} has not joined"
     if not config.settings.etcd_endpoints:
-        voters = [seat for seat in seats(config, etcd) if not seat.learner and sites[seat.host].find("etcd")]
+        voters = [seat for seat in seats(config, etcd) if not seat.learner and follows_a_leader(seat.host)]
         if len(voters) < min(VOTERS, len(config.hosts)):
             return "etcd is short of a member"
     return None
@@ -123,7 +131,7 @@ def down(config: Config) -> None:
     _kill(sites, spare="etcd")
     if config.settings.etcd_endpoints or any(site.find("etcd") for site in sites.values()):
         with contextlib.suppress(KestrelError, OSError):
-            _leave_tidy(config, sites)
+            _drop_leased_keys(config)
     _kill(sites)
     for site in sites.values():
         shutil.rmtree(site.folder, ignore_errors=True)
@@ -143,14 +151,10 @@ def _kill(sites: dict[str, Site], spare: str = "") -> None:
         time.sleep(0.02)
 
 
-def _leave_tidy(config: Config, sites: dict[str, Site]) -> None:
-    """Spares the next `up` from waiting for dead leases to expire, and from rebuilding a member of etcd."""
+def _drop_leased_keys(config: Config) -> None:
+    """Spares the next `up` from waiting for dead leases to expire."""
     etcd = connect(config, patience=0)
     found = etcd.txn(then=[Get("", prefix=True, keys_only=True)])
     leased = [Delete(entry.key) for entry in found.reads[0] if entry.lease]
     for start in range(0, len(leased), 100):
         etcd.txn(then=leased[start : start + 100])
-    if not config.settings.etcd_endpoints:
-        for site in sites.values():
-            if site.find("etcd"):
-                EtcdMember(site, threading.Event()).update_mark(catch_up=True)

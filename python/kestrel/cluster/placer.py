@@ -25,6 +25,7 @@ log = logging.getLogger("kestrel.cluster.placer")
 
 #: An actor that has not joined by then is given up.
 START_SECONDS_MAX = 120
+RETRY_SECONDS = 0.5
 
 
 class _Starting(NamedTuple):
@@ -54,16 +55,19 @@ class Placer:
         self._changed = threading.Event()
         self._membership = Membership(etcd, self._changed.set)
         self._starting: dict[str, _Starting] = {}
+        #: When each node whose last actor failed may be given another.
+        self._retry_at: dict[str, float] = {}
 
     def run(self) -> None:
         while True:
             self._changed.clear()
             members = self._membership.members()
             self._review(members)
+            self._retry_at = {name: at for name, at in self._retry_at.items() if at > time.monotonic()}
             for member in members.values():
-                if not member.worker and member.name not in self._starting:
+                if not (member.worker or member.name in self._starting or member.name in self._retry_at):
                     self._starting[member.name] = self._start(member)
-            self._changed.wait(0.25 if self._starting else None)
+            self._changed.wait(0.25 if self._starting or self._retry_at else None)
             time.sleep(0.01)  # Gathers the changes when hundreds of nodes start at once.
 
     def _start(self, member: Member) -> _Starting:
@@ -87,6 +91,7 @@ class Placer:
                     revision = ray.get(start.joined)
                 except ray.exceptions.RayError as error:
                     problem = str(error)
+                    self._retry_at[name] = time.monotonic() + RETRY_SECONDS
                 else:
                     if self._membership.revision >= revision and members is self._membership.members():
                         del self._starting[name]

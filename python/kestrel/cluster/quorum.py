@@ -3,12 +3,14 @@
 Raft assumes that a disk never forgets, and nothing on a disk shows that it was restored from last week. An
 old member and a lagging one could elect a leader that lacks acknowledged writes. So each host keeps a
 *mark* beside its data, and the first majority to start always includes the furthest mark. The others
-then rejoin empty.
+join once it has a leader.
 """
 
 from __future__ import annotations
 
+from collections.abc import Mapping
 from enum import Enum
+from types import MappingProxyType
 from typing import NamedTuple
 
 VOTERS = 3
@@ -23,6 +25,8 @@ class Mark(NamedTuple):
     running: bool = False
     #: Whether it has followed a leader since it started.
     served: bool = False
+    #: The furthest revision that it has seen in the mark of each other host.
+    shown: Mapping[str, int] = MappingProxyType({})
 
 
 class Start(Enum):
@@ -51,7 +55,8 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str], waited_enough: boo
         if not waited_enough or best < furthest.revision:
             return Start.WAIT
     elif len(voters) == 2 and len(marks) == len(hosts) and best == furthest.revision:
-        if not any(mark.has_data for host, mark in marks.items() if host != me):
+        is_last = not any(mark.has_data for host, mark in marks.items() if host != me)
+        if is_last:
             return Start.ALONE
 
     majority = len(voters) // 2 + 1

@@ -12,14 +12,16 @@ from kestrel.errors import KestrelError
 log = logging.getLogger(__name__)
 
 
-def keep_running(name: str, service: Callable[[], object], stop: threading.Event) -> threading.Thread:
+def keep_running(
+    name: str, service: Callable[[], object], stop: threading.Event, pause: float = 0.05
+) -> None:
     """Calls `service` on a thread of its own, and again whenever it returns or fails, until `stop`."""
 
     def loop() -> None:
         while not stop.is_set():
             try:
                 service()
-                stop.wait(0.05)
+                stop.wait(pause)
             except (KestrelError, OSError) as error:
                 log.warning("%s: %s", name, error)
                 stop.wait(0.5)
@@ -27,9 +29,7 @@ def keep_running(name: str, service: Callable[[], object], stop: threading.Event
                 log.exception("%s failed, and starts again", name)
                 stop.wait(1)
 
-    thread = threading.Thread(target=loop, name=name, daemon=True)
-    thread.start()
-    return thread
+    threading.Thread(target=loop, name=name, daemon=True).start()
 
 
 def stop_on_signals() -> threading.Event:

@@ -63,7 +63,7 @@ class Watchman:
             return
         worker, notes = found
         if not worker.alive:
-            if worker != self._buried_worker:
+            if worker != self._buried_worker and "lease" in notes:
                 self._etcd.revoke(notes["lease"])
                 self._buried_worker = worker
         elif self._context.config.settings.confine and worker.private_bytes > node.memory:
