@@ -53,3 +53,9 @@ def test_a_replaced_member_does_not_count():
 @pytest.mark.parametrize(("other", "expected"), [({"b": Mark()}, {"a": Start.ALONE}), ({}, {})])
 def test_one_of_two_goes_on_alone_only_if_the_other_says_it_is_empty(other, expected):
     assert starters({"a": disk(5, voters="ab"), **other}, ["a", "b"]) == expected
+
+
+def test_the_last_voter_goes_on_if_the_other_is_wiped_while_the_third_is_rejoining():
+    marks = {"a": disk(5, voters="ab"), "b": Mark(), "c": disk(0)}
+    assert starters(marks) == {"a": Start.ALONE}
+    assert not starters({**marks, "b": Mark(shown={"a": 9})})

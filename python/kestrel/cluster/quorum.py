@@ -51,13 +51,14 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str], waited_enough: boo
     if me not in holders:
         return Start.WAIT
     best = marks[holders[0]].revision
-    if any(host not in marks for host in voters):
-        if not waited_enough or best < furthest.revision:
-            return Start.WAIT
-    elif len(voters) == 2 and len(marks) == len(hosts) and best == furthest.revision:
-        is_last = not any(mark.has_data for host, mark in marks.items() if host != me)
-        if is_last:
-            return Start.ALONE
+    witnessed = max([furthest.revision, *(r for mark in marks.values() for r in mark.shown.values())])
+    if any(host not in marks for host in voters) and (not waited_enough or best < witnessed):
+        return Start.WAIT
+    # A host that has left the voters may still have a disk, but it is no rival unless it is as far on.
+    rivals = [host for host, m in marks.items() if m.has_data and (host in voters or m.revision >= best)]
+    is_old = any(mark.shown.get(me, 0) > best for mark in marks.values())
+    if len(voters) == 2 and len(marks) == len(hosts) and rivals == [me] and not is_old:
+        return Start.ALONE
 
     majority = len(voters) // 2 + 1
     if len(holders) < majority:
