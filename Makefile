@@ -7,7 +7,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 # Tests of real clusters use several cores each.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build demo test faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster test faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -15,6 +15,9 @@ build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv
 
 demo: build  ## Make card-like data, run a job in one process, check it against brute force
 	python -m kestrel.demo
+
+demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill one, export, check, stop
+	python -m kestrel.demo --cluster
 
 test: build test-tools  ## Every test, Rust and Python
 	cargo test --release --locked --workspace --exclude kestrel-python

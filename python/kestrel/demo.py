@@ -1,5 +1,10 @@
-"""`make demo`: make card-like data, find every point's neighbours, and check a sample by brute force."""
+"""`make demo`: make card-like data, find every point's neighbours, and check a sample by brute force.
 
+`make demo-cluster` does the same on a cluster, which it starts and stops.
+"""
+
+import os
+import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -9,11 +14,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from kestrel import brute_force, cards, cli
+from kestrel import brute_force, cards
+from kestrel.cluster.config import Config
+from kestrel.cluster.processes import Site
 
 ROWS = 1_000_000
 K = 20
 REGIONS = 16
+NODES = 4
 SAMPLE = 200
 
 
@@ -53,15 +61,37 @@ def _matrix(lists: pa.ChunkedArray) -> np.ndarray:
     return lists.combine_chunks().flatten().to_numpy().reshape(len(lists), -1)
 
 
+def _kestrel(*arguments: object) -> None:
+    """In a process of its own, as a user would run it."""
+    print("\n$ kestrel", *arguments, flush=True)
+    if exit_code := subprocess.call([sys.executable, "-m", "kestrel", *map(str, arguments)]):
+        sys.exit(exit_code)
+
+
+def _on_a_cluster(folder: Path, data: Path, result: Path) -> None:
+    _kestrel("up", folder, "--nodes", NODES)
+    os.environ["KESTREL_CLUSTER"] = str(folder / "cluster.toml")
+    try:
+        _kestrel("ingest", "cards", data)
+        _kestrel("run", "cards", "--job", "tonight", "--k", K)
+        node = Site(Config.load(), "host0").find("node0")
+        print(f"\n$ kill -9 -{node.pid}  # node0: a committed result must not need it")
+        node.kill()
+        _kestrel("export", "tonight", result)
+        _kestrel("status")
+    finally:
+        _kestrel("down", folder)
+
+
 def main() -> int:
     with tempfile.TemporaryDirectory(prefix="kestrel-demo-") as folder:
         data, result = Path(folder, "cards"), Path(folder, "neighbors")
         print(f"Making {ROWS:,} card transactions, {cards.BOT_SHARE:.0%} of them from one bot.")
         cards.write(data, ROWS)
-        command = ["knn", str(data), str(result), "--k", str(K), "--regions", str(REGIONS)]
-        print("\n$ kestrel", *command, flush=True)
-        if exit_code := cli.main(command):
-            return exit_code
+        if "--cluster" in sys.argv:
+            _on_a_cluster(Path(folder, "cluster"), data, result)
+        else:
+            _kestrel("knn", data, result, "--k", K, "--regions", REGIONS)
         print("\nChecking.", flush=True)
         return 0 if check_sample(data, result) else 1
 

@@ -101,6 +101,14 @@ class Settings:
     #: The user's own Ray. Its token is ray-token among the secrets.
     ray_address: str = ""
 
+    def __post_init__(self) -> None:
+        kinds = {"str": str, "bool": bool, "int": int, "float": int | float, "list[str]": list}
+        for each in fields(self):
+            if not isinstance(value := getattr(self, each.name), kinds[each.type]):
+                raise ConfigError(f"the setting {each.name} is {value!r}, and must be of type {each.type}")
+        if self.lease_seconds < 2:
+            raise ConfigError("lease_seconds must be at least 2, the shortest that etcd grants")
+
 
 @dataclass(frozen=True)
 class Config:
