@@ -47,6 +47,8 @@ SERVER_FLAGS = (
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=10m",
     f"--quota-backend-bytes={8 << 30}",
+    # A commit carries its manifest, at about 48 bytes a file. The default stops near 30,000 files.
+    f"--max-request-bytes={8 << 20}",
     "--snapshot-count=10000",
 )
 

@@ -21,11 +21,10 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings) -> Non
     """`listing` must have been taken before this call: a folder in it was opened before we ask."""
     unsealed = []
     for folder, found in listing.items():
-        kept = holdings.manifest_names(folder)
-        if kept is None:
+        if not holdings.is_sealed(folder):
             unsealed.append(folder)
             continue
-        for scratch in found.keys() - kept:
+        for scratch in holdings.scratch(folder, found.keys()):
             disk.delete(f"{folder}/{scratch}")
     # Nearly all belong to a running job. A quick read clears those without touching the Raft log.
     for folder in _dead(etcd, _dead(etcd, unsealed, fast=True), fast=False):

@@ -1,6 +1,6 @@
 """What the catalog expects of one node, beside what its disk has."""
 
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from typing import NamedTuple
 
 from kestrel.cluster.etcd import Entry
@@ -10,7 +10,7 @@ from kestrel.data.manifest import Copies, DurableFile, Manifest
 
 
 class Holding(NamedTuple):
-    """A durable file that is on this disk, or is meant to be. It may be out of date: a hint, never a proof."""
+    """A durable file that is on this disk, or is meant to be. It may be stale: a hint, never a proof."""
 
     folder: str
     file: DurableFile
@@ -19,15 +19,23 @@ class Holding(NamedTuple):
     is_present: bool
 
 
-class _Sealed(NamedTuple):
-    files: dict[str, DurableFile]
-    #: Those that the manifest puts on this node.
-    first_here: set[str]
+class _Sealed:
+    """A manifest, kept packed but for the few of its thousands of files that concern this node."""
+
+    def __init__(self, packed: dict, node: str):
+        self._packed = packed
+        self._known = {file.name: file for file in Manifest.decode(packed).files if node in file.nodes}
+        #: The files that the manifest itself puts on this node.
+        self.first_here = set(self._known)
+
+    def files(self, names: Set[str]) -> dict[str, DurableFile]:
+        """Those of `names` that the manifest has."""
+        if unknown := names - self._known.keys():
+            self._known |= {f.name: f for f in Manifest.decode(self._packed).files if f.name in unknown}
+        return {name: self._known[name] for name in names if name in self._known}
 
 
 class Holdings:
-    """Decodes each manifest once, however often it is asked."""
-
     def __init__(self, node: str):
         self._node = node
         self._sealed: dict[str, _Sealed] = {}
@@ -37,14 +45,18 @@ class Holdings:
         known, self._sealed = self._sealed, {}
         for entry in entries:
             folder = entry.key.removeprefix(keys.MANIFESTS)
-            self._sealed[folder] = known.get(folder) or self._decode(entry)
+            self._sealed[folder] = known.get(folder) or _Sealed(entry.value, self._node)
 
     def load_copies(self, entries: Iterable[Entry]) -> None:
         self._moved = catalog.moved_copies(entries)
 
-    def manifest_names(self, folder: str) -> Collection[str] | None:
-        """None unless the folder is known to be sealed."""
-        return self._sealed[folder].files.keys() if folder in self._sealed else None
+    def is_sealed(self, folder: str) -> bool:
+        """False may be out of date."""
+        return folder in self._sealed
+
+    def scratch(self, folder: str, names: Set[str]) -> set[str]:
+        """Those of `names` that the manifest of a sealed folder lacks."""
+        return names - self._sealed[folder].files(names).keys()
 
     def listing(self, disk: Disk) -> Listing:
         """Every folder on the disk, and the files of those that are sealed."""
@@ -53,17 +65,9 @@ class Holdings:
     def survey(self, listing: Listing) -> Iterator[Holding]:
         for folder, sealed in self._sealed.items():
             found, moved = listing.get(folder, {}), self._moved.get(folder, {})
-            moved_here = {
-                name for name, copies in moved.items() if self._node in copies.nodes + copies.leaving
-            }
-            for name in (
-                (sealed.first_here - moved.keys()) | moved_here | (found.keys() & sealed.files.keys())
-            ):
-                file = sealed.files[name]
+            moved_here = {name for name, at in moved.items() if self._node in at.nodes + at.leaving}
+            names = (sealed.first_here - moved.keys()) | moved_here | found.keys()
+            for name, file in sealed.files(names).items():
                 yield Holding(
                     folder, file, moved.get(name) or Copies(file.nodes), found.get(name) == file.checksum
                 )
-
-    def _decode(self, entry: Entry) -> _Sealed:
-        files = Manifest.decode(entry.value).files
-        return _Sealed({f.name: f for f in files}, {f.name for f in files if self._node in f.nodes})
