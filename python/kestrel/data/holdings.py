@@ -1,6 +1,7 @@
 """What the catalog expects of one node, beside what its disk has."""
 
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator
+from collections.abc import Set as AbstractSet
 from typing import NamedTuple
 
 from kestrel.cluster.etcd import Entry
@@ -28,7 +29,7 @@ class _Sealed:
         #: The files that the manifest itself puts on this node.
         self.first_here = set(self._known)
 
-    def files(self, names: Set[str]) -> dict[str, DurableFile]:
+    def files(self, names: AbstractSet[str]) -> dict[str, DurableFile]:
         """Those of `names` that the manifest has."""
         if unknown := names - self._known.keys():
             self._known |= {f.name: f for f in Manifest.decode(self._packed).files if f.name in unknown}
@@ -54,7 +55,7 @@ class Holdings:
         """False may be out of date."""
         return folder in self._sealed
 
-    def scratch(self, folder: str, names: Set[str]) -> set[str]:
+    def scratch(self, folder: str, names: AbstractSet[str]) -> set[str]:
         """Those of `names` that the manifest of a sealed folder lacks."""
         return names - self._sealed[folder].files(names).keys()
 
