@@ -7,7 +7,7 @@ ROUNDS = {
     "round 0": ["sample", "survey", "probe", "plan"],
     "round 1": ["route", "check-ids", "home"],
     "round 2": ["repeats", "support"],
-    "round 3": ["absorb", "reach"],
+    "round 3": ["tighten", "reach"],
     "round 4": ["finish"],
 }
 WRITE = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]

@@ -72,7 +72,7 @@ def test_a_committed_id_keeps_its_output_and_its_parameters(cluster, tmp_path):
 
 
 def test_a_job_outlives_its_client_and_others_queue_behind_it(cluster, failpoints, points):
-    failpoints.arm("task.absorb.start", "always hold")
+    failpoints.arm("task.tighten.start", "always hold")
     with cluster.popen("run", "cards", "--job=orphan", *points.options) as client:
         wait_for_round(cluster, "orphan", 3)
         client.kill()

@@ -54,7 +54,7 @@ def hold(failpoints, stage: str) -> None:
     failpoints.arm(f"task.{stage}.start", "always hold")
 
 
-@pytest.mark.parametrize("stage", ["sample", "home", "support", "absorb", "finish"])
+@pytest.mark.parametrize("stage", ["sample", "home", "support", "tighten", "finish"])
 def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points, tmp_path, stage):
     point = f"task.{stage}.end"
     failpoints.arm(point, "crash")
@@ -64,9 +64,9 @@ def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points,
 
 
 def test_a_paused_node_is_not_waited_for(cluster, failpoints, points, tmp_path):
-    failpoints.arm("task.absorb.start")
+    failpoints.arm("task.tighten.start")
     client = start_job(cluster, points, "paused")
-    group = os.getpgid(failpoints.wait("task.absorb.start"))
+    group = os.getpgid(failpoints.wait("task.tighten.start"))
     os.killpg(group, signal.SIGSTOP)
     try:
         finish(cluster, client, points, "paused", tmp_path)
@@ -95,7 +95,7 @@ def test_a_new_coordinator_goes_on_from_the_files_that_exist(cluster, failpoints
 
 
 def test_a_coordinator_killed_in_round_three_is_replaced(cluster, failpoints, points, tmp_path):
-    hold(failpoints, "absorb")
+    hold(failpoints, "tighten")
     client = start_job(cluster, points, "midway")
     cluster.wait_for(lambda status: any(j["id"] == "midway" and j["round"] == 3 for j in status["jobs"]))
     old = job_status(cluster, "midway")["coordinator"]

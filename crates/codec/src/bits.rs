@@ -104,13 +104,3 @@ pub fn fold_sign(value: i64) -> u64 {
 pub fn unfold_sign(folded: u64) -> i64 {
     (folded >> 1) as i64 ^ -((folded & 1) as i64)
 }
-
-/// 2^exponent, for exponents of normal f64 values.
-pub fn power_of_two(exponent: i32) -> f64 {
-    f64::from_bits(((exponent + 1023) as u64) << 52)
-}
-
-/// floor(log2(value)) of a positive normal f64; -1023 for zero.
-pub fn exponent_of(value: f64) -> i32 {
-    (value.to_bits() >> 52) as i32 - 1023
-}

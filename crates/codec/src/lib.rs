@@ -1,11 +1,15 @@
 //! Compact encodings of the points that travel between regions.
 //!
-//! [`pack`] loses nothing. [`sketch`] loses a known amount, and says how much.
-//! Both gain most when consecutive points lie close together, and both give the same bytes on any machine.
+//! [`pack`] loses nothing. [`write_sketches`] loses a known amount, and [`write_details`] makes up for it
+//! later. All gain most when consecutive points lie close together, and give the same bytes on any machine.
 
 mod bits;
+mod counts;
+mod floats;
 mod packing;
 mod sketch;
+mod walk;
 
+pub use counts::{read_counts, write_counts};
 pub use packing::{pack, unpack};
-pub use sketch::{Sketches, can_sketch, read_sketches, sketch, sketch_scale};
+pub use sketch::{Grid, Sketches, read_sketches, write_details, write_sketches};

@@ -5,7 +5,8 @@
 //! width is a power of two. A value is then its bucket's number and its rank among the floats in that
 //! bucket. Unlike an offset between bit patterns, this does not pay 31 bits wherever a range spans zero.
 
-use crate::bits::{BitReader, BitWriter, bit_length, exponent_of, fold_sign, power_of_two, unfold_sign};
+use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
+use crate::floats::{exponent_of, float, floor, power_of_two, rank};
 
 const RUN_POINTS: usize = 192;
 const BUCKET_BITS_MAX: u32 = 5;
@@ -114,27 +115,6 @@ impl Grid {
         let first = unfold_sign(input.take_sized()?);
         (bits <= BUCKET_BITS_MAX).then_some(Self { exponent, first, bits })
     }
-}
-
-/// Numbers the floats in order, with both zeros at 0.
-#[inline(always)]
-fn rank(x: f32) -> i32 {
-    let bits = x.to_bits() as i32;
-    let sign = bits >> 31;
-    ((bits & i32::MAX) ^ sign) - sign
-}
-
-#[inline(always)]
-fn float(rank: i32) -> f32 {
-    f32::from_bits(rank.unsigned_abs() | (rank & i32::MIN) as u32)
-}
-
-/// Exact for |x| < 2^51. `f64::floor` is a library call on baseline x86-64.
-#[inline(always)]
-fn floor(x: f64) -> i64 {
-    const SHIFT: f64 = 1.5 * (1u64 << 52) as f64;
-    let shifted = x + SHIFT;
-    (shifted.to_bits() as i64 - SHIFT.to_bits() as i64) - i64::from(shifted - SHIFT > x)
 }
 
 #[cfg(test)]

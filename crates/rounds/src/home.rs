@@ -1,89 +1,95 @@
 //! Round 1, second half: a region searches itself, stores what is settled, and asks about the rest.
 
-use kestrel_codec::{can_sketch, sketch_scale};
 use kestrel_plan::Plan;
 use kestrel_search::{Index, Points};
+use kestrel_task::columns::{U8, joined, list, malformed, spread};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::lists::Neighbourhoods;
-use crate::messages::{address, read_notes, read_points, write_sketches};
+use crate::messages::{read_leaders, read_points};
+use crate::questions::{self, Question, grid_of};
 use crate::rows::settle;
 use crate::scores::Wants;
-use crate::state::{Open, Question, open_and_settled, save_index};
+use crate::state::{Open, save_index, save_sketched};
 use crate::{Context, repeats};
-use kestrel_task::columns::{U8, joined, list, malformed, spread};
+
+/// In place of a point's squared radius: no other region need hear of it.
+const FINAL: f64 = -1.0;
 
 pub fn home(context: Context) -> Result<Facts> {
     let Context { index: region, spec, files } = context;
     let plan = Plan::read(files)?;
     let sections = files.read(Kind::Points, region)?;
-    let (points, piles) = (read_points(spec.dim, &sections)?, read_notes(&sections)?);
+    let (points, piles) = (read_points(spec.dim, &sections)?, read_leaders(&sections)?);
     drop(sections);
     if points.is_empty() {
         return Ok(Facts::default());
     }
     let wanted = still_open(context, points.len())?;
-    let is_wanted = |row: usize| wanted.as_ref().is_none_or(|wanted| wanted[row]);
 
     let index = Index::build(points);
     let lists = context.search(|stop| index.self_neighbours(spec.list_length(), wanted.as_deref(), stop))?;
     let (skeleton, points) = (index.skeleton(), index.into_points());
     let mut lists = Neighbourhoods { lists, ids: points.ids.clone() };
     repeats::reply(context, &points, &piles)?;
+    search_tiles(context, &plan, &points, &mut lists, wanted.as_deref())?;
 
-    // Equal vectors share a region, so a list that is all at distance zero is final.
-    let may_change = |lists: &Neighbourhoods, row: usize| is_wanted(row) && lists.limit_squared(row) > 0.0;
-    let mut wants = Wants::default();
-    for other in plan.tile_group(region).filter(|&other| other != region) {
-        let rows: Vec<u32> =
-            (0..points.len() as u32).filter(|&row| may_change(&lists, row as usize)).collect();
-        if !rows.is_empty() {
-            let sections = files.read(Kind::Points, other)?;
-            let adopted = lists.offer(context, &points, &rows, read_points(spec.dim, &sections)?)?;
-            wants.add(context, &sections, adopted, |_| other)?;
-        }
-    }
-    wants.send(context, Kind::HomeWants)?;
-
-    let limit = |row| if may_change(&lists, row) { lists.limit_squared(row) } else { -1.0 };
-    let limits: Vec<f64> = (0..points.len()).into_par_iter().map(limit).collect();
+    let limits = limits(&lists, wanted.as_deref());
     let visits = plan.visits(region, &points, &limits).into_iter();
-    let questions = visits.map(|visit| Question { row: visit.row, region: visit.region, bound: visit.bound });
-    let (questions, sketched) = send_sketches(context, &points, &limits, questions.collect())?;
+    let mut questions: Vec<_> =
+        visits.map(|visit| Question { row: visit.row, region: visit.region, bound: visit.bound }).collect();
+    let mut is_open = vec![false; points.len()];
+    questions.iter().for_each(|question| is_open[question.row as usize] = true);
+    let (open, settled): (Vec<u32>, Vec<u32>) =
+        (0..points.len() as u32).partition(|&row| is_open[row as usize]);
+    let mut facts = settle_home(context, &points, &lists, &open, &settled)?;
 
-    let (open, settled) = open_and_settled(points.len(), &questions);
-    let facts = settle_home(context, &points, &lists, &open, &settled)?;
-    Open::select(&points, &lists, questions, sketched).save(context, Kind::HomeOpen)?;
+    if !open.is_empty() {
+        let grid = |row: usize| is_open[row].then(|| grid_of(points.vector(row), limits[row])).flatten();
+        let grids: Vec<_> = (0..points.len()).into_par_iter().map(grid).collect();
+        questions::send(context, &points, &limits, &grids, &mut questions)?;
+        save_sketched(context, &questions, &grids)?;
+        facts.copies =
+            questions.iter().filter(|question| grids[question.row as usize].is_some()).count() as u64;
+        Open::select(&points, &lists, &open, questions).save(context)?;
+    }
     drop(lists);
     if plan.regions() > 1 {
         save_index(context, points, skeleton)?;
     }
-    Ok(Facts { copies: sketched as u64, ..facts })
+    Ok(facts)
 }
 
-/// Sketches what can be sketched. Returns the questions with those first, and how many they are.
-fn send_sketches(
+/// Each point's squared radius. Equal vectors share a region, so a list all at distance zero is final.
+fn limits(lists: &Neighbourhoods, wanted: Option<&[bool]>) -> Vec<f64> {
+    let limit = |row: usize| match lists.limit_squared(row) {
+        limit if limit > 0.0 && wanted.is_none_or(|wanted| wanted[row]) => limit,
+        _ => FINAL,
+    };
+    (0..lists.lists.lengths.len()).into_par_iter().map(limit).collect()
+}
+
+/// No bound prunes among the regions of a tile group, so each searches the others' points, one region at a time.
+fn search_tiles(
     context: Context,
+    plan: &Plan,
     points: &Points,
-    limits: &[f64],
-    questions: Vec<Question>,
-) -> Result<(Vec<Question>, usize)> {
-    let ball =
-        |question: &Question| (points.vector(question.row as usize), limits[question.row as usize].sqrt());
-    let theta: f64 = std::env::var("X_THETA").map_or(2.0, |v| v.parse().unwrap());
-    let (mut sketched, mut unasked): (Vec<_>, Vec<_>) = questions.into_par_iter().partition(|question| {
-        let (vector, radius) = ball(question);
-        can_sketch(vector, radius) && f64::from(question.bound) < theta * radius
-    });
-    sketched.par_sort_by_cached_key(|question| (question.region, sketch_scale(ball(question).1)));
-    let mail = sketched.par_chunk_by(|a, b| a.region == b.region).map(|questions| {
-        (questions[0].region, write_sketches(points.dim, &questions.iter().map(ball).collect::<Vec<_>>()))
-    });
-    context.files.write(Kind::Sketches, address(mail.collect()))?;
-    let count = sketched.len();
-    sketched.append(&mut unasked);
-    Ok((sketched, count))
+    lists: &mut Neighbourhoods,
+    wanted: Option<&[bool]>,
+) -> Result<()> {
+    let mut wants = Wants::default();
+    for other in plan.tile_group(context.index).filter(|&other| other != context.index) {
+        let limits = limits(lists, wanted);
+        let rows: Vec<u32> = (0..points.len() as u32).filter(|&row| limits[row as usize] != FINAL).collect();
+        if !rows.is_empty() {
+            let sections = context.files.read(Kind::Points, other)?;
+            let adopted =
+                lists.offer(context, points, &rows, &limits, read_points(points.dim, &sections)?)?;
+            wants.add(context, &sections, adopted, |_| other)?;
+        }
+    }
+    wants.send(context, Kind::HomeWants)
 }
 
 /// Stores the settled rows, and a bit for each point that says whether it was among them.

@@ -1,31 +1,34 @@
 //! The tasks of the four rounds. Each is a pure function of the files that it is given.
 //!
 //! ```text
-//! 1  route   a shard's points go to their regions              route.rs, repeats.rs, ids.rs
-//!    home    a region searches itself, and asks by sketch      home.rs
-//! 2  support other regions lend the points that may matter     support.rs
-//! 3  absorb  the region merges them, and asks again in full    absorb.rs
-//!    reach   other regions lend the nearest points             support.rs
-//! 4  finish  the region merges those                           absorb.rs
-//!    scores  if asked for, the Local Outlier Factor            scores/
+//! 1  route    a shard's points go to their regions                       route.rs, repeats.rs, ids.rs
+//!    home     a region searches itself, and sketches its open points     home.rs, questions.rs
+//! 2  support  other regions say roughly how near their points are        support.rs
+//! 3  tighten  radii shrink; the region requests what is still within     tighten.rs
+//!    reach    other regions lend those points                            reach.rs
+//! 4  finish   the region searches them, and stores the last lists        finish.rs
+//!    scores   if asked for, the Local Outlier Factor                     scores/
 //! ```
 //!
-//! Why the answer is exact: a point's radius is its k-th distance among some real points, so it bounds the
-//! true one. The plan names every region that the ball of that radius can touch. Each of them either lends
-//! all of its points that can be among the asker's nearest, or refuses and is asked again without error.
-//! Lists are only ever ranked by the contract's distance, computed from points that travelled losslessly.
+//! Why the answer is exact: a point's radius is never less than its k-th distance among some real points,
+//! so it bounds the true one. The plan names every region that the ball of that radius can touch, and each
+//! of them lends all of its points that can be among the asker's nearest. Sketches and rough distances only
+//! ever rule points out. Lists are ranked by the contract's distance, between points that travelled losslessly.
 
-mod absorb;
+mod finish;
 mod home;
 mod ids;
 mod lists;
 mod messages;
+mod questions;
+mod reach;
 mod repeats;
 mod route;
 mod rows;
 mod scores;
 mod state;
 mod support;
+mod tighten;
 
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
 
@@ -38,9 +41,9 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Home => home::home(context),
         Stage::Repeats => repeats::answer(context),
         Stage::Support => support::support(context),
-        Stage::Absorb => absorb::absorb(context),
-        Stage::Reach => support::reach(context),
-        Stage::Finish => absorb::finish(context),
+        Stage::Tighten => tighten::tighten(context),
+        Stage::Reach => reach::reach(context),
+        Stage::Finish => finish::finish(context),
         Stage::Radii => scores::radii(context),
         Stage::Spreads => scores::spreads(context),
         Stage::Scores => scores::scores(context),

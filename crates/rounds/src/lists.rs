@@ -45,13 +45,14 @@ impl Neighbourhoods {
         chosen
     }
 
-    /// Lets points of other regions compete for a place in the lists of `rows` of `points`.
-    /// Offering a point twice is harmless. Returns the ids that were near enough to compete.
+    /// Lets points of other regions compete for a place in the lists of `rows` of `points`, each
+    /// within its squared radius in `limits`. Returns the ids that were near enough to compete.
     pub fn offer(
         &mut self,
         context: Context,
         points: &Points,
         rows: &[u32],
+        limits: &[f64],
         foreign: Points,
     ) -> Result<&[u64]> {
         if foreign.is_empty() {
@@ -60,7 +61,7 @@ impl Neighbourhoods {
         let (k, index, known) = (self.lists.k, Index::build(foreign), self.ids.len());
         let mut slots = vec![UNUSED; index.points().len()];
         for rows in rows.chunks(queries_at_once(k, points.dim)) {
-            let limits: Vec<f64> = rows.iter().map(|&row| self.limit_squared(row as usize)).collect();
+            let limits: Vec<f64> = rows.iter().map(|&row| limits[row as usize]).collect();
             let queries = points.select(rows).coords;
             let mut found = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
             for (positions, &length) in found.positions.chunks_exact_mut(k).zip(&found.lengths) {
@@ -98,7 +99,7 @@ impl Neighbourhoods {
     }
 }
 
-/// The first `k` of two ascending lists, with an entry that is in both taken once.
+/// The first `k` of two ascending lists.
 fn merge_two(a: (&[u32], &[f64]), b: (&[u32], &[f64]), ids: &[u64], k: usize, merged: &mut Vec<(u32, f64)>) {
     merged.clear();
     let (mut i, mut j) = (0, 0);
@@ -112,7 +113,7 @@ fn merge_two(a: (&[u32], &[f64]), b: (&[u32], &[f64]), ids: &[u64], k: usize, me
         };
         merged.push(if order.is_le() { (a.0[i], a.1[i]) } else { (b.0[j], b.1[j]) });
         i += usize::from(order.is_le());
-        j += usize::from(order.is_ge());
+        j += usize::from(order.is_gt());
     }
 }
 

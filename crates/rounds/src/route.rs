@@ -4,7 +4,7 @@ use kestrel_plan::Plan;
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
-use crate::messages::{Form, address, write_points};
+use crate::messages::{address, write_points};
 use crate::{Context, ids, repeats};
 
 pub fn route(context: Context) -> Result<Facts> {
@@ -29,14 +29,16 @@ pub fn route(context: Context) -> Result<Facts> {
         rows[plan.region_of(cells[row as usize]) as usize].push(row);
     }
 
-    let form = if spec.stays_in_place(plan.regions()) { Form::Plain } else { Form::Packed };
+    let packed = !spec.stays_in_place(plan.regions());
     let mail = (0..plan.regions())
         .into_par_iter()
         .zip(rows.par_iter().zip(&leaders))
         .filter(|(_, (rows, _))| !rows.is_empty())
-        .map(|(region, (rows, leaders))| (region, write_points(&points, rows, leaders, form)))
+        .flat_map_iter(|(region, (rows, leaders))| {
+            address(region, write_points(&points, rows, leaders, packed))
+        })
         .collect();
-    files.write(Kind::Points, address(mail))?;
+    files.write(Kind::Points, mail)?;
     Ok(Facts { copies: rows.iter().map(|rows| rows.len() as u64).sum(), ..Facts::default() })
 }
 

@@ -1,11 +1,13 @@
-//! What a region keeps from one round for the next: its index, and its open points.
+//! What a region keeps from its first round for the later ones: its index, and its open points.
 
+use kestrel_codec::Grid;
 use kestrel_search::{Index, Lists, Points};
+use kestrel_task::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread};
 use kestrel_task::{Kind, Result, Section};
 
 use crate::Context;
 use crate::lists::Neighbourhoods;
-use kestrel_task::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread};
+use crate::questions::{Question, by_region};
 
 pub fn save_index(context: Context, points: Points, skeleton: Vec<u8>) -> Result<()> {
     let Points { ids, coords, .. } = points;
@@ -32,44 +34,46 @@ fn load_points(context: Context, sections: &[Section]) -> Result<Points> {
     })
 }
 
-/// A region that an open point's ball may touch.
-#[derive(Clone, Copy)]
-pub struct Question {
-    pub row: u32,
-    pub region: u32,
-    /// No point of that region is nearer than this.
-    pub bound: f32,
+/// Remembers which positions of the index were sketched for each region, and on which grids.
+pub fn save_sketched(context: Context, questions: &[Question], grids: &[Option<Grid>]) -> Result<()> {
+    let sections = by_region(questions).into_iter().flat_map(|questions| {
+        let sketched = questions.iter().filter_map(|q| Some((q.row, grids[q.row as usize]?.scale as u8)));
+        let (positions, scales) = sketched.unzip();
+        spread(questions[0].region, [("positions", list::<U32>(positions)), ("scales", list::<U8>(scales))])
+    });
+    context.files.write(Kind::Sketched, sections.collect())
+}
+
+/// In the order in which `region` got them.
+pub fn load_sketched(context: Context, region: u32) -> Result<impl Iterator<Item = (u32, Grid)>> {
+    let sections = context.files.read(Kind::Sketched, region)?;
+    let grids = joined::<U8>(&sections, "scales")?.into_iter().map(|scale| Grid { scale: scale as i8 });
+    Ok(joined::<U32>(&sections, "positions")?.into_iter().zip(grids))
 }
 
 /// Points whose lists another region may still change.
 pub struct Open {
     pub points: Points,
     pub lists: Neighbourhoods,
-    /// The first `sketched` went out as sketches, ordered by region and then as sent. The rest are unasked.
     pub questions: Vec<Question>,
-    pub sketched: usize,
 }
 
 impl Open {
-    /// The points that `questions` are about, with the questions renumbered to match.
+    /// The given rows of a whole region, with the questions renumbered to match.
     pub fn select(
         points: &Points,
         lists: &Neighbourhoods,
+        rows: &[u32],
         mut questions: Vec<Question>,
-        sketched: usize,
     ) -> Self {
-        let (rows, _) = open_and_settled(points.len(), &questions);
         let mut renumbered = vec![0; points.len()];
-        (0..).zip(&rows).for_each(|(new, &old)| renumbered[old as usize] = new);
+        (0..).zip(rows).for_each(|(new, &old)| renumbered[old as usize] = new);
         questions.iter_mut().for_each(|question| question.row = renumbered[question.row as usize]);
-        Self { points: points.select(&rows), lists: lists.select(&rows), questions, sketched }
+        Self { points: points.select(rows), lists: lists.select(rows), questions }
     }
 
-    pub fn save(self, context: Context, kind: Kind) -> Result<()> {
-        if self.points.is_empty() {
-            return Ok(());
-        }
-        let Self { points, lists: Neighbourhoods { lists, ids }, questions, sketched } = self;
+    pub fn save(self, context: Context) -> Result<()> {
+        let Self { points, lists: Neighbourhoods { lists, ids }, questions } = self;
         let columns = [
             ("ids", list::<U64>(points.ids)),
             ("coords", list::<F32>(points.coords)),
@@ -80,13 +84,12 @@ impl Open {
             ("rows", list::<U32>(questions.iter().map(|question| question.row).collect())),
             ("regions", list::<U32>(questions.iter().map(|question| question.region).collect())),
             ("bounds", list::<F32>(questions.iter().map(|question| question.bound).collect())),
-            ("sketched", list::<U64>(vec![sketched as u64])),
         ];
-        context.files.write(kind, spread(0, columns))
+        context.files.write(Kind::Open, spread(0, columns))
     }
 
-    pub fn load(context: Context, kind: Kind) -> Result<Self> {
-        let sections = &context.files.read(kind, 0)?;
+    pub fn load(context: Context) -> Result<Self> {
+        let sections = &context.files.read(Kind::Open, 0)?;
         let lists = Lists {
             k: context.spec.list_length(),
             lengths: joined::<U32>(sections, "lengths")?,
@@ -99,14 +102,6 @@ impl Open {
             points: load_points(context, sections)?,
             lists: Neighbourhoods { lists, ids: joined::<U64>(sections, "dictionary")? },
             questions: questions.map(|((row, region), bound)| Question { row, region, bound }).collect(),
-            sketched: joined::<U64>(sections, "sketched")?.iter().sum::<u64>() as usize,
         })
     }
-}
-
-/// The rows below `count` that have a question, and those that have none.
-pub fn open_and_settled(count: usize, questions: &[Question]) -> (Vec<u32>, Vec<u32>) {
-    let mut is_open = vec![false; count];
-    questions.iter().for_each(|question| is_open[question.row as usize] = true);
-    (0..count as u32).partition(|&row| is_open[row as usize])
 }

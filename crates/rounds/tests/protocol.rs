@@ -153,7 +153,7 @@ fn cloud_with_bot(bot: usize, width: f32) -> Points {
 fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
     let job = Job::run(cloud_with_bot(3000, 1e-4), 6);
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::AbsorbRows];
+    let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::FinishRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in task.stage.spec().outputs.iter().filter(|kind| !unwanted.contains(kind)) {
@@ -168,8 +168,8 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let points = cloud_with_bot(60_000, 1e-4);
     let (whole, job) = (Job::run(points.clone(), 1), Job::run(points, 12));
     assert_eq!(job.digest(), whole.digest());
-    assert!(job.total(Stage::Finish, |facts| facts.rows) > 0, "no sketch was refused");
-    assert!(job.total(Stage::Support, |facts| facts.copies) < 60_000);
+    assert!(job.total(Stage::Tighten, |facts| facts.copies) > 0, "no sketch was too crowded");
+    assert!(job.total(Stage::Reach, |facts| facts.copies) < 60_000);
 }
 
 #[test]

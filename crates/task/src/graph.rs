@@ -24,13 +24,13 @@ pub enum Stage {
     Home,
     /// Answers the surplus copies of a repeated vector where they lie.
     Repeats,
-    /// Sends back the points that other regions' sketches may need, and refuses crowded sketches.
+    /// Tells other regions roughly how far this one's points are from their sketches.
     Support,
-    /// Merges the support, and asks again, in full, where a sketch was refused.
-    Absorb,
-    /// Sends back the nearest points to each full query.
+    /// Shrinks radii by those distances, and requests the points that still matter.
+    Tighten,
+    /// Lends the requested points, and the nearest to each query that no sketch could settle.
     Reach,
-    /// Merges those, and stores the last lists.
+    /// Searches the borrowed points, and stores the last lists.
     Finish,
     /// With scores only: tells other regions the k-th distances of the points that they borrowed.
     Radii,
@@ -59,17 +59,18 @@ pub enum Kind {
     Settled,
     Piles,
     HomeRows,
-    HomeOpen,
+    Open,
     Sketches,
+    Sketched,
     RepeatRows,
-    Support,
-    AbsorbRows,
-    AbsorbOpen,
-    Queries,
-    Answers,
+    Distances,
+    Pairs,
+    Heard,
+    Requests,
+    Limits,
+    Loans,
     FinishRows,
     HomeWants,
-    AbsorbWants,
     FinishWants,
     Radii,
     OwnRadii,
@@ -77,7 +78,6 @@ pub enum Kind {
     OwnSpreads,
     HomeScores,
     RepeatScores,
-    AbsorbScores,
     FinishScores,
 }
 
@@ -140,7 +140,7 @@ impl Stage {
         Stage::Home,
         Stage::Repeats,
         Stage::Support,
-        Stage::Absorb,
+        Stage::Tighten,
         Stage::Reach,
         Stage::Finish,
         Stage::Radii,
@@ -161,22 +161,20 @@ impl Stage {
             Stage::Route    => (1, Shards,    &[Own(K::Shard), Every(K::Plan)],       &[K::Points, K::Ids, K::Surplus], None),
             Stage::CheckIds => (1, IdBuckets, &[Every(K::Ids)],                       &[],              None),
             Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
-                                &[K::HomeRows, K::Settled, K::Index, K::HomeOpen, K::Sketches, K::Piles, K::HomeWants], None),
+                                &[K::HomeRows, K::Settled, K::Index, K::Open, K::Sketches, K::Sketched, K::Piles, K::HomeWants], None),
             Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows, K::RepeatScores], Some(K::Surplus)),
-            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches)],    &[K::Support],    Some(K::Sketches)),
-            Stage::Absorb   => (3, Regions,   &[Own(K::HomeOpen), Mail(K::Support)],
-                                &[K::AbsorbRows, K::AbsorbOpen, K::Queries, K::AbsorbWants],            Some(K::HomeOpen)),
-            Stage::Reach    => (3, Regions,   &[Own(K::Index), Mail(K::Queries)],     &[K::Answers],    Some(K::Queries)),
-            Stage::Finish   => (4, Regions,   &[Own(K::AbsorbOpen), Mail(K::Answers)], &[K::FinishRows, K::FinishWants], Some(K::AbsorbOpen)),
-            Stage::Radii    => (4, Regions,   &[Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows),
-                                                Mail(K::HomeWants), Mail(K::AbsorbWants), Mail(K::FinishWants)],
+            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches)],    &[K::Distances, K::Pairs, K::Heard], Some(K::Sketches)),
+            Stage::Tighten  => (3, Regions,   &[Own(K::Open), Mail(K::Distances)],    &[K::Requests, K::Limits], Some(K::Open)),
+            Stage::Reach    => (3, Regions,   &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests)],
+                                &[K::Loans],                                                            Some(K::Requests)),
+            Stage::Finish   => (4, Regions,   &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans)],
+                                &[K::FinishRows, K::FinishWants],                                       Some(K::Open)),
+            Stage::Radii    => (4, Regions,   &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::HomeWants), Mail(K::FinishWants)],
                                 &[K::Radii, K::OwnRadii],                                               Some(K::HomeWants)),
-            Stage::Spreads  => (4, Regions,   &[Own(K::OwnRadii), Mail(K::Radii),
-                                                Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows)],
+            Stage::Spreads  => (4, Regions,   &[Own(K::OwnRadii), Mail(K::Radii), Own(K::HomeRows), Own(K::FinishRows)],
                                 &[K::Spreads, K::OwnSpreads],                                           Some(K::OwnRadii)),
-            Stage::Scores   => (4, Regions,   &[Own(K::OwnSpreads), Mail(K::Spreads),
-                                                Own(K::HomeRows), Own(K::AbsorbRows), Own(K::FinishRows)],
-                                &[K::HomeScores, K::AbsorbScores, K::FinishScores],                     Some(K::OwnSpreads)),
+            Stage::Scores   => (4, Regions,   &[Own(K::OwnSpreads), Mail(K::Spreads), Own(K::HomeRows), Own(K::FinishRows)],
+                                &[K::HomeScores, K::FinishScores],                                      Some(K::OwnSpreads)),
         };
         StageSpec { round, width, inputs, outputs, idle_without }
     }
@@ -188,13 +186,21 @@ impl Kind {
         match self {
             K::Shard => Class::Input,
             K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
-            K::Points | K::Ids | K::Piles | K::Sketches | K::Support | K::Queries | K::Answers => {
+            K::Points | K::Ids | K::Piles | K::Sketches | K::Distances | K::Requests | K::Loans => {
                 Class::Exchange
             }
-            K::HomeWants | K::AbsorbWants | K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
-            K::Surplus | K::Index | K::HomeOpen | K::AbsorbOpen | K::OwnRadii | K::OwnSpreads => Class::State,
-            K::HomeScores | K::RepeatScores | K::AbsorbScores | K::FinishScores => Class::Result,
-            K::HomeRows | K::RepeatRows | K::AbsorbRows | K::FinishRows => Class::Result,
+            K::HomeWants | K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
+            K::Surplus
+            | K::Index
+            | K::Open
+            | K::Sketched
+            | K::Pairs
+            | K::Heard
+            | K::Limits
+            | K::OwnRadii
+            | K::OwnSpreads => Class::State,
+            K::HomeScores | K::RepeatScores | K::FinishScores => Class::Result,
+            K::HomeRows | K::RepeatRows | K::FinishRows => Class::Result,
         }
     }
 
@@ -202,7 +208,7 @@ impl Kind {
     pub const fn is_durable(self) -> bool {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
             // These are small, and rebuilding one would mean repeating a search.
-            || matches!(self, Kind::HomeWants | Kind::AbsorbWants | Kind::FinishWants)
+            || matches!(self, Kind::HomeWants | Kind::FinishWants)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.
@@ -210,7 +216,6 @@ impl Kind {
         match self {
             Kind::HomeRows => Some(Kind::HomeScores),
             Kind::RepeatRows => Some(Kind::RepeatScores),
-            Kind::AbsorbRows => Some(Kind::AbsorbScores),
             Kind::FinishRows => Some(Kind::FinishScores),
             _ => None,
         }

@@ -109,10 +109,8 @@ impl Model {
 
     /// Files that can leave a task idle are sometimes not written.
     fn exists(&self, id: FileId) -> bool {
-        use Kind::{AbsorbWants, FinishWants, HomeWants, RepeatScores};
-        if self.spec.scores.is_none()
-            && [HomeWants, AbsorbWants, FinishWants, RepeatScores].contains(&id.kind)
-        {
+        use Kind::{FinishWants, HomeWants, RepeatScores};
+        if self.spec.scores.is_none() && [HomeWants, FinishWants, RepeatScores].contains(&id.kind) {
             return false;
         }
         let may_idle = Stage::ALL.iter().any(|stage| stage.spec().idle_without == Some(id.kind));

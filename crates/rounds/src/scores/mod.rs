@@ -26,7 +26,7 @@ pub use wants::Wants;
 use crate::Context;
 
 /// A region's result files. Its points are numbered through them in this order.
-const ROWS: [Kind; 3] = [Kind::HomeRows, Kind::AbsorbRows, Kind::FinishRows];
+const ROWS: [Kind; 2] = [Kind::HomeRows, Kind::FinishRows];
 
 /// One row group of one of the region's result files.
 struct Group<'a> {
