@@ -8,7 +8,7 @@ import signal
 
 from kestrel import _native
 from kestrel.cluster import metrics, web
-from kestrel.cluster.config import Config, write_durably
+from kestrel.cluster.config import Config, allow_many_connections, write_durably
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
 from kestrel.cluster.etcd import Absent, Get, Put, Session, connect
@@ -46,6 +46,7 @@ class NodeProcess:
             os.setpgid(0, 0)
         site.record(node.name, os.getpid())
         log_to_stderr()
+        allow_many_connections()
         self._stop = stop_on_signals()
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_keeper()

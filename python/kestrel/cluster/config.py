@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import math
 import os
+import resource
 import socket
 import tomllib
 from dataclasses import dataclass, field, fields
@@ -158,6 +159,7 @@ class Config:
         return Secrets(self.path.parent / self.settings.secrets)
 
     def store_client(self) -> _native.StoreClient:
+        allow_many_connections()
         secrets = self.secrets
         return _native.StoreClient(
             cluster=self.settings.id,
@@ -205,6 +207,12 @@ def _parse(path: Path, top: dict) -> Config:
                 raise ValueError(f"the name {row['name']!r} is used twice")
             records[row["name"]] = kind(**{**row, "dir": path.parent / row["dir"]})
     return Config(path, Settings(**top), hosts, nodes)
+
+
+def allow_many_connections() -> None:
+    """The usual limit of 1,024 open files is less than one connection to each node of a large cluster."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def write_durably(path: Path, text: str) -> None:

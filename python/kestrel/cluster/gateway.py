@@ -1,7 +1,7 @@
 """How the read-only credential reads the catalog: through a host, never from etcd itself.
 
-etcd's own roles cannot hold a reader. In Debian's release any user may compact, raise alarms and, inside a
-nested transaction, write.
+etcd's own roles cannot hold a reader. In Debian's release any user may compact and, inside a nested
+transaction, write.
 """
 
 from __future__ import annotations

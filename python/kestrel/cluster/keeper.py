@@ -17,7 +17,7 @@ import socket
 import time
 
 from kestrel.cluster import etcd_marks, gateway, web
-from kestrel.cluster.config import Config, Host
+from kestrel.cluster.config import Config, Host, allow_many_connections
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.etcd_member import EtcdMember
@@ -70,6 +70,7 @@ class Keeper:
             raise ConflictError(f"{site.host.name} is already running here")
         site.record("keeper", os.getpid(), linger=self._linger)
         log_to_stderr()
+        allow_many_connections()
         self._stop = stop_on_signals()
         for name in RAY_PROCESSES:  # A dead keeper's. Its etcd is adopted.
             site.kill(name)

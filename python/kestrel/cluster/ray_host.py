@@ -17,7 +17,7 @@ from kestrel.cluster.processes import Site, wait_for_any
 
 log = logging.getLogger(__name__)
 
-#: A head that leaves most nodes without a worker for this long is hung or cut off, and gives way.
+#: A head that leaves every other host without a worker for this long is hung or cut off, and gives way.
 BARREN_SECONDS = 45
 
 
@@ -84,13 +84,12 @@ class RayHost:
                 command = [sys.executable, "-m", "kestrel.cluster.placer", *arguments]
                 placer = self._site.start("placer", command, self._env)
             wait_for_any([placer, *servers], 0.5)
-            members = membership.members().values()
-            barren = 2 * sum(not member.worker for member in members) > len(members)
-            barren_ticks = (
-                barren_ticks + 1
-                if barren and not any(m.worker for m in members if m.host != head["host"])
-                else 0
-            )
+            barren_ticks = barren_ticks + 1 if self._is_barren(membership) else 0
             if barren_ticks > 2 * BARREN_SECONDS:
-                log.warning("most nodes have no worker: giving up the head of Ray")
+                log.warning("no other host has a worker: giving up the head of Ray")
                 return
+
+    def _is_barren(self, membership: Membership) -> bool:
+        members = membership.members().values()
+        judges = [member for member in members if member.host != self._site.host.name] or members
+        return bool(judges) and not any(member.worker for member in judges)

@@ -1,7 +1,7 @@
 """The command lines of Ray's two servers.
 
-`ray start` adds a wrapper and two Python agents to each host, opens ports that take no token, and cannot run
-twice at once on a machine. Kestrel needs none of that, so it starts the two binaries itself. Their flags
+`ray start` adds two Python agents and a log monitor to each host, which cost more than the raylet and a worker
+together. Kestrel needs none of them, so it starts the two binaries itself. Their flags
 are not a public interface, which is why Ray's version is pinned.
 """
 
