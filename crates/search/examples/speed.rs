@@ -13,7 +13,7 @@ use kestrel_search::{Index, Kernel, Lists, Points, squared_distance};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const CHECKED_ROWS: usize = 10;
+const CHECKED_ROWS: usize = 8;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().collect();

@@ -104,10 +104,7 @@ impl Tiles {
             corners.fill(empty);
             for (part, rows) in rows.chunks(LANES).enumerate() {
                 gather_tile(simd, points.coords, rows, &mut tile);
-                frame.centre_tile(simd, &tile, &mut centred);
-                for block in 0..frame.blocks() {
-                    frame.turn::<S, true>(simd, &centred, block, &mut image);
-                }
+                frame.project::<S, true>(simd, &tile, &mut centred, &mut image);
                 frame.round(simd, &centred, &mut image, &mut words);
                 let mut norms = simd.splat_int(0);
                 for (at, &word) in words.iter().enumerate() {

@@ -27,7 +27,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{LEAF, Matrix, axes, sample};
-use crate::simd::{Floats, Ints, LANES, Simd, gather_tile};
+use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, gather_tile, specialised};
 
 pub(crate) const RADIUS_STEPS: f32 = 8000.0;
 /// Queries farther than this from the centre cannot be put in the frame. With the radius it stays
@@ -74,7 +74,7 @@ impl Frame {
 
     /// Finds the axes and extents, and returns each vector's first 16 coordinates in steps.
     #[inline(always)]
-    pub fn fit<S: Simd>(&mut self, simd: S, cell: Matrix) -> Vec<Floats> {
+    pub fn fit<S: Simd>(&mut self, simd: S, cell: Matrix) -> Vec<[i16; LANES]> {
         let turned = self.turned();
         let axes = axes::principal(self.covariance(cell), turned);
         let weights = |block: &[Vec<f64>], column: usize| {
@@ -89,14 +89,13 @@ impl Frame {
         let mut leading = Vec::with_capacity(cell.len() + LANES);
         for rows in (0..cell.len() as u32).collect::<Vec<_>>().chunks(LANES) {
             gather_tile(simd, cell.coords, rows, &mut tile);
-            self.centre_tile(simd, &tile, &mut centred);
-            for block in 0..self.blocks() {
-                self.turn::<S, false>(simd, &centred, block, &mut image);
-            }
+            self.project::<S, false>(simd, &tile, &mut centred, &mut image);
             for ([low, high], &column) in extents.iter_mut().zip(&image) {
                 (*low, *high) = (simd.min(*low, column), simd.max(*high, column));
             }
-            leading.extend_from_slice(&simd.transpose(image.first_chunk().expect("padded to 16")));
+            for &vector in &simd.transpose(image.first_chunk().expect("padded to 16")) {
+                leading.push(simd.round(vector).0.map(|steps| steps as i16));
+            }
         }
         let reduce =
             |lanes: Floats, pick: fn(f32, f32) -> f32| lanes.0.into_iter().fold(lanes.0[0], pick) + 0.0;
@@ -136,7 +135,7 @@ impl Frame {
 
     /// How many blocks of axes there are.
     #[inline(always)]
-    pub fn blocks(&self) -> usize {
+    fn blocks(&self) -> usize {
         self.turned().div_ceil(AXES_BLOCK)
     }
 
@@ -195,6 +194,24 @@ impl Frame {
             }
         }
         image[block * AXES_BLOCK..][..AXES_BLOCK].copy_from_slice(&sums);
+    }
+
+    /// Centres, scales and turns a tile.
+    #[inline(always)]
+    pub fn project<S: Simd, const FUSED: bool>(
+        &self,
+        simd: S,
+        tile: &[Floats],
+        centred: &mut [Floats],
+        image: &mut [Floats],
+    ) {
+        let dim = tile.len();
+        specialised!(dim in [TUNED_DIM], {
+            self.centre_tile(simd, &tile[..dim], centred);
+            for block in 0..self.blocks() {
+                self.turn::<S, FUSED>(simd, &centred[..dim], block, image);
+            }
+        })
     }
 
     /// Completes an image whose blocks have all been turned, and rounds it to words.

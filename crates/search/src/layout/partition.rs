@@ -49,7 +49,7 @@ fn divide<S: Simd>(
     matrix: Matrix,
     rows: &[u32],
     frame: &Frame,
-    centres: &[Vec<f32>],
+    centres: &[Centre],
     part_of: [usize; CENTRES_MAX],
 ) -> Vec<Vec<u32>> {
     let assign = |rows: &[u32]| {
@@ -102,7 +102,7 @@ impl Sample {
 
     /// Lloyd's iterations.
     #[inline(always)]
-    fn centres<S: Simd>(&self, simd: S, count: usize) -> Vec<Vec<f32>> {
+    fn centres<S: Simd>(&self, simd: S, count: usize) -> Vec<Centre> {
         let dim = self.dim;
         let mut centres = spread_centres(simd, Matrix { dim, coords: &self.coords }, &self.tiles, count);
         for _ in 0..ITERATIONS {
@@ -118,7 +118,7 @@ impl Sample {
             for ((centre, sums), size) in
                 centres.iter_mut().zip(sums).zip(sizes).filter(|entry| entry.1 > 0.0)
             {
-                *centre = sums.iter().map(|sum| sum / size).collect();
+                *centre = Centre::at(sums.iter().map(|sum| sum / size).collect());
             }
         }
         centres
@@ -127,15 +127,17 @@ impl Sample {
     /// Numbers the centres by the cloud that they are in, unless one cloud has nearly everything.
     /// Two centres are in one cloud if each has a vector close to the plane between them.
     #[inline(always)]
-    fn clouds<S: Simd>(&self, simd: S, centres: &[Vec<f32>]) -> Option<[usize; CENTRES_MAX]> {
-        let apart = |a: &Vec<f32>| centres.iter().map(|b| squared_distance(a, b) as f32).collect::<Vec<_>>();
+    fn clouds<S: Simd>(&self, simd: S, centres: &[Centre]) -> Option<[usize; CENTRES_MAX]> {
+        let apart = |a: &Centre| {
+            centres.iter().map(|b| squared_distance(&a.vector, &b.vector) as f32).collect::<Vec<_>>()
+        };
         let apart: Vec<_> = centres.iter().map(apart).collect();
         let (mut borders, mut sizes) = ([0u16; CENTRES_MAX], [0; CENTRES_MAX]);
         for tile in self.tiles.chunks_exact(self.dim) {
             let [first, second] = two_nearest(simd, tile, centres);
             for (first, second) in first.into_iter().zip(second) {
                 // Over `apart`, this is 0 on the plane and 1 level with the vector's own centre.
-                let depth = f32::from_bits(second) - f32::from_bits(first);
+                let depth = 2.0 * (f32::from_bits(second) - f32::from_bits(first));
                 let (own, other) = (label(first), label(second));
                 borders[own] |= u16::from(depth < 0.3 * apart[own][other]) << other;
                 sizes[own] += 1;
@@ -158,12 +160,13 @@ impl Sample {
 
 /// The k-means++ start: each centre is a vector drawn by its squared distance from the earlier ones.
 #[inline(always)]
-fn spread_centres<S: Simd>(simd: S, matrix: Matrix, tiles: &[Floats], count: usize) -> Vec<Vec<f32>> {
-    let mut centres = vec![matrix.row(0).to_vec()];
+fn spread_centres<S: Simd>(simd: S, matrix: Matrix, tiles: &[Floats], count: usize) -> Vec<Centre> {
+    let mut centres = vec![Centre::at(matrix.row(0).to_vec())];
     let mut gaps = vec![simd.splat(f32::INFINITY); tiles.len() / matrix.dim];
     while centres.len() < count {
         for (gaps, tile) in gaps.iter_mut().zip(tiles.chunks_exact(matrix.dim)) {
-            *gaps = simd.min(*gaps, squared_distances(simd, tile, &centres[centres.len() - 1]));
+            *gaps =
+                simd.min(*gaps, centres[centres.len() - 1].half_squared(simd, tile, half_norms(simd, tile)));
         }
         let weights = || gaps.iter().flat_map(|gaps| gaps.0).take(matrix.len());
         let fraction = (scramble(centres.len() as u64) >> 40) as f32 / (1 << 24) as f32;
@@ -172,18 +175,19 @@ fn spread_centres<S: Simd>(simd: S, matrix: Matrix, tiles: &[Floats], count: usi
             left -= weight;
             left < 0.0
         });
-        centres.push(matrix.row(drawn.unwrap_or(0) as u32).to_vec());
+        centres.push(Centre::at(matrix.row(drawn.unwrap_or(0) as u32).to_vec()));
     }
     centres
 }
 
-/// For each vector of a tile, the bits of its squared distances to the nearest centre and to the next.
+/// For each vector of a tile, the bits of half its squared distances to the nearest centre and to the next.
 /// Bits order as distances do, so the last four can carry the centre's [`label`] through `min`.
 #[inline(always)]
-fn two_nearest<S: Simd>(simd: S, tile: &[Floats], centres: &[Vec<f32>]) -> [[u32; LANES]; 2] {
+fn two_nearest<S: Simd>(simd: S, tile: &[Floats], centres: &[Centre]) -> [[u32; LANES]; 2] {
     let [mut first, mut second] = [[f32::INFINITY.to_bits(); LANES]; 2];
+    let half_norms = half_norms(simd, tile);
     for (label, centre) in centres.iter().enumerate() {
-        let squared = squared_distances(simd, tile, centre);
+        let squared = centre.half_squared(simd, tile, half_norms);
         for lane in 0..LANES {
             let labelled = squared.0[lane].to_bits() & !15 | label as u32;
             second[lane] = second[lane].min(first[lane].max(labelled));
@@ -199,11 +203,31 @@ fn label(labelled: u32) -> usize {
 }
 
 #[inline(always)]
-fn squared_distances<S: Simd>(simd: S, tile: &[Floats], centre: &[f32]) -> Floats {
-    let (dim, mut totals) = (tile.len(), [simd.splat(0.0); 2]);
-    specialised!(dim in [TUNED_DIM], for (&column, &value) in tile[..dim].iter().zip(&centre[..dim]) {
-        let difference = simd.sub(column, simd.splat(value));
-        totals = [totals[1], simd.add(totals[0], simd.mul(difference, difference))];
-    });
-    simd.add(totals[0], totals[1])
+fn half_norms<S: Simd>(simd: S, tile: &[Floats]) -> Floats {
+    let mut totals = [simd.splat(0.0); 2];
+    for &column in tile {
+        totals = [totals[1], simd.add(totals[0], simd.mul(column, column))];
+    }
+    simd.mul(simd.add(totals[0], totals[1]), simd.splat(0.5))
+}
+
+struct Centre {
+    vector: Vec<f32>,
+    half_norm: f32,
+}
+
+impl Centre {
+    fn at(vector: Vec<f32>) -> Self {
+        Self { half_norm: vector.iter().map(|value| value * value).sum::<f32>() / 2.0, vector }
+    }
+
+    /// Roughly half the squared distance to each vector of a tile; never negative or NaN.
+    #[inline(always)]
+    fn half_squared<S: Simd>(&self, simd: S, tile: &[Floats], half_norms: Floats) -> Floats {
+        let (dim, mut totals) = (tile.len(), [half_norms, simd.splat(self.half_norm)]);
+        specialised!(dim in [TUNED_DIM], for (&column, &value) in tile[..dim].iter().zip(&self.vector[..dim]) {
+            totals = [totals[1], simd.sub(totals[0], simd.mul(column, simd.splat(value)))];
+        });
+        simd.max(simd.add(totals[0], totals[1]), simd.splat(0.0))
+    }
 }

@@ -22,7 +22,6 @@ mod shortlist;
 mod sieve;
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rayon::prelude::*;
 
@@ -80,20 +79,21 @@ struct Worker<'a> {
 impl<'a> Search<'a> {
     /// Fills the rows of every batch. `None` if cancelled.
     pub fn run<S: Simd>(self, simd: S, batches: &[Batch<'a>], lists: &mut Lists) -> Option<()> {
-        let (k, stripes, next) = (lists.k, lists.stripes(), AtomicUsize::new(0));
-        (0..rayon::current_num_threads().min(batches.len())).into_par_iter().try_for_each(|_| {
-            let mut worker = Worker {
-                search: self,
-                queries: Queries::default(),
-                probes: Probes::new(self.points.dim),
-                scanner: Scanner::default(),
-                shortlists: Shortlists::new(self.points, self.ids),
-            };
-            while let Some(batch) = batches.get(next.fetch_add(1, Ordering::Relaxed)) {
-                worker.answer(simd, batch, k, &stripes)?;
-            }
-            Some(())
-        })
+        let (k, stripes) = (lists.k, lists.stripes());
+        let worker = || Worker {
+            search: self,
+            queries: Queries::default(),
+            probes: Probes::new(self.points.dim),
+            scanner: Scanner::default(),
+            shortlists: Shortlists::new(self.points, self.ids),
+        };
+        // Threads start far apart, so they seldom wait for each other to build a cell's tiles. Short
+        // runs keep any from being left alone with a stretch of costly batches.
+        let run = (batches.len() / (32 * rayon::current_num_threads())).max(1);
+        batches
+            .par_iter()
+            .with_max_len(run)
+            .try_for_each_init(worker, |worker, batch| worker.answer(simd, batch, k, &stripes))
     }
 }
 

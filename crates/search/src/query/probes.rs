@@ -228,7 +228,7 @@ impl Probes {
             }
             let probes = &mut self.fine[tile * lines * LANES..][..lines * LANES];
             for (line, fields) in fields.as_chunks::<LANES>().0.iter().enumerate() {
-                for (lane, probe) in simd.transpose(bytemuck::cast_ref(fields)).into_iter().enumerate() {
+                for (lane, probe) in simd.transpose(bytemuck::cast_ref(fields)).iter().enumerate() {
                     probes[lane * lines + line] = probe.as_ints();
                 }
             }

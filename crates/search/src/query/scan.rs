@@ -49,7 +49,7 @@ impl Scanner {
             simd,
             probes.ruler.steps(simd, simd.splat(shortlists.typical_reach(&probes.near))).0[0]
         );
-        self.box_width = tiles.width_leaving(0.2 * reach * reach);
+        self.box_width = tiles.width_leaving(0.12 * reach * reach);
         vectorised!(simd, probes.finish(simd, Sieve::choose::<S>(frame, tiles, reach)));
 
         self.lists[0].queries[..count].copy_from_slice(&probes.near);
@@ -266,11 +266,12 @@ fn measure<S: Simd>(
             for &hit in &mut rest {
                 let (query, part) = (queries[hit as u32 as usize / LEAF_TILES], hit as usize % LEAF_TILES);
                 let probe = probes.get(query, width);
-                let mut sums = [norms[part], simd.splat_int(probe.header[NORM])];
+                // Four chains, so that none waits long for its own last sum.
+                let mut sums = [norms[part], simd.splat_int(probe.header[NORM]), simd.splat_int(0), simd.splat_int(0)];
                 for (row, &word) in rows.iter().zip(probe.words) {
-                    sums = [sums[1], simd.dot_pairs(sums[0], row[part], simd.splat_int(word))];
+                    sums = [sums[1], sums[2], sums[3], simd.dot_pairs(sums[0], row[part], simd.splat_int(word))];
                 }
-                let squared = simd.add_ints(sums[0], sums[1]);
+                let squared = simd.add_ints(simd.add_ints(sums[0], sums[1]), simd.add_ints(sums[2], sums[3]));
                 let within = simd.at_most(squared, simd.splat_int(probe.header[LIMIT]));
                 if inbox.add(simd, query as u32 as usize, within, Lanes(entries[part]), squared) {
                     full = Some(query as usize);

@@ -5,6 +5,8 @@
 //! of those is the distance to at least the `k`-th neighbour, and seldom to much more. With a query in
 //! each lane, all of this is `min` and `max`.
 
+use std::ops::Range;
+
 use super::Worker;
 use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{LEAF, LEAF_TILES};
@@ -12,6 +14,8 @@ use crate::simd::{Floats, Ints, LANES, Simd};
 
 /// Leaves around a query; there is a bucket for each of their 64 lanes.
 const LEAVES: usize = 4;
+/// Buckets filled side by side, so that no sum waits for its own last term.
+const TOGETHER: usize = 8;
 const KEEP_MAX: usize = 40;
 
 #[inline(always)]
@@ -35,8 +39,15 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
         for &word in words {
             norms = simd.dot_pairs(norms, word, word);
         }
-        for bucket in (0..LEAF).step_by(4) {
-            let mut nearest = nearest_in_buckets(simd, tiles, first, bucket, words, norms);
+        for bucket in (0..LEAF).step_by(TOGETHER) {
+            let mut nearest = nearest_in_buckets(
+                simd,
+                tiles,
+                first..tiles.leaf_count().min(first + LEAVES),
+                bucket,
+                words,
+                norms,
+            );
             for slot in &mut smallest[..keep] {
                 for value in &mut nearest {
                     (*slot, *value) = (simd.min(*slot, *value), simd.max(*slot, *value));
@@ -47,21 +58,21 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
     }
 }
 
-/// The least squared distance from each query to each of four buckets.
+/// The least squared distance from each query to each of a few buckets.
 #[inline(always)]
 fn nearest_in_buckets<S: Simd>(
     simd: S,
     tiles: &Tiles,
-    first_leaf: usize,
+    leaves: Range<usize>,
     bucket: usize,
     words: &[Ints],
     norms: Ints,
-) -> [Floats; 4] {
-    let (part, lane) = (bucket / LANES % LEAF_TILES, bucket % LANES / 4 * 4);
-    let mut nearest = [simd.splat(f32::INFINITY); 4];
-    for leaf in first_leaf..tiles.leaf_count().min(first_leaf + LEAVES) {
+) -> [Floats; TOGETHER] {
+    let (part, lane) = (bucket / LANES % LEAF_TILES, bucket % LANES / TOGETHER * TOGETHER);
+    let mut nearest = [simd.splat(f32::INFINITY); TOGETHER];
+    for leaf in leaves {
         let (leaf_norms, rows) = tiles.leaf(leaf);
-        let mut sums = [norms; 4];
+        let mut sums = [norms; TOGETHER];
         for (&word, row) in words.iter().zip(rows) {
             for (offset, sum) in sums.iter_mut().enumerate() {
                 *sum = simd.dot_pairs(*sum, word, simd.splat_int(row[part].0[lane + offset]));

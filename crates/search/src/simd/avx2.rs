@@ -77,6 +77,8 @@ impl Simd for Avx2 {
         add_ints(a: Ints, b: Ints) -> Ints = _mm256_add_epi32(a, b);
         sub_ints(a: Ints, b: Ints) -> Ints = _mm256_sub_epi32(a, b);
         count_below(counts: Ints, a: Ints, b: Ints) -> Ints = _mm256_sub_epi32(counts, _mm256_cmpgt_epi32(b, a));
+        min_ints(a: Ints, b: Ints) -> Ints = _mm256_min_epi32(a, b);
+        max_ints(a: Ints, b: Ints) -> Ints = _mm256_max_epi32(a, b);
         halve_ints(a: Ints) -> Ints = _mm256_srai_epi32::<1>(a);
         make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm256_add_epi32(sums, _mm256_madd_epi16(a, b));

@@ -84,6 +84,8 @@ impl Simd for Avx512 {
         splat_int(value: i32) -> Ints = _mm512_set1_epi32(value);
         add_ints(a: Ints, b: Ints) -> Ints = _mm512_add_epi32(a, b);
         sub_ints(a: Ints, b: Ints) -> Ints = _mm512_sub_epi32(a, b);
+        min_ints(a: Ints, b: Ints) -> Ints = _mm512_min_epi32(a, b);
+        max_ints(a: Ints, b: Ints) -> Ints = _mm512_max_epi32(a, b);
         halve_ints(a: Ints) -> Ints = _mm512_srai_epi32::<1>(a);
         at_most(a: Ints, b: Ints) -> u16 = _mm512_cmple_epi32_mask(a, b);
         make_pairs(low: Ints, high: Ints) -> Ints =
@@ -101,7 +103,13 @@ impl Simd for Avx512 {
 
     #[inline(always)]
     fn load(self, values: &[f32]) -> Floats {
-        unsafe { transmute(_mm512_maskz_loadu_ps(first_lanes(values.len()), values.as_ptr())) }
+        // A masked load still waits for every cache line that its full width touches.
+        unsafe {
+            transmute(match values.len() {
+                8 => _mm512_zextps256_ps512(_mm256_loadu_ps(values.as_ptr())),
+                count => _mm512_maskz_loadu_ps(first_lanes(count), values.as_ptr()),
+            })
+        }
     }
 
     #[inline(always)]

@@ -235,6 +235,16 @@ pub trait Simd: Copy + Send + Sync {
         zip(a, b, i32::wrapping_sub)
     }
 
+    #[inline(always)]
+    fn min_ints(self, a: Ints, b: Ints) -> Ints {
+        zip(a, b, i32::min)
+    }
+
+    #[inline(always)]
+    fn max_ints(self, a: Ints, b: Ints) -> Ints {
+        zip(a, b, i32::max)
+    }
+
     /// Rounds down.
     #[inline(always)]
     fn halve_ints(self, a: Ints) -> Ints {
@@ -357,12 +367,8 @@ fn gather_columns<S: Simd>(simd: S, coords: &[f32], rows: &[u32], tile: &mut [Fl
             let row = rows[lane.min(rows.len() - 1)] as usize;
             *loaded = simd.load(&coords[row * dim + block * LANES..][..columns.len()]);
         }
-        let transposed = simd.transpose(&loaded);
-        for (index, column) in transposed.into_iter().enumerate() {
-            if let Some(out) = columns.get_mut(index) {
-                *out = column;
-            }
-        }
+        let count = columns.len();
+        columns.copy_from_slice(&simd.transpose(&loaded)[..count]);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::{Floats, Simd};
 
-/// Merges `new` into `smallest`, which ascends, dropping the 16 greatest. Nothing may be NaN.
+/// Merges `new` into `smallest`, which ascends, dropping the 16 greatest. Nothing may be negative or NaN.
 #[inline(always)]
 pub(crate) fn merge_into<S: Simd>(simd: S, smallest: &mut [Floats], new: Floats) {
     let mut carried = exchange::<S, 3>(simd, exchange::<S, 1>(simd, new));
@@ -13,8 +13,8 @@ pub(crate) fn merge_into<S: Simd>(simd: S, smallest: &mut [Floats], new: Floats)
     for sorted in smallest {
         // Against the reversed values, the minima are the lower half and the maxima the upper.
         let reversed = simd.swap_lanes(carried, 15);
-        carried = sort_bitonic(simd, simd.max(*sorted, reversed));
-        *sorted = sort_bitonic(simd, simd.min(*sorted, reversed));
+        carried = sort_bitonic(simd, greater(simd, *sorted, reversed));
+        *sorted = sort_bitonic(simd, lesser(simd, *sorted, reversed));
     }
 }
 
@@ -29,5 +29,17 @@ fn sort_bitonic<S: Simd>(simd: S, a: Floats) -> Floats {
 fn exchange<S: Simd, const XOR: u8>(simd: S, a: Floats) -> Floats {
     let later_lanes = [0xAAAA, 0xCCCC, 0xF0F0, 0xFF00][XOR.ilog2() as usize];
     let partners = simd.swap_lanes(a, XOR);
-    simd.select(later_lanes, simd.max(a, partners), simd.min(a, partners))
+    simd.select(later_lanes, greater(simd, a, partners), lesser(simd, a, partners))
+}
+
+// The bits of these floats order as their values do, and comparing integers takes one cycle, not four.
+
+#[inline(always)]
+fn lesser<S: Simd>(simd: S, a: Floats, b: Floats) -> Floats {
+    simd.min_ints(a.as_ints(), b.as_ints()).as_floats()
+}
+
+#[inline(always)]
+fn greater<S: Simd>(simd: S, a: Floats, b: Floats) -> Floats {
+    simd.max_ints(a.as_ints(), b.as_ints()).as_floats()
 }
