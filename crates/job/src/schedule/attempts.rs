@@ -2,7 +2,8 @@
 
 use kestrel_task::{FileId, TaskError, TaskId};
 
-use super::lineage::Survey;
+use super::lineage::Contradiction;
+use super::survey::Survey;
 use super::{Action, Failure, Schedule};
 use crate::protocol::{AttemptId, NodeId, Receipt};
 
@@ -80,11 +81,17 @@ impl Schedule {
     /// Counts a receipt, and learns which files exist.
     pub(super) fn learn_files(&mut self, receipt: &Receipt) {
         self.tally.add(receipt);
-        if let Err(file) = self.lineage.record(receipt) {
-            self.fail(Failure::Stuck(format!(
-                "{} ran twice and wrote two different {file}, the second on {}; check that node's memory and version",
-                receipt.task, receipt.node
-            )));
+        if let Err(contradiction) = self.lineage.record(receipt) {
+            let (task, node) = (receipt.task, &receipt.node);
+            self.fail(Failure::Stuck(match contradiction {
+                Contradiction::Differs(file) => format!(
+                    "{task} ran twice and wrote two different {file}, the second on {node}; \
+                     check that node's memory and version"
+                ),
+                Contradiction::Unsolicited(file) => {
+                    format!("{file} is addressed to a task that does not expect it; this is a bug")
+                }
+            }));
         }
         if let Some(plan) = receipt.outcome.as_ref().ok().and_then(|facts| facts.plan.as_ref()) {
             self.pace.set_forecast(&plan.region_seconds);

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_task::{Class, FileId, Kind, Width};
 
-use super::lineage::{File, Need, Survey, kinds, readers};
+use super::lineage::{File, kinds, readers};
+use super::survey::{Need, Survey};
 use super::messages::{ChoreId, StoredFile};
 use super::{Action, Failure, Schedule};
 use crate::protocol::NodeId;

@@ -3,7 +3,7 @@
 //! It reads no clock, draws no random number and does no I/O, so the coordinator and the simulation
 //! drive the very same code. It knows of the method only what the stage table says.
 //!
-//! Each step surveys what is still needed ([`lineage`]), stops what is not ([`attempts`]), fills the
+//! Each step surveys what is still needed ([`survey`]), stops what is not ([`attempts`]), fills the
 //! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), races late tasks ([`pace`]), and
 //! sees to second copies and the commit ([`custody`]).
 
@@ -15,10 +15,11 @@ mod nodes;
 mod pace;
 mod placement;
 mod progress;
+mod survey;
 
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_task::{FileId, Kind, PlanSummary, Stage, TaskId};
+use kestrel_task::{FileId, Kind, PlanSummary, TaskId};
 
 use self::attempts::Attempt;
 use self::custody::Custody;
@@ -168,7 +169,6 @@ impl Schedule {
         receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
         receipts.dedup_by_key(|receipt| receipt.attempt);
         receipts.iter().for_each(|receipt| self.learn_files(receipt));
-        self.round = receipts.iter().map(|receipt| receipt.task.stage.spec().round).max().unwrap_or(0);
         let written = kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
         let ids: HashMap<_, _> =
             written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
@@ -189,7 +189,8 @@ impl Schedule {
         }
         let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
         let survey = self.lineage.survey(&is_readable);
-        self.find_late_attempts();
+        self.round = self.round.max(survey.round());
+ self.find_late_attempts();
         self.cancel_useless_attempts(&survey);
         if self.is_over {
             return;
@@ -198,7 +199,6 @@ impl Schedule {
         self.relieve_slow_nodes(&survey);
         self.restore_copies(!survey.needs.is_empty());
         if survey.needs.is_empty() {
-            self.round = Stage::ALL.iter().map(|stage| stage.spec().round).max().unwrap_or(0);
             self.confirm_and_commit();
         } else {
             self.free_scratch(&survey);

@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, HashMap};
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
 
 use super::attempts::Attempt;
-use super::lineage::{File, Need, Survey, kind_of, readers};
+use super::lineage::{File, is_leaf, kind_of};
+use super::survey::{Need, Survey};
 use super::{Action, Schedule};
 use crate::protocol::{Assignment, NodeId, Shard, Source};
 
@@ -58,8 +59,7 @@ impl Schedule {
         let has_redo = waiting.iter().any(|need| need.is_redo);
         self.redo_waits_since = self.redo_waits_since.or(Some(self.now)).filter(|_| has_redo);
         // Recovery first; then stages in order, but those that no task waits for last; longest first.
-        let is_leaf = |stage: &Stage| stage.spec().outputs.iter().all(|kind| readers(*kind).next().is_none());
-        let leaves: Vec<bool> = Stage::ALL.iter().map(is_leaf).collect();
+        let leaves: Vec<bool> = Stage::ALL.iter().copied().map(is_leaf).collect();
         waiting.sort_by_cached_key(|Need { task, is_redo, .. }| {
             (leaves[task.stage as usize], !is_redo, task.stage, Reverse(self.pace.weight(*task).to_bits()))
         });
@@ -112,10 +112,9 @@ impl Schedule {
     fn place_stage(&mut self, tasks: &[Need], room: &mut Room) {
         let mut movable = Vec::new();
         for need in tasks {
-            let holders = self.state_holders(need.task);
-            let can_wait_for =
-                |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
-            match holders.iter().copied().filter(can_wait_for).min_by_key(|node| room.attempts(*node)) {
+            let can_wait_for = |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
+            // The writer comes before the keeper of a spare copy, and holds the task's smaller files too.
+            match self.state_holders(need.task).iter().copied().find(can_wait_for) {
                 Some(node) if room.attempts(node) < room.slots => self.start(need, node, false, room),
                 Some(_) => {}
                 None => movable.push(need),
@@ -191,7 +190,6 @@ impl Schedule {
         self.attempts.insert(assignment.attempt, attempt);
         self.next_attempt += 1;
         self.started[node as usize] += 1;
-        self.round = self.round.max(task.stage.spec().round);
         room.loads[node as usize].attempts += 1;
         room.loads[node as usize].redos += u32::from(is_redo);
         self.actions.push(Action::Run { node: self.nodes[node].name.clone(), assignment });

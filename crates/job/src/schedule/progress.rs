@@ -10,7 +10,7 @@ use crate::tally::Report;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Progress {
-    /// The highest round that has begun.
+    /// It never goes back.
     pub round: u8,
     /// For each round, the tasks that have run and all that are known.
     pub rounds: BTreeMap<u8, (usize, usize)>,

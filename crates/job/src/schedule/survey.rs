@@ -1,0 +1,169 @@
+//! What must run now.
+//!
+//! Nothing is remembered of what was lost or why. A survey starts from the results and walks the
+//! stages backwards, so a task runs again only if a file that is still needed has no readable copy.
+//! It is linear in tasks and files, and looks at pairs only for mail that is lost or still awaited.
+
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
+
+use super::lineage::{File, Lineage, is_leaf, kind_count, kind_of, kinds};
+
+/// A task that must run, or run again.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    pub task: TaskId,
+    pub is_redo: bool,
+    /// Whether all its inputs can be read now.
+    pub is_ready: bool,
+    /// One bit for each of the stage's outputs.
+    wanted: u32,
+}
+
+impl Need {
+    pub fn wanted(&self) -> Vec<Kind> {
+        let outputs = self.task.stage.spec().outputs.iter().enumerate();
+        outputs.filter(|(bit, _)| self.wanted >> bit & 1 == 1).map(|(_, kind)| *kind).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// Ordered by task.
+    pub needs: Vec<Need>,
+    /// A shard that is needed and cannot be read.
+    pub lost_shard: Option<u32>,
+}
+
+impl Survey {
+    pub fn need(&self, task: TaskId) -> Option<&Need> {
+        self.needs.binary_search_by_key(&task, |need| need.task).ok().map(|at| &self.needs[at])
+    }
+
+    /// The earliest round that others still wait for. Rounds overlap, and a redo does not go back to one.
+    pub fn round(&self) -> u8 {
+        let stages = self.needs.chunk_by(|a, b| a.task.stage == b.task.stage);
+        let mut open = stages.filter(|needs| needs.iter().any(|need| !need.is_redo)).map(|needs| needs[0].task.stage);
+        open.find(|stage| !is_leaf(*stage)).unwrap_or(Stage::ALL[Stage::ALL.len() - 1]).spec().round
+    }
+
+    pub fn needs_stage(&self, stage: Stage) -> bool {
+        let at = self.needs.partition_point(|need| need.task.stage < stage);
+        self.needs.get(at).is_some_and(|need| need.task.stage == stage)
+    }
+}
+
+impl Lineage {
+    /// Returns a test of whether a task's mail of `kind` has all been written.
+    fn mail_is_in(&self, kind: Kind) -> impl Fn(u32) -> bool {
+        let is_complete = self.is_complete(kind);
+        let first_is_complete = kind.correspondents().is_some_and(|those| self.is_complete(those.first()));
+        let producer = kind.producer().expect("mail has a writer");
+        move |reader| {
+            let have_run = |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
+            is_complete || self.correspondents(kind, reader, first_is_complete).is_some_and(have_run)
+        }
+    }
+
+    /// Marks as run the tasks that are now known to have nothing to do.
+    fn skip_idle_tasks(&mut self) {
+        for &stage in Stage::ALL {
+            let spec = stage.spec();
+            let (Some(kind), Some((_, width))) = (spec.idle_without, self.count(stage)) else { continue };
+            let open = (0..width as u32).filter(|index| self.has_run(stage, *index) == Some(false));
+            let idle: Vec<u32> = if spec.inputs.contains(&Input::Mail(kind)) {
+                let mail_is_in = self.mail_is_in(kind);
+                open.filter(|&index| self.inbox(kind, index).is_empty() && mail_is_in(index)).collect()
+            } else {
+                let producer = kind.producer().expect("a task cannot lack its shard");
+                let has_run = |index| self.has_run(producer, index) == Some(true);
+                open.filter(|&index| has_run(index) && self.file(FileId { kind, index }).is_none()).collect()
+            };
+            idle.into_iter().for_each(|index| self.mark_run(stage, index));
+        }
+    }
+
+    /// What must run, given which nodes' files can be read.
+    pub fn survey(&mut self, is_readable: &[bool]) -> Survey {
+        self.skip_idle_tasks();
+        let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); kind_count()];
+        for kind in kinds() {
+            let is_lost = |file: &File| !file.holders.iter().any(|node| is_readable[*node as usize]);
+            let is_missed = kind.class() == Class::Result;
+            let files = self.files(kind).filter(|(_, file)| is_lost(file));
+            lost[kind as usize] = files.map(|(id, _)| Loss { index: id.index, is_missed }).collect();
+        }
+        let mut needs = Vec::new();
+        for &stage in Stage::ALL.iter().rev() {
+            needs.extend(self.survey_stage(stage, &mut lost).into_iter().flatten().rev());
+        }
+        needs.reverse();
+        let lost_shard = lost[Kind::Shard as usize].iter().find(|loss| loss.is_missed).map(|loss| loss.index);
+        Survey { needs, lost_shard }
+    }
+
+    /// The stage's needs by index, given that later stages have marked the losses that they miss.
+    fn survey_stage(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
+        let Some((_, width)) = self.count(stage) else { return Vec::new() };
+        let need =
+            |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
+        let mut needs: Vec<_> =
+            (0..width as u32).map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX))).collect();
+        for (bit, &kind) in stage.spec().outputs.iter().enumerate() {
+            for loss in lost[kind as usize].iter().filter(|loss| loss.is_missed) {
+                needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;
+            }
+        }
+        if needs.iter().any(Option::is_some) {
+            for &input in stage.spec().inputs {
+                self.wait_for(input, &mut needs, &mut lost[kind_of(input) as usize]);
+            }
+        }
+        needs
+    }
+
+    /// Marks the needs that must wait for this input, and the losses that they wait for.
+    fn wait_for(&self, input: Input, needs: &mut [Option<Need>], lost: &mut [Loss]) {
+        fn block(need: Option<&mut Option<Need>>) -> bool {
+            need.and_then(Option::as_mut).map(|need| need.is_ready = false).is_some()
+        }
+        let all_must_wait = match input {
+            Input::Earlier(_) => false,
+            Input::Own(kind) => {
+                if let Some(stage) = kind.producer() {
+                    for need in needs.iter_mut().flatten() {
+                        need.is_ready &= self.has_run(stage, need.task.index) == Some(true);
+                    }
+                }
+                lost.iter_mut().for_each(|loss| loss.is_missed |= block(needs.get_mut(loss.index as usize)));
+                false
+            }
+            Input::Every(kind) => {
+                lost.iter_mut().for_each(|loss| loss.is_missed = true);
+                !lost.is_empty() || !self.is_complete(kind)
+            }
+            Input::Mail(kind) => {
+                for loss in lost {
+                    let file =
+                        self.file(FileId { kind, index: loss.index }).expect("only a file can be lost");
+                    file.keys.iter().for_each(|key| loss.is_missed |= block(needs.get_mut(*key as usize)));
+                }
+                let mail_is_in = self.mail_is_in(kind);
+                for need in needs.iter_mut().flatten().filter(|need| need.is_ready) {
+                    need.is_ready = mail_is_in(need.task.index);
+                }
+                false
+            }
+        };
+        if all_must_wait {
+            needs.iter_mut().flatten().for_each(|need| need.is_ready = false);
+        }
+    }
+}
+
+/// A file with no readable copy.
+#[derive(Clone, Copy)]
+struct Loss {
+    index: u32,
+    /// Whether it is a result, or a task that must run reads it.
+    is_missed: bool,
+}
