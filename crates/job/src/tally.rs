@@ -49,6 +49,12 @@ pub struct Traffic {
     pub replicated_bytes: u64,
 }
 
+impl Traffic {
+    fn exchanged_bytes(&self) -> u64 {
+        self.written_bytes.max(self.read_bytes) + self.copied_bytes
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Round {
     pub round: u8,
@@ -230,7 +236,7 @@ impl Tally {
         }
         for (kind, traffic) in &mut kinds {
             traffic.replicated_bytes = match kind.class() {
-                Class::Exchange => traffic.written_bytes.max(traffic.read_bytes) + traffic.copied_bytes,
+                Class::Exchange => traffic.exchanged_bytes(),
                 Class::State => traffic.network_bytes,
                 Class::Input | Class::Control | Class::Result => 0,
             };
@@ -255,7 +261,7 @@ impl Tally {
             max_replication: self.spec.max_replication,
             copies: copies as f64 / self.spec.points.max(1) as f64,
             input_bytes: self.spec.input_bytes(),
-            control_bytes: of_class(Class::Control).map(|t| t.written_bytes.max(t.read_bytes)).sum(),
+            control_bytes: of_class(Class::Control).map(Traffic::exchanged_bytes).sum(),
             state_bytes: of_class(Class::State).map(|traffic| traffic.written_bytes).sum(),
             result_bytes: self.result_bytes * result_copies,
             network_bytes: kinds.values().map(|traffic| traffic.network_bytes).sum(),

@@ -26,10 +26,10 @@ _RECEIPT_PREFIX = "receipt-"
 
 
 class Driver:
-    """Drives one schedule, on the thread that iterates over `steps`."""
+    """Drives one schedule, on the thread that iterates over `steps`. `excused` nodes get no tasks."""
 
-    def __init__(self, roster: Roster, setup: dict, seconds_before: float, draining: set[str]) -> None:
-        self._roster, self._folder, self._draining = roster, setup["folder"], draining
+    def __init__(self, roster: Roster, setup: dict, seconds_before: float, excused: set[str]) -> None:
+        self._roster, self._folder, self._excused = roster, setup["folder"], excused
         self._store = roster.store.impatient(timeout=_CHORE_SECONDS)
         self._zero = time.monotonic() - seconds_before
         self.schedule = _native.Schedule(json.dumps(setup), seconds_before)
@@ -85,8 +85,16 @@ class Driver:
         self._posts = new
         events = [{"down": name} for name in old.keys() - new.keys()]
         for name, post in new.items():
+            if name in old and old[name].actor is not post.actor:
+                # Ray may take far longer to fail the calls to a worker that has been replaced.
+                orphans = [
+                    attempt for attempt, actor in self._actors.copy().items() if actor is old[name].actor
+                ]
+                events += [
+                    {"crashed": {"attempt": each, "reason": "its worker was lost"}} for each in orphans
+                ]
             if old.get(name) != post:
-                member, works = post.member, post.actor is not None and name not in self._draining
+                member, works = post.member, post.actor is not None and name not in self._excused
                 place = {"name": name, "host": member.host, "address": member.endpoint}
                 events.append({"up": {**place, "incarnation": member.incarnation, "works": works}})
         return [json.dumps(event) for event in events]

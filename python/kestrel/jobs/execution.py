@@ -26,6 +26,8 @@ log = logging.getLogger(__name__)
 
 #: Of a node's memory, what is left for tasks beside Python, Ray and the store.
 _TASK_MEMORY_SHARE = 0.8
+#: In a cluster this large, coordinating is work enough for a node.
+_NODES_FOR_A_WHOLE_CORE = 200
 #: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
 _ATTEMPTS_PER_TURN = 10**7
 #: How often a job that stands still asks whether repair has moved its shards.
@@ -47,9 +49,9 @@ class Execution:
     def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         """Returns once the job has committed or failed, or `is_over` says that it is no longer ours."""
         is_takeover = job.state == records.RUNNING
-        snapshot, draining = catalog.snapshot(self._etcd, job.dataset, job.id), catalog.draining(self._etcd)
+        snapshot, excused = catalog.snapshot(self._etcd, job.dataset, job.id), self._excused()
         if not is_takeover:
-            spec = self._spec(snapshot, job.options, draining)
+            spec = self._spec(snapshot, job.options, excused)
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
@@ -59,7 +61,7 @@ class Execution:
         earlier = taken.reads[0][0].value if taken.reads[0] else {}
         seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
         setup = self._setup(job.folder, job.spec, snapshot, job.revision)
-        driver = Driver(self._roster, setup, seconds, draining)
+        driver = Driver(self._roster, setup, seconds, excused)
         if is_takeover:
             self._take_over(driver, job, earlier)
         publisher = Publisher(self._etcd, job.id, self._guards(job), self._context.node.name, earlier)
@@ -80,9 +82,14 @@ class Execution:
     def _guards(self, job: Job) -> list[Clause]:
         return [self._leadership.guard, job.is_unchanged]
 
-    def _spec(self, snapshot: Snapshot, options: dict, draining: set[str]) -> dict:
+    def _excused(self) -> set[str]:
+        """The nodes that are to get no tasks."""
+        is_large = len(self._context.config.nodes) >= _NODES_FOR_A_WHOLE_CORE
+        return catalog.draining(self._etcd) | ({self._context.node.name} if is_large else set())
+
+    def _spec(self, snapshot: Snapshot, options: dict, excused: set[str]) -> dict:
         config, here = self._context.config, self._context.node
-        members = [post.member for name, post in self._roster.posts().items() if name not in draining]
+        members = [post.member for name, post in self._roster.posts().items() if name not in excused]
         nodes = members or [here]
         return {
             **options,
@@ -117,8 +124,13 @@ class Execution:
 
     def _take_over(self, driver: Driver, job: Job, earlier: dict) -> None:
         deadline = time.monotonic() + _MUSTER_SECONDS
-        while 3 * len(self._roster.posts()) < 2 * job.spec["workers"] and time.monotonic() < deadline:
-            time.sleep(0.05)
+        while time.monotonic() < deadline:
+            if (
+                3 * sum(post.actor is not None for post in self._roster.posts().values())
+                >= 2 * job.spec["workers"]
+            ):
+                break
+            time.sleep(0.01)
         what = f"took over as coordinator from {earlier.get('coordinator', 'another node')}"
         driver.tell("fault", {"time": driver.now(), "node": self._context.node.name, "what": what})
         driver.inherit()
@@ -159,16 +171,16 @@ class Execution:
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
         """The job's spec and plan, or None if `is_over` first."""
-        snapshot, draining = (
+        snapshot, excused = (
             catalog.snapshot(self._etcd, request.value["dataset"]),
-            catalog.draining(self._etcd),
+            self._excused(),
         )
-        spec = self._spec(snapshot, request.value["options"], draining) | {"explain": True}
+        spec = self._spec(snapshot, request.value["options"], excused) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
         self._etcd.txn(then=catalog.open_folder(folder, request.lease), idempotent=True)
         setup = self._setup(folder, spec, snapshot, 0) | {"plan_only": True}
-        driver = Driver(self._roster, setup, 0.0, draining)
+        driver = Driver(self._roster, setup, 0.0, excused)
         with contextlib.closing(driver.steps()) as steps:
             for _ in steps:
                 if plan := driver.schedule.plan():

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kestrel_task::{Class, FileId, Kind, Width};
 
 use super::lineage::{File, kinds, readers};
-use super::survey::{Need, Survey};
 use super::messages::{ChoreId, StoredFile};
+use super::survey::{Need, Survey};
 use super::{Action, Failure, Schedule};
 use crate::protocol::NodeId;
 
@@ -41,6 +41,10 @@ impl Custody {
     pub fn distrust(&mut self, node: NodeId) {
         self.chores.retain(|_, chore| chore.node != node && chore.source != Some(node));
         self.confirmed.retain(|(_, holder)| *holder != node);
+    }
+
+    pub fn is_copying(&self, file: FileId) -> bool {
+        self.chores.values().any(|chore| chore.source.is_some() && chore.files == [file])
     }
 
     fn add(&mut self, chore: Chore) -> ChoreId {
@@ -169,7 +173,7 @@ impl Schedule {
         }
     }
 
-    fn order_copy(&mut self, id: FileId, source: NodeId, node: NodeId) {
+    pub(super) fn order_copy(&mut self, id: FileId, source: NodeId, node: NodeId) {
         let chore = self.custody.add(Chore { node, source: Some(source), files: vec![id], start: self.now });
         let (node, source) = (self.nodes[node].name.clone(), self.nodes[source].name.clone());
         let checksum = self.lineage.file(id).expect("only a file is copied").checksum.clone();

@@ -141,7 +141,9 @@ impl Lineage {
         match kind.correspondents()? {
             Correspondents::AddressedBy(first) => {
                 let has_run = self.has_run(first.producer()?, reader) == Some(true);
-                has_run.then(|| self.file(FileId { kind: first, index: reader }).map_or(&[][..], |file| &file.keys))
+                has_run.then(|| {
+                    self.file(FileId { kind: first, index: reader }).map_or(&[][..], |file| &file.keys)
+                })
             }
             Correspondents::Addressing(first) => first_is_complete.then(|| self.inbox(first, reader)),
         }

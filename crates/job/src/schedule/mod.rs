@@ -8,6 +8,7 @@
 //! sees to second copies and the commit ([`custody`]).
 
 mod attempts;
+mod broadcast;
 mod custody;
 mod lineage;
 mod messages;
@@ -51,6 +52,7 @@ pub struct Schedule {
     /// Time with nothing in flight, since anything last succeeded.
     idle_seconds: f64,
     redo_waits_since: Option<f64>,
+    broadcast_at: BTreeMap<FileId, f64>,
     round: u8,
     planned_at: Option<f64>,
     actions: Vec<Action>,
@@ -81,6 +83,7 @@ impl Schedule {
             last_trouble: None,
             idle_seconds: 0.0,
             redo_waits_since: None,
+            broadcast_at: BTreeMap::new(),
             round: 0,
             planned_at: None,
             actions: Vec::new(),
@@ -190,12 +193,14 @@ impl Schedule {
         let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
         let survey = self.lineage.survey(&is_readable);
         self.round = self.round.max(survey.round());
- self.find_late_attempts();
+        self.find_late_attempts();
         self.cancel_useless_attempts(&survey);
         if self.is_over {
             return;
         }
-        self.place(&survey);
+        if !self.broadcast(&survey) {
+            self.place(&survey);
+        }
         self.relieve_slow_nodes(&survey);
         self.restore_copies(!survey.needs.is_empty());
         if survey.needs.is_empty() {

@@ -18,6 +18,7 @@ use crate::protocol::{Assignment, NodeId, Shard, Source};
 
 const SLOTS: u32 = 2;
 const MIRRORS: usize = 3;
+const SOURCES_MAX: usize = 4;
 const RIVALS_MAX: usize = 3;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for.
 const CANCEL_SECONDS: f64 = 1.0;
@@ -112,7 +113,8 @@ impl Schedule {
     fn place_stage(&mut self, tasks: &[Need], room: &mut Room) {
         let mut movable = Vec::new();
         for need in tasks {
-            let can_wait_for = |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
+            let can_wait_for =
+                |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
             // The writer comes before the keeper of a spare copy, and holds the task's smaller files too.
             match self.state_holders(need.task).iter().copied().find(can_wait_for) {
                 Some(node) if room.attempts(node) < room.slots => self.start(need, node, false, room),
@@ -245,6 +247,7 @@ impl Schedule {
         holders.rotate_left(turn);
         let is_far = |id| self.nodes[id].host != self.nodes[reader].host;
         holders.sort_by_key(|&id| (id != reader, self.nodes.is_slow(id), is_far(id)));
+        holders.truncate(SOURCES_MAX);
         holders
     }
 

@@ -42,7 +42,8 @@ impl Survey {
     /// The earliest round that others still wait for. Rounds overlap, and a redo does not go back to one.
     pub fn round(&self) -> u8 {
         let stages = self.needs.chunk_by(|a, b| a.task.stage == b.task.stage);
-        let mut open = stages.filter(|needs| needs.iter().any(|need| !need.is_redo)).map(|needs| needs[0].task.stage);
+        let mut open =
+            stages.filter(|needs| needs.iter().any(|need| !need.is_redo)).map(|needs| needs[0].task.stage);
         open.find(|stage| !is_leaf(*stage)).unwrap_or(Stage::ALL[Stage::ALL.len() - 1]).spec().round
     }
 
@@ -59,7 +60,8 @@ impl Lineage {
         let first_is_complete = kind.correspondents().is_some_and(|those| self.is_complete(those.first()));
         let producer = kind.producer().expect("mail has a writer");
         move |reader| {
-            let have_run = |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
+            let have_run =
+                |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
             is_complete || self.correspondents(kind, reader, first_is_complete).is_some_and(have_run)
         }
     }
@@ -106,8 +108,9 @@ impl Lineage {
         let Some((_, width)) = self.count(stage) else { return Vec::new() };
         let need =
             |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
-        let mut needs: Vec<_> =
-            (0..width as u32).map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX))).collect();
+        let mut needs: Vec<_> = (0..width as u32)
+            .map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX)))
+            .collect();
         for (bit, &kind) in stage.spec().outputs.iter().enumerate() {
             for loss in lost[kind as usize].iter().filter(|loss| loss.is_missed) {
                 needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;

@@ -133,6 +133,7 @@ impl Model {
         let share = self.spec.input_bytes()
             / u64::from(id.kind.producer().map_or(self.spec.shards, |s| self.width(s)));
         let bytes = match id.kind.class() {
+            Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
             Class::Input => share,
             _ => share / 4,
