@@ -49,6 +49,8 @@ class Execution:
     def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
         """Returns once the job has committed or failed, or `is_over` says that it is no longer ours."""
         is_takeover = job.state == records.RUNNING
+        if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
+            return  # Old news: most often this very coordinator has just ended it.
         snapshot, excused = catalog.snapshot(self._etcd, job.dataset, job.id), self._excused()
         if not is_takeover:
             spec = self._spec(snapshot, job.options, excused)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_job::protocol::is_mail;
-use kestrel_task::{Class, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width};
+use kestrel_task::{Class, Correspondents, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width};
 
 pub fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
@@ -128,6 +128,9 @@ impl Model {
         let readers = reader.map_or(0, |stage| self.width(*stage)) as usize;
         let key_count = if is_mail(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
         let mut keys: Vec<u32> = (0..key_count).map(|_| dice.below(readers) as u32).collect();
+        if let Some(those) = id.kind.correspondents() {
+            keys = self.may_write_to(id.index, those).into_iter().filter(|_| dice.below(4) > 0).collect();
+        }
         keys.sort_unstable();
         keys.dedup();
         let share = self.spec.input_bytes()
@@ -139,6 +142,14 @@ impl Model {
             _ => share / 4,
         };
         self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
+    }
+
+    fn may_write_to(&self, writer: u32, those: Correspondents) -> Vec<u32> {
+        let files = self.files(those.first());
+        match those {
+            Correspondents::AddressedBy(_) => files.filter(|(_, file)| file.keys.contains(&writer)).map(|(id, _)| id.index).collect(),
+            Correspondents::Addressing(_) => files.filter(|(id, _)| id.index == writer).flat_map(|(_, file)| file.keys.clone()).collect(),
+        }
     }
 
     pub fn results(&self) -> impl Iterator<Item = (&FileId, &Output)> {
