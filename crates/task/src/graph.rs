@@ -113,10 +113,28 @@ pub enum Input {
     Own(Kind),
     /// Every file of the kind, once its whole stage has run.
     Every(Kind),
-    /// Those that hold this task's index as a key, once their whole stage has run.
+    /// Those that hold this task's index as a key, once their whole stage has run, or all their
+    /// [`Kind::correspondents`].
     Mail(Kind),
     /// What an earlier attempt at this very task wrote, if it still exists. Never waited for.
     Earlier(Kind),
+}
+
+/// The only tasks that write mail of some kind to a reader, given an earlier kind of mail. The reader
+/// need then wait only for those, so that a slow or lost region holds up just its neighbours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Correspondents {
+    /// Those that the reader's own file of that kind is addressed to.
+    AddressedBy(Kind),
+    /// Those whose files of that kind are addressed to the reader.
+    Addressing(Kind),
+}
+
+impl Correspondents {
+    pub const fn first(self) -> Kind {
+        let (Self::AddressedBy(kind) | Self::Addressing(kind)) = self;
+        kind
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -217,6 +235,15 @@ impl Kind {
             Kind::HomeRows => Some(Kind::HomeScores),
             Kind::RepeatRows => Some(Kind::RepeatScores),
             Kind::FinishRows => Some(Kind::FinishScores),
+            _ => None,
+        }
+    }
+
+    /// Every later message follows a sketch, there or back.
+    pub const fn correspondents(self) -> Option<Correspondents> {
+        match self {
+            Kind::Distances | Kind::Loans => Some(Correspondents::AddressedBy(Kind::Sketches)),
+            Kind::Requests => Some(Correspondents::Addressing(Kind::Sketches)),
             _ => None,
         }
     }

@@ -13,6 +13,6 @@ mod spec;
 
 pub use error::{Result, TaskError};
 pub use files::{BATCH_BYTES_MAX, Files, Section};
-pub use graph::{Class, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
+pub use graph::{Class, Correspondents, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use scoring::{PileFinding, Scoring};
 pub use spec::{Facts, Forecast, JobSpec, PlanSummary};

@@ -42,6 +42,11 @@ struct Room {
 }
 
 impl Room {
+    /// A redo holds up the whole job, so only another redo may share its core.
+    fn takes(&self, need: &Need, node: NodeId) -> bool {
+        self.attempts(node) < self.slots && (need.is_redo || self.loads[node as usize].redos == 0)
+    }
+
     fn attempts(&self, node: NodeId) -> u32 {
         self.loads[node as usize].attempts
     }
@@ -117,7 +122,7 @@ impl Schedule {
                 |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
             // The writer comes before the keeper of a spare copy, and holds the task's smaller files too.
             match self.state_holders(need.task).iter().copied().find(can_wait_for) {
-                Some(node) if room.attempts(node) < room.slots => self.start(need, node, false, room),
+                Some(node) if room.takes(need, node) => self.start(need, node, false, room),
                 Some(_) => {}
                 None => movable.push(need),
             }
@@ -130,7 +135,7 @@ impl Schedule {
             // Recovery holds up everything, so it takes any second slot, but only one on each node.
             let is_open = |room: &Room, node: NodeId| {
                 let load = room.loads[node as usize];
-                room.willing[node as usize] && load.attempts == level && !(is_redo && load.redos > 0)
+                room.willing[node as usize] && load.attempts == level && load.redos == 0
             };
             let kept_back = if level == 0 || is_redo { 0 } else { willing_count };
             let mut spare = movable.len().saturating_sub(kept_back);

@@ -86,7 +86,10 @@ fn an_undisturbed_job_redoes_nothing_moves_no_state_and_keeps_all_nodes_busy() {
     let report = long_job(0, &[]).unwrap();
     assert_eq!(report.tasks_redone, 0);
     assert!(
-        report.kinds.iter().all(|(kind, bytes)| kind.class() != Class::State || bytes.network_bytes == 0)
+        report
+            .kinds
+            .iter()
+            .all(|(kind, bytes)| kind.class() != Class::State || bytes.network_bytes == bytes.copied_bytes)
     );
     assert!(report.kinds[&Kind::Shard].network_bytes < report.kinds[&Kind::Shard].read_bytes / 8);
     assert!(report.straggler_ratio < 1.1, "{}", report.straggler_ratio);

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_job::protocol::is_mail;
-use kestrel_task::{Class, Correspondents, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width};
+use kestrel_task::{
+    Class, Correspondents, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width,
+};
 
 pub fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
@@ -147,8 +149,12 @@ impl Model {
     fn may_write_to(&self, writer: u32, those: Correspondents) -> Vec<u32> {
         let files = self.files(those.first());
         match those {
-            Correspondents::AddressedBy(_) => files.filter(|(_, file)| file.keys.contains(&writer)).map(|(id, _)| id.index).collect(),
-            Correspondents::Addressing(_) => files.filter(|(id, _)| id.index == writer).flat_map(|(_, file)| file.keys.clone()).collect(),
+            Correspondents::AddressedBy(_) => {
+                files.filter(|(_, file)| file.keys.contains(&writer)).map(|(id, _)| id.index).collect()
+            }
+            Correspondents::Addressing(_) => {
+                files.filter(|(id, _)| id.index == writer).flat_map(|(_, file)| file.keys.clone()).collect()
+            }
         }
     }
 
