@@ -49,6 +49,12 @@ def slanted_line(random, n, dim):
     return np.arange(n)[:, None] * random.integers(1, 8, dim) * random.choice([1, 0.1])
 
 
+def knots(random, n, dim):
+    """Clumps a few units in the last place wide, on a line or a grid, so that rounding splits some."""
+    sites = random.choice([lattice, slanted_line])(random, max(1, n // random.integers(2, 9)), dim) + 1
+    return random.choice(sites, n) * (1 + float(F32.eps) * random.integers(-2, 3, (n, dim)))
+
+
 def few_values(random, n, dim):
     return random.integers(3, size=(n, dim))
 
@@ -97,7 +103,7 @@ def bot_and_outliers(random, n, dim):
 
 
 SHAPES = [
-    *(clusters, noise, sheet, lattice, slanted_line, few_values, all_equal, piles, signed_zeros),
+    *(clusters, noise, sheet, lattice, slanted_line, knots, few_values, all_equal, piles, signed_zeros),
     *(subnormals, near_maximum, huge_offset, mixed_point_scales, mixed_axis_scales, bot_and_outliers),
 ]
 
