@@ -58,6 +58,7 @@ impl From<Error> for Fault {
 pub struct Route {
     member: usize,
     term: u64,
+    leads: bool,
 }
 
 #[derive(Clone, Default)]
@@ -80,7 +81,7 @@ pub struct Members {
 impl Members {
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
-        let current = Mutex::new((Route { member: 0, term: 0 }, None));
+        let current = Mutex::new((Route { member: 0, term: 0, leads: false }, None));
         Self { urls, options, links, current, search: None.into() }
     }
 
@@ -110,7 +111,8 @@ impl Members {
         let url = &self.urls[member];
         match self.status(member, STATUS_TIMEOUT).await {
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
-                Ok(Route { member, term: status.raft_term() })
+                let leads = status.header().is_some_and(|header| header.member_id() == status.leader());
+                Ok(Route { member, term: status.raft_term(), leads })
             }
             Some(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),
             Some(Err(error)) => Err(match Fault::from(error) {
@@ -169,7 +171,17 @@ impl Members {
             })
         });
         let found = select_ok(probes).await.map(|(route, _)| route);
-        found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))
+        let route = found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))?;
+        let is_new_term = route.term != last.term;
+        Ok(if is_new_term && !route.leads { self.find_leader().await.unwrap_or(route) } else { route })
+    }
+
+    /// A follower has to pass every renewal on, so the leader is preferred.
+    async fn find_leader(&self) -> Option<Route> {
+        let probes = (0..self.urls.len()).map(|member| {
+            Box::pin(async move { self.probe(member).await.ok().filter(|route| route.leads).ok_or(()) })
+        });
+        Some(timeout(HEAD_START, select_ok(probes)).await.ok()?.ok()?.0)
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.
