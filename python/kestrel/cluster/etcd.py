@@ -8,6 +8,7 @@ from __future__ import annotations
 import contextlib
 import json
 import logging
+import os
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -210,7 +211,9 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS) -> Etcd:
         secure = urls[0].startswith("https:")
         tls = tuple(secrets.read(f"etcd-{part}.pem") for part in ("ca", "cert", "key")) if secure else None
         return Etcd(_native.EtcdClient(urls, tls), config.settings.id, patience)
-    return connect_to(config, [host.name for host in config.control_hosts], patience)
+    hosts = config.control_hosts
+    first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
+    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience)
 
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float) -> Etcd:

@@ -58,7 +58,6 @@ impl From<Error> for Fault {
 pub struct Route {
     member: usize,
     term: u64,
-    leads: bool,
 }
 
 #[derive(Clone, Default)]
@@ -81,7 +80,7 @@ pub struct Members {
 impl Members {
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
-        let current = Mutex::new((Route { member: 0, term: 0, leads: false }, None));
+        let current = Mutex::new((Route { member: 0, term: 0 }, None));
         Self { urls, options, links, current, search: None.into() }
     }
 
@@ -111,8 +110,7 @@ impl Members {
         let url = &self.urls[member];
         match self.status(member, STATUS_TIMEOUT).await {
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
-                let leads = status.header().is_some_and(|header| header.member_id() == status.leader());
-                Ok(Route { member, term: status.raft_term(), leads })
+                Ok(Route { member, term: status.raft_term() })
             }
             Some(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),
             Some(Err(error)) => Err(match Fault::from(error) {
@@ -171,17 +169,7 @@ impl Members {
             })
         });
         let found = select_ok(probes).await.map(|(route, _)| route);
-        let route = found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))?;
-        let is_new_term = route.term != last.term;
-        Ok(if is_new_term && !route.leads { self.find_leader().await.unwrap_or(route) } else { route })
-    }
-
-    /// A follower has to pass every renewal on, so the leader is preferred.
-    async fn find_leader(&self) -> Option<Route> {
-        let probes = (0..self.urls.len()).map(|member| {
-            Box::pin(async move { self.probe(member).await.ok().filter(|route| route.leads).ok_or(()) })
-        });
-        Some(timeout(HEAD_START, select_ok(probes)).await.ok()?.ok()?.0)
+        found.map_err(|fault| denial.lock().unwrap().take().unwrap_or(fault))
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.

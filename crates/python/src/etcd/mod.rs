@@ -22,8 +22,6 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
 });
-/// Renewals succeed through any member, so only a probe can find that the leader has moved.
-const RENEWALS_BETWEEN_PROBES: u32 = 16;
 const REPLY_BYTES_MAX: usize = 256 << 20;
 
 pyo3::create_exception!(
@@ -181,10 +179,9 @@ impl EtcdClient {
 
 async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Sender<bool>) {
     let mut pause = period;
-    for turn in (0..RENEWALS_BETWEEN_PROBES).cycle().take_while(|_| !*lost.borrow()) {
+    while !*lost.borrow() {
         sleep(pause).await;
-        let fresh = if turn == RENEWALS_BETWEEN_PROBES - 1 { Duration::ZERO } else { LAX_FRESH };
-        let renewal = members.send(fresh, |mut client| async move {
+        let renewal = members.send(LAX_FRESH, |mut client| async move {
             match client.lease_keep_alive(id).await {
                 Err(Error::LeaseKeepAliveError(reason)) if reason.contains("not found") => Ok(false),
                 other => other.map(|_| true),
