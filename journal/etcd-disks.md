@@ -1,0 +1,37 @@
+# An etcd member that returns with an old disk
+
+**The problem.** Raft assumes that a disk never forgets. Say members A and B acknowledged a commit while C lagged, and A
+is then restored from an image. A and C are a majority, elect one of themselves, and erase the commit from B.
+Nothing on A's disk shows that it is old.
+
+## First design: never trust a disk while there is a quorum
+
+Every member that restarted was removed, wiped, added as a learner, and promoted when it had caught up (e909390).
+That is safe, and took under a second. But for that second there were two voters, and neither could be lost. The fault
+tests found it twice in about 110 runs: a plain `kill -9`, then another host's disk lost within the
+window, and no quorum ever again. The commonest fault had become half of a fatal one.
+
+## Now
+
+A returning member first has the other two commit an entry without it. From then on both hold every committed write and
+are in the same term, so any majority includes a member that has everything, whatever the third has forgotten. It
+resumes on its disk. It is still removed and added again if the disk is empty, if etcd will not start on it (as when the
+leader remembers more of it than it does), or if it is known to be old: each host keeps a *mark*, the revision that its disk
+has reached, and its peers remember the furthest one that they were shown.
+
+If a second disk is lost while one member is being added again, the last voter holds every write, since each
+needed both. It founds the cluster anew from its own data, once every control host has answered and none has a rival
+disk. The same rule lets a cluster of two hosts lose one.
+
+## With no quorum to ask
+
+After a power cut there is nobody to commit that entry. The hosts compare marks, and only a majority that includes the
+furthest mark starts; Raft then elects a member with the longest log. `test_quorum.py` tries every order of three marks, and
+`test_etcd_members.py` stages the case above on real members.
+
+If a voter does not answer within 5 s, the other two go on without it, unless some host saw a revision that neither has.
+Waiting for ever would be safer still, but then a power cut and one dead machine would need a person.
+
+**What is left.** Marks trail their disks by up to half a second, and what peers were shown is kept in memory. A write can
+be lost only if three things meet: one of its two holders has an old disk, the third member never received it, and the
+other holder is either away with no witness left, or got the write in its last half second.
