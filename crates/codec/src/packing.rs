@@ -33,19 +33,32 @@ pub fn pack<'a>(dim: usize, mut vectors: impl Iterator<Item = &'a [f32]>) -> Vec
                 *high = if x > *high { x } else { *high };
             }
         }
-        out.reserve(run.len() * 40 + dim * 64);
+        out.reserve(run.len() * 40 + dim * 128);
         for axis in 0..dim {
-            let grid = Grid::spanning(lows[axis], highs[axis]);
-            grid.write(&mut out);
-            let buckets = grid.buckets();
-            let (scale, first) = (power_of_two(-grid.exponent), grid.first);
-            out.put_all(run[axis..].iter().step_by(dim).map(|&x| {
-                let bucket = (floor(f64::from(x) * scale) - first) as usize % BUCKETS_MAX;
-                let (start, width) = buckets[bucket];
-                (bucket as u64 | u64::from(rank(x).wrapping_sub(start) as u32) << grid.bits, width)
-            }));
+            write_axis(Grid::spanning(lows[axis], highs[axis]), run[axis..].iter().step_by(dim), &mut out);
         }
     }
+}
+
+/// All the buckets come before all the ranks, so that a reader knows every width before it needs it.
+#[inline(always)]
+fn write_axis<'a>(grid: Grid, values: impl ExactSizeIterator<Item = &'a f32>, out: &mut BitWriter) {
+    let (count, mut column) = (values.len(), [0f32; RUN_POINTS]);
+    column.iter_mut().zip(values).for_each(|(slot, &x)| *slot = x);
+    let (scale, first) = (power_of_two(-grid.exponent), grid.first);
+    let mut numbers = [0u8; RUN_POINTS];
+    for (number, &x) in numbers.iter_mut().zip(&column[..count]) {
+        *number = (floor(f64::from(x) * scale) - first) as u8 % BUCKETS_MAX as u8;
+    }
+    grid.write(out);
+    out.put_all(numbers.as_chunks::<8>().0[..count.div_ceil(8)].iter().map(|eight| {
+        (eight.iter().rev().fold(0, |field, &number| field << grid.bits | u64::from(number)), 8 * grid.bits)
+    }));
+    let buckets = grid.buckets();
+    out.put_all(column[..count].iter().zip(&numbers).map(|(&x, &number)| {
+        let (start, width) = buckets[usize::from(number) % BUCKETS_MAX];
+        (u64::from(rank(x).wrapping_sub(start) as u32), width)
+    }));
 }
 
 /// Fills `coords`, whose length says how many vectors were packed. `None` if the bytes run out.
@@ -54,11 +67,17 @@ pub fn unpack(bytes: &[u8], dim: usize, coords: &mut [f32]) -> Option<()> {
     for run in coords.chunks_mut(RUN_POINTS * dim) {
         for axis in 0..dim {
             let grid = Grid::read(&mut input)?;
-            let (buckets, mask) = (grid.buckets(), (1 << grid.bits) - 1);
-            for x in run[axis..].iter_mut().step_by(dim) {
-                let field = input.peek()?;
-                let (start, width) = buckets[(field & mask) as usize % BUCKETS_MAX];
-                *x = float(start.wrapping_add(((field & ((1 << width) - 1)) >> grid.bits) as i32));
+            let mut numbers = [0u8; RUN_POINTS];
+            for eight in &mut numbers.as_chunks_mut::<8>().0[..(run.len() / dim).div_ceil(8)] {
+                let field = input.take(8 * grid.bits)?;
+                *eight = std::array::from_fn(|at| {
+                    (field >> (at as u32 * grid.bits)) as u8 & ((1 << grid.bits) - 1)
+                });
+            }
+            let buckets = grid.buckets().map(|(start, width)| (start, width, ((1u64 << width) - 1) as u32));
+            for (vector, &number) in run.chunks_exact_mut(dim).zip(&numbers) {
+                let (start, width, mask) = buckets[usize::from(number) % BUCKETS_MAX];
+                vector[axis] = float(start.wrapping_add((input.peek()? as u32 & mask) as i32));
                 input.skip(width);
             }
         }
@@ -90,14 +109,14 @@ impl Grid {
         }
     }
 
-    /// For each bucket, the rank of its first float and the width of its whole field.
+    /// For each bucket, the rank of its first float and the bits that tell its floats apart.
     fn buckets(&self) -> [(i32, u32); BUCKETS_MAX] {
         let step = power_of_two(self.exponent);
         let edge = |bucket: usize| rank(((self.first + bucket as i64) as f64 * step) as f32);
         let (mut table, mut start) = ([(0, 0); BUCKETS_MAX], edge(0));
         for (bucket, entry) in table.iter_mut().enumerate().take(1 << self.bits) {
             let end = edge(bucket + 1);
-            *entry = (start, self.bits + bit_length(u64::from(end.abs_diff(start).saturating_sub(1))));
+            *entry = (start, bit_length(u64::from(end.abs_diff(start).saturating_sub(1))));
             start = end;
         }
         table

@@ -1,0 +1,133 @@
+#!/usr/bin/env python3
+"""The main job on separate machines. bench/README.md has the steps; KESTREL_CLUSTER names the cluster.
+
+fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time, summarise and verify a job
+fleet.py doom DIR                       on one host, started with KESTREL_FAILPOINTS=DIR: freeze
+                                        all of it when its first task of round three begins
+fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and each role's CPU and memory
+"""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import kestrel
+
+KESTREL = Path(sys.executable).with_name("kestrel")
+ROLES = {"gcs_server": "Ray head", "raylet": "raylet", "etcd": "etcd", "ray::": "workers", "kestrel": "nodes"}
+
+
+def timed(*arguments: str) -> float:
+    started = time.monotonic()
+    subprocess.run([KESTREL, *arguments], check=True, stdout=subprocess.DEVNULL)
+    return time.monotonic() - started
+
+
+def job(dataset: str, job_id: str, *options: str) -> None:
+    seconds = timed("run", dataset, "--job", job_id, "--quiet", *options)
+    report = kestrel.connect().result(job_id).report
+    stages = defaultdict(list)
+    for span in report["timeline"]:
+        stages[span["task"]["stage"]].append(span)
+    for stage, spans in stages.items():
+        start, end = min(span["start"] for span in spans), max(span["end"] for span in spans)
+        longest = max(span["end"] - span["start"] for span in spans)
+        cpu = sum(span["cpu_seconds"] for span in spans)
+        print(
+            f"{stage:10} {len(spans):5} tasks {start:6.1f} to {end:6.1f} s, longest {longest:5.1f}, {cpu:.0f} CPU s"
+        )
+    for fault in report["faults"][:8]:
+        print(f"{fault['time']:.1f} s: {fault['node']} {fault['what']}")
+    scalars = {name: value for name, value in report.items() if isinstance(value, int | float | str)}
+    print(json.dumps({name: round(v, 3) if isinstance(v, float) else v for name, v in scalars.items()}))
+    print(f"submit to commit: {seconds:.2f} s", flush=True)
+    Path(f"{job_id}.json").write_text(json.dumps(report))
+    print(f"verified in {timed('verify', job_id):.1f} s")
+
+
+def processes() -> list[Path]:
+    return [path for path in Path("/proc").iterdir() if path.name.isdigit()]
+
+
+def read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError:
+        return b""
+
+
+def doom(folder: str) -> None:
+    """A frozen host closes no connection, so the others must find out by its silence, as if it had burnt."""
+    mark = f"KESTREL_FAILPOINTS={folder}\0".encode()
+    parents = {
+        int(path.name): int(stat.rsplit(b")")[-1].split()[1])
+        for path in processes()
+        if (stat := read(path / "stat"))
+    }
+    marked = {pid for pid in parents if mark in read(Path(f"/proc/{pid}/environ"))}
+    # Ray's workers overwrite their environment with their titles.
+    victims = marked | {pid for pid, parent in parents.items() if parent in marked}
+    point = Path(folder, "task.tighten.start")
+    point.touch()
+    while point.exists():
+        time.sleep(0.005)
+    for pid in victims - {os.getpid()}:
+        if Path(f"/proc/{pid}").exists():
+            os.kill(pid, signal.SIGSTOP)
+    print(f"froze {len(victims)} processes")
+
+
+def bytes_sent() -> dict[str, int]:
+    rows = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return {row[0]: int(row[9]) for row in rows}
+
+
+def usage() -> dict[tuple[str, str], tuple[float, int]]:
+    """CPU seconds and resident bytes, by role and pid."""
+    found = {}
+    for path in processes():
+        command, stat = read(path / "cmdline").decode(), read(path / "stat").rsplit(b")")[-1].split()
+        name = Path(command.split("\0")[0]).name
+        role = next((role for word, role in ROLES.items() if name.startswith(word)), None)
+        if stat and (role := role or ("kestrel" in command and ROLES["kestrel"])):
+            found[role, path.name] = (int(stat[11]) + int(stat[12])) / 100, int(stat[21]) * 4096
+    return found
+
+
+def watch(folder: str, seconds: str) -> None:
+    """Stops early on SIGTERM."""
+    end, stop = time.monotonic() + float(seconds), []
+    signal.signal(signal.SIGTERM, lambda *_: stop.append(True))
+    sent, first, disk, peaks = bytes_sent(), usage(), 0, defaultdict(int)
+    while time.monotonic() < end and not stop:
+        disk = max(disk, shutil.disk_usage(folder).used)
+        for (role, _), (_, resident) in usage().items():
+            peaks[role] = max(peaks[role], resident)
+        time.sleep(1)
+    cpu = defaultdict(float)
+    for key, (used, _) in usage().items():
+        cpu[key[0]] += used - first.get(key, (0, 0))[0]
+    sent = {link: total - sent.get(link, 0) for link, total in bytes_sent().items()}
+    roles = {role: {"cpu": round(cpu[role], 1), "largest_mb": peak >> 20} for role, peak in peaks.items()}
+    print(
+        json.dumps(
+            {
+                "sent_mb": {link: size // 10**6 for link, size in sent.items() if size},
+                "disk_mb": disk // 10**6,
+                **roles,
+            }
+        )
+    )
+
+
+if __name__ == "__main__":
+    commands = {"job": job, "doom": doom, "watch": watch}
+    if len(sys.argv) < 3 or sys.argv[1] not in commands:
+        sys.exit(__doc__)
+    commands[sys.argv[1]](*sys.argv[2:])
