@@ -5,6 +5,7 @@ A stored file's name is 1 to 8 segments of ``[A-Za-z0-9._-]``, none starting wit
 """
 
 from builtins import list as _list
+from collections.abc import Callable, Sequence
 from os import PathLike
 from typing import Any, TypeAlias
 
@@ -113,3 +114,31 @@ def failpoint(name: str) -> None:
     """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
 
 def attach_scores(rows: bytes, scores: bytes) -> bytes: ...
+
+class Input:
+    """The rows of some Parquet or .npy files, or of an array. See ``kestrel.inputs``."""
+
+    rows: int
+    dim: int
+    shard_rows: int
+    @staticmethod
+    def open(
+        paths: Sequence[str | PathLike[str]],
+        id_column: str = "id",
+        vector_column: str = "vector",
+        round_float64: bool = False,
+        first_id: int = 0,
+    ) -> Input: ...
+    @staticmethod
+    def from_memory(values: Any, dim: int, is_float64: bool, ids: Any, round_float64: bool) -> Input: ...
+    def validate(self) -> str: ...
+    def ids(self) -> bytearray: ...
+    def shard(self, start: int, stop: int) -> bytes: ...
+
+class Index:
+    def __init__(self, points: Input, threads: int) -> None: ...
+    def nearest(self, queries: Input, k: int, threads: int) -> tuple[bytearray, bytearray]: ...
+
+def run_local(input: Input, options: str, folder: PathLike[str], observe: Callable[[str], object]) -> str: ...
+def usable_cores() -> int: ...
+def kernels() -> _list[str]: ...

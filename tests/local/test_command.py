@@ -33,12 +33,19 @@ def data(tmp_path_factory):
     return folder
 
 
+@pytest.fixture(scope="module")
+def noise(tmp_path_factory):
+    """Takes minutes to search."""
+    path = tmp_path_factory.mktemp("noise") / "noise.npy"
+    np.save(path, np.random.default_rng(0).standard_normal((1_500_000, 32), np.float32))
+    return path
+
+
 @pytest.fixture
-def endless(tmp_path):
-    """A running job that would take many minutes, in its first round. Its OUT is alone in a folder."""
-    np.save(tmp_path / "noise.npy", np.random.default_rng(0).standard_normal((1_500_000, 32), np.float32))
+def endless(noise, tmp_path):
+    """A job in its first round. Its OUT is alone in a folder."""
     out = tmp_path / "results" / "out"
-    command = [*KNN, tmp_path / "noise.npy", out, "--threads", "2"]
+    command = [*KNN, noise, out, "--threads", "2"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         assert any(line.startswith("round 0") for line in process.stderr)
         yield process, out
@@ -78,13 +85,16 @@ def test_results_open_in_the_usual_tools(tmp_path, rows, k):
         assert pa.table(other).sort_by("id").to_pydict() == table.to_pydict()
 
 
-def test_a_terminal_gets_lines_that_are_redrawn(data, tmp_path):
+def test_a_terminal_gets_a_bar_that_is_redrawn_during_one_long_task(noise, tmp_path):
     ours, theirs = pty.openpty()
-    with subprocess.Popen([*KNN, data, tmp_path / "out"], stdout=subprocess.DEVNULL, stderr=theirs):
+    with subprocess.Popen(
+        [*KNN, noise, tmp_path / "out", "--threads", "2", "--regions", "1"], stderr=theirs
+    ) as process:
+        os.close(theirs)
         shown = b""
-        while b"round 4" not in shown:
+        while shown.count(b"] home 0/1\x1b[K\rround 1 home") < 3:
             shown += os.read(ours, 4096)
-    assert b"\r\x1b[K" in shown
+        process.terminate()
 
 
 @pytest.mark.parametrize("stop", [signal.SIGINT, signal.SIGTERM])

@@ -2,6 +2,7 @@
 
 import shutil
 import sys
+import threading
 import time
 
 from kestrel import units
@@ -18,13 +19,18 @@ class Progress:
     def __init__(self, quiet: bool = False):
         self._quiet = quiet
         self._is_terminal = sys.stderr.isatty()
-        self._round = None
-        self._round_started = self._shown = time.monotonic()
+        self._round, self._round_started, self._share, self._detail = None, 0.0, 0.0, ""
+        self._lock, self._ended = threading.RLock(), threading.Event()
+        # One task can take minutes, so the display has a clock of its own.
+        self._clock = threading.Thread(target=self._tick, daemon=True)
 
     def __enter__(self):
+        self._clock.start()
         return self
 
     def __exit__(self, error_type, *_):
+        self._ended.set()
+        self._clock.join()
         if error_type is None:
             self._end_round()
         else:
@@ -32,26 +38,30 @@ class Progress:
 
     def update(self, round_number: int, share: float, detail: str = "") -> None:
         """`share` is how much of the work that `detail` describes is done, from 0 to 1."""
-        now = time.monotonic()
-        if round_number != self._round:
-            self._end_round()
-            self._round = round_number
-            self._round_started = self._shown = now
-        if self._quiet or now - self._shown < (REDRAW_SECONDS if self._is_terminal else LOG_SECONDS):
-            return
-        self._shown = now
+        with self._lock:
+            if round_number != self._round:
+                self._end_round()
+                self._round, self._round_started = round_number, time.monotonic()
+            self._share, self._detail = share, detail
+
+    def _tick(self) -> None:
+        while not self._quiet and not self._ended.wait(REDRAW_SECONDS if self._is_terminal else LOG_SECONDS):
+            with self._lock:
+                if self._round is not None:
+                    self._draw()
+
+    def _draw(self) -> None:
         if self._is_terminal:
-            bar = ("#" * int(share * BAR_WIDTH)).ljust(BAR_WIDTH, "-")
-            line = f"{self._title()} [{bar}] {detail}"[: shutil.get_terminal_size().columns - 1]
+            bar = ("#" * int(self._share * BAR_WIDTH)).ljust(BAR_WIDTH, "-")
+            line = f"{self._title()} [{bar}] {self._detail}"[: shutil.get_terminal_size().columns - 1]
             print(f"\r{line}\x1b[K", end="", file=sys.stderr, flush=True)
         else:
-            self.note(f"{self._title()} {share:4.0%} {detail}")
+            self._say(f"{self._title()} {self._share:4.0%} {self._detail}")
 
     def planned(self, plan: dict) -> None:
         chosen = plan["chosen"]
-        self.note(
-            f"plan: {_count(chosen['regions'], 'region')}, replication about {chosen['replication']:.2f}"
-        )
+        regions, seconds = _count(chosen["regions"], "region"), max(1, chosen["seconds"])
+        self.note(f"plan: {regions}, replication about {chosen['replication']:.2f}, roughly {seconds:,.0f} s")
         if plan["warning"]:
             self.warn(plan["warning"])
 
@@ -64,8 +74,9 @@ class Progress:
         self._say(f"kestrel: warning: {text}")
 
     def _say(self, text: str) -> None:
-        self._clear()
-        print(text, file=sys.stderr, flush=True)
+        with self._lock:
+            self._clear()
+            print(text, file=sys.stderr, flush=True)
 
     def _clear(self) -> None:
         if self._is_terminal:
