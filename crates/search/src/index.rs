@@ -3,12 +3,12 @@
 use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED, copies};
-use crate::layout::{CELL_MAX, Matrix, arrange};
+use crate::layout::{Matrix, arrange};
 use crate::query::{Batch, Search, batch_rows};
 use crate::simd::{Simd, with_simd};
 use crate::{Kernel, Lists, Points};
 
-/// Polled during a search, every few milliseconds; once it returns true the search gives up.
+/// Polled before each batch of queries goes to another cell; once it returns true the search gives up.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// The points of one region, fewer than 2³¹, arranged for exact search.
@@ -74,7 +74,6 @@ impl Index {
         let batches_of = |(home, cell): (usize, &Cell)| {
             let mut queries =
                 if cell.positions.clone().any(is_wanted) { cell.entries(points) } else { Vec::new() };
-            assert!(queries.len() <= CELL_MAX);
             queries.retain(|&entry| copies(points, entry).any(is_wanted));
             let batch = |entries: &[u32]| Batch::Own { home, entries: entries.to_vec(), wanted };
             queries.chunks(batch_rows(k, points.dim)).map(batch).collect::<Vec<_>>()

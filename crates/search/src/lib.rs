@@ -10,7 +10,7 @@
 //! assert_eq!(squared, [1.0, 9.0]);
 //! ```
 //!
-//! From the bottom up: `simd` is the instruction sets; `layout` puts vectors in order and gives each
+//! From the bottom up: [`simd`] is the instruction sets; `layout` puts vectors in order and gives each
 //! cell a frame, with the proof of its margin; `cell` holds them as the kernels read them; `query`
 //! searches; and [`Index`] ties these together.
 

@@ -137,6 +137,31 @@ fn the_largest_dimension_and_k_are_exact() {
     }
 }
 
+/// A limit that the nearest point only just meets leaves every bound no room for error.
+#[test]
+fn a_neighbour_exactly_on_the_limit_is_found() {
+    let mut random = Random(4);
+    for (dim, rows) in [(1, 1), (1, 40), (2, 300), (6, 70), (8, 3000), (24, 3000)] {
+        for _ in 0..10 {
+            let indexes = indexes(&Shape::Noise.points(&mut random, rows, dim));
+            let spread = [1.0, 1.5, 5.0][random.below(3)];
+            let queries: Vec<f32> =
+                Shape::Noise.points(&mut random, 2000, dim).coords.iter().map(|x| x * spread).collect();
+            let nearest = |query| brute_force(indexes[0].1.points(), query, None, f64::INFINITY, 1);
+            let expected: Vec<Row> = queries.par_chunks(dim).map(nearest).collect();
+            let limits: Vec<f64> = expected.iter().map(|row| row[0].0).collect();
+            for (kernel, index) in &indexes {
+                assert_rows(
+                    index,
+                    &index.neighbours_of(&queries, &limits, 1, &|| false).unwrap(),
+                    &expected,
+                    &(dim, kernel),
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn repeats_are_adjacent_and_in_order_of_id() {
     let original = Shape::Lattice.points(&mut Random(1), 60_000, 7);

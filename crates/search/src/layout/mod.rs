@@ -1,6 +1,7 @@
 //! Putting vectors in order.
 //!
-//! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *cells* ([`partition`]).
+//! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *cells* ([`partition`],
+//! [`knots`]).
 //! Each cell gets a [`Frame`] on its own principal axes, and in that frame a k-d tree sorts it into
 //! *groups* of 16 *leaves* of 4 *tiles* of 16 vectors ([`kd`]).
 //!
@@ -24,8 +25,8 @@ use repeats::Repeats;
 pub(crate) const LEAF_TILES: usize = 4;
 pub(crate) const LEAF: usize = LEAF_TILES * LANES;
 pub(crate) const GROUP: usize = LANES * LEAF;
-/// The most distinct vectors in a cell.
-pub(crate) const CELL_MAX: usize = 65536;
+/// The most distinct vectors in a cell; [`kd`] numbers them in 16 bits.
+const CELL_MAX: usize = 65536;
 
 /// Row-major vectors.
 #[derive(Clone, Copy)]

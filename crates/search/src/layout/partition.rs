@@ -11,6 +11,12 @@ use crate::simd::{
 };
 use crate::squared_distance;
 
+/// Below this many vectors, cutting along gaps costs more than it saves.
+const WHOLE_MAX: usize = 16_384;
+/// The mean size of the cells cut from one cloud, which leaves room for them to be uneven.
+const CELL_TARGET: usize = 40_000;
+/// How close to the plane between two centres counts as on their border.
+const BORDER_DEPTH: f32 = 0.3;
 const CENTRES_MAX: usize = 16;
 const ITERATIONS: usize = 3;
 /// Data of very many scales sheds only its largest at each level; below this depth, cut in halves.
@@ -18,14 +24,14 @@ const DEPTH_MAX: usize = 48;
 
 /// Cuts rows into at least two parts, none empty, unless they are best left as one cell.
 pub(super) fn cut<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], depth: usize) -> Option<Vec<Vec<u32>>> {
-    if rows.len() > 16384 && depth < DEPTH_MAX {
+    if rows.len() > WHOLE_MAX && depth < DEPTH_MAX {
         let sample = vectorised!(simd, Sample::of(simd, matrix, rows));
         let centres = vectorised!(simd, sample.centres(simd, CENTRES_MAX));
         let parts = match vectorised!(simd, sample.clouds(simd, &centres)) {
             Some(clouds) => divide(simd, matrix, rows, &sample.frame, &centres, clouds),
-            None if rows.len() <= 65536 => return None,
+            None if rows.len() <= CELL_MAX => return None,
             None => {
-                let count = rows.len().div_ceil(40000).min(CENTRES_MAX);
+                let count = rows.len().div_ceil(CELL_TARGET).min(CENTRES_MAX);
                 let centres = vectorised!(simd, sample.centres(simd, count));
                 divide(simd, matrix, rows, &sample.frame, &centres, std::array::from_fn(|centre| centre))
             }
@@ -139,7 +145,7 @@ impl Sample {
                 // Over `apart`, this is 0 on the plane and 1 level with the vector's own centre.
                 let depth = 2.0 * (f32::from_bits(second) - f32::from_bits(first));
                 let (own, other) = (label(first), label(second));
-                borders[own] |= u16::from(depth < 0.3 * apart[own][other]) << other;
+                borders[own] |= u16::from(depth < BORDER_DEPTH * apart[own][other]) << other;
                 sizes[own] += 1;
             }
         }
@@ -154,7 +160,7 @@ impl Sample {
             sizes.iter().zip(clouds).filter(|entry| entry.1 == cloud).map(|entry| entry.0).sum()
         };
         let largest: usize = (0..CENTRES_MAX).map(size).max()?;
-        (largest as f32 <= 0.9 * sizes.iter().sum::<usize>() as f32).then_some(clouds)
+        (10 * largest <= 9 * sizes.iter().sum::<usize>()).then_some(clouds)
     }
 }
 

@@ -6,8 +6,9 @@
 //!
 //! 1. [`probes`] puts the queries that may reach a cell into the cell's frame, as 16-bit integers.
 //! 2. [`scan`] narrows them down by the boxes of the cell's groups and leaves, and runs each leaf
-//!    against all the queries that remain for it, so a leaf is fetched once for the whole batch.
-//! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach.
+//!    through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
+//! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
+//!    index's own points starts from a [`seed`].
 //! 4. [`settle`] ranks the few that are still within it at the end, by the contract's arithmetic.
 //!
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
@@ -79,25 +80,29 @@ struct Worker<'a> {
 impl<'a> Search<'a> {
     /// Fills the rows of every batch. `None` if cancelled.
     pub fn run<S: Simd>(self, simd: S, batches: &[Batch<'a>], lists: &mut Lists) -> Option<()> {
-        let (k, stripes) = (lists.k, lists.stripes());
-        let worker = || Worker {
-            search: self,
-            queries: Queries::default(),
-            probes: Probes::new(self.points.dim),
-            scanner: Scanner::default(),
-            shortlists: Shortlists::new(self.points, self.ids),
-        };
-        // Threads start far apart, so they seldom wait for each other to build a cell's tiles. Short
-        // runs keep any from being left alone with a stretch of costly batches.
-        let run = (batches.len() / (32 * rayon::current_num_threads())).max(1);
-        batches
-            .par_iter()
-            .with_max_len(run)
-            .try_for_each_init(worker, |worker, batch| worker.answer(simd, batch, k, &stripes))
+        let (k, stripes, idle) = (lists.k, lists.stripes(), Mutex::new(Vec::new()));
+        // Rayon starts threads far apart, so they seldom wait for each other to build a cell's tiles.
+        batches.par_iter().with_max_len(1).try_for_each(|batch| {
+            let reused = idle.lock().expect("only pushed to and popped").pop();
+            let mut worker = reused.unwrap_or_else(|| Worker::new(self));
+            worker.answer(simd, batch, k, &stripes)?;
+            idle.lock().expect("only pushed to and popped").push(worker);
+            Some(())
+        })
     }
 }
 
 impl<'a> Worker<'a> {
+    fn new(search: Search<'a>) -> Self {
+        Self {
+            search,
+            queries: Queries::default(),
+            probes: Probes::new(search.points.dim),
+            scanner: Scanner::default(),
+            shortlists: Shortlists::new(search.points, search.ids),
+        }
+    }
+
     fn answer<S: Simd>(
         &mut self,
         simd: S,
@@ -111,7 +116,7 @@ impl<'a> Worker<'a> {
                 let rows: Vec<u32> = entries.iter().map(|entry| entry & !REPEATED).collect();
                 vectorised!(simd, self.queries.load(simd, points, &rows));
                 // A point finds itself too.
-                self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY);
+                vectorised!(simd, self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY));
                 vectorised!(simd, seed::from_home(simd, self, &self.search.cells[home], entries));
                 self.visit_cells(simd, Some(home))?;
                 let mut writer = RowWriter::new(k, stripes);
@@ -128,7 +133,8 @@ impl<'a> Worker<'a> {
             }
             Batch::Foreign { queries, rows, limits_squared } => {
                 vectorised!(simd, self.queries.load(simd, queries, rows));
-                self.shortlists.reset(k, &self.queries.vectors, |query| limits_squared[rows[query] as usize]);
+                let limit = |query: usize| limits_squared[rows[query] as usize];
+                vectorised!(simd, self.shortlists.reset(k, &self.queries.vectors, limit));
                 self.visit_cells(simd, None)?;
                 let mut writer = RowWriter::new(k, stripes);
                 vectorised!(simd, {

@@ -12,6 +12,11 @@ use crate::cell::{BoxRow, Level, Tiles};
 use crate::layout::{Frame, GROUP, LEAF_TILES};
 use crate::simd::{Ints, LANES, Lanes, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
 
+/// Box tests skip trailing words whose mean squared norm is under this share of a squared reach.
+const BOX_TAIL: f32 = 0.12;
+/// With fewer finds than this, a query keeps its limit until the cell is done.
+const FINDS_WORTH_ABSORBING: usize = 5;
+
 /// Queries that passed one test, followed by room for a vector's worth of anything.
 #[derive(Default)]
 struct List {
@@ -49,7 +54,7 @@ impl Scanner {
             simd,
             probes.ruler.steps(simd, simd.splat(shortlists.typical_reach(&probes.near))).0[0]
         );
-        self.box_width = tiles.width_leaving(0.12 * reach * reach);
+        self.box_width = tiles.width_leaving(BOX_TAIL * reach * reach);
         vectorised!(simd, probes.finish(simd, Sieve::choose::<S>(frame, tiles, reach)));
 
         self.lists[0].queries[..count].copy_from_slice(&probes.near);
@@ -128,7 +133,7 @@ impl Scanner {
             }
         }
         if any_hits {
-            vectorised!(simd, tighten(simd, probes, shortlists, 5));
+            vectorised!(simd, tighten(simd, probes, shortlists, FINDS_WORTH_ABSORBING));
         }
     }
 }

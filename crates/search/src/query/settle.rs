@@ -15,7 +15,7 @@ pub(super) struct Ranking<'a> {
     len: usize,
     positions: Vec<u32>,
     squared: Vec<f64>,
-    /// Scratch: (squared distance, entry) for distinct vectors, and for a run of tied points.
+    /// Scratch: (squared distance, entry) for distinct vectors, and the positions in a run of ties.
     vectors: Vec<(f64, u32)>,
     tied: Vec<u32>,
     /// Scratch: the ranking without one point.

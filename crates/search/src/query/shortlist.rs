@@ -3,7 +3,8 @@
 //! A found vector is known only by a lower and an upper bound on its distance. The reach is the
 //! `keep`-th smallest upper bound, as `keep` different points lie within it. A vector whose lower bound
 //! is *above* the reach therefore comes after `keep` others, whatever the ids; all others stay.
-//! A pile of repeats counts once here, which can only leave the reach too long.
+//! A pile of repeats counts once here, which can only leave the reach too long. So can distances beyond
+//! the range of an f32, where the search is still exact but falls back on brute force.
 //!
 //! Finding is cheap and ranking is not, so finds are only appended, in the steps of the cell in hand,
 //! and later *absorbed* 16 at a time. All must be absorbed before the next cell.
@@ -87,7 +88,7 @@ impl<'a> Shortlists<'a> {
             .extend(vectors.iter().enumerate().map(|(query, &vector)| (vector, limit_squared(query))));
         self.reaches = vec![Floats::default(); tiles];
         for (reach, query) in bytemuck::cast_slice_mut(&mut self.reaches).iter_mut().zip(&self.queries) {
-            *reach = bounds(query.1)[1];
+            *reach = bounds(query.1.max(0.0))[1];
         }
         self.uppers.clear();
         self.uppers.resize(count * self.depth, Lanes([f32::INFINITY; LANES]));

@@ -102,7 +102,7 @@ pub trait Simd: Copy + Send + Sync {
     const MULTIPLIES_BYTES: bool = false;
 
     /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
-    #[inline(always)]
+    #[inline(never)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
         work()
     }
