@@ -28,8 +28,10 @@ def assert_reads(points: Input, ids=IDS):
     assert (points.rows, points.dim) == (ROWS, DIM)
     for start, stop in [(0, ROWS), (1, 2), (777, 2011), (ROWS - 1, ROWS)]:
         shard = pq.read_table(pa.BufferReader(bytes(points.shard(start, stop))))
-        assert shard["id"].to_pylist() == ids[start:stop].tolist()
-        assert shard["vector"].to_pylist() == VECTORS[start:stop].tolist()
+        stored = zip(shard["id"].to_pylist(), shard["vector"].to_pylist(), strict=True)
+        assert sorted(stored) == sorted(
+            zip(ids[start:stop].tolist(), VECTORS[start:stop].tolist(), strict=True)
+        )
 
 
 @pytest.mark.parametrize("vector_type", [LISTS, pa.large_list(pa.float32()), pa.list_(pa.float64(), DIM)])

@@ -189,6 +189,25 @@ fn a_shard_is_read_from_the_copy_that_has_its_checksum() {
 }
 
 #[test]
+fn a_glimpse_is_the_same_from_the_ends_of_a_local_copy_as_from_a_whole_remote_one() {
+    let (nodes, path) = (Nodes::start(), Name::new("batch/shard").unwrap());
+    let points = Points { dim: 1, ids: (0..3_000_000).collect(), coords: vec![0.5; 3_000_000] };
+    let parquet = kestrel_tables::encode_shard(&points);
+    let worker = nodes.worker(|_, _, files| {
+        let glimpse = files.glimpse()?;
+        assert!(glimpse.coords.iter().all(|&value| value == 0.5));
+        Ok(Facts { rows: glimpse.ids.iter().sum(), ..Facts::default() })
+    });
+    for holder in [0, 1] {
+        let stat = nodes.folders[holder as usize].write_blob(&path, &parquet, Durability::Scratch).unwrap();
+        let (path, checksum) = (path.to_string(), stat.checksum.into());
+        let shard = Some(Shard { path, checksum, rows: 3_000_000, holders: vec![holder] });
+        let receipt = worker.run(&Assignment { shard, ..nodes.assignment(Stage::Sample, &[]) });
+        assert_eq!(rows(&receipt), (0..93_750).sum::<u64>());
+    }
+}
+
+#[test]
 fn durable_outputs_go_to_the_first_mirror_that_answers_and_the_rest_stay_here() {
     let nodes = Nodes::start();
     let assignment = Assignment { mirrors: vec![DEAD, SILENT, 0, 2], ..nodes.assignment(Stage::Home, &[]) };

@@ -13,6 +13,10 @@ pub const FETCH_SECONDS: f64 = 200e-6;
 pub const TASK_SECONDS: f64 = 5e-3;
 /// An id and two floats, for each point in another region's lists.
 pub const SCORING_BYTES: f64 = 16.0;
+/// A lent point, as a share of a packed one: most have been sketched already.
+pub const LOAN_SHARE: f64 = 0.78;
+/// One rough distance, and asking for its point.
+pub const DISTANCE_BYTES: f64 = 0.45;
 /// Each id, in the check for repeated ids.
 pub const ID_BYTES: f64 = 8.0;
 
@@ -21,7 +25,7 @@ pub fn point_bytes(spec: &JobSpec) -> f64 {
 }
 
 pub fn sketch_bytes(spec: &JobSpec) -> f64 {
-    1.0 + 0.7 * spec.dim as f64
+    1.5 + 0.7 * spec.dim as f64
 }
 
 pub fn row_bytes(spec: &JobSpec) -> f64 {
@@ -32,8 +36,8 @@ pub fn row_bytes(spec: &JobSpec) -> f64 {
 pub fn task_bytes(spec: &JobSpec, points: f64, visits: f64, borrowed: f64) -> f64 {
     let lists = 16.0 * spec.list_length() as f64;
     let home = points * (3.0 * point_bytes(spec) + lists);
-    let absorb = points.min(visits) * (point_bytes(spec) + lists) + borrowed * 3.0 * point_bytes(spec);
-    home.max(absorb) + visits * (24.0 + sketch_bytes(spec))
+    let finish = points.min(visits) * (point_bytes(spec) + lists) + borrowed * 3.0 * point_bytes(spec);
+    home.max(finish) + visits * (24.0 + sketch_bytes(spec))
 }
 
 /// Reading, assigning and packing one point.

@@ -25,6 +25,7 @@ mod knot;
 mod lanes;
 mod plan;
 mod planner;
+mod play;
 mod polish;
 mod scan;
 mod stats;

@@ -222,11 +222,12 @@ fn is_timely(spec: &JobSpec, forecast: &Forecast) -> bool {
 fn warning(spec: &JobSpec, chosen: &Forecast, limit: f64) -> Option<String> {
     let gib = |bytes: f64| bytes / f64::from(1 << 30);
     let mut problems = Vec::new();
-    if chosen.replication > limit {
+    // A tiny job is mostly headers, and nobody minds them.
+    if chosen.replication > limit && chosen.replication * spec.input_bytes() as f64 > 1e6 {
         let fitting = if spec.deadline_seconds.is_some() { "memory and the deadline" } else { "memory" };
         problems.push(format!(
-            "no plan that fits {fitting} stays under a replication of {limit}; {} regions should give {:.2}",
-            chosen.regions, chosen.replication
+            "no plan that fits {fitting} stays under a replication of {limit}; the least is about {:.2}",
+            chosen.replication
         ));
     }
     if !fits_memory(spec, chosen) {

@@ -6,7 +6,7 @@
 
 use kestrel_search::Points;
 use kestrel_task::columns::{F32, F64, U32, joined, list, malformed, spread};
-use kestrel_task::{Files, JobSpec, Kind, Result};
+use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Kind, Result};
 
 use crate::frame::Frame;
 use crate::planner::regions_max;
@@ -32,7 +32,7 @@ fn sample_size(spec: &JobSpec) -> f64 {
 
 /// One point in this many joins the reserve. `None` if the sample is about as good.
 pub fn reserve_stride(spec: &JobSpec) -> Option<f64> {
-    let stride = 32.0 * (spec.dim as f64 / 32.0).max(1.0);
+    let stride = GLIMPSE_STRIDE as f64 * (spec.dim as f64 / 32.0).max(1.0);
     (regions_max(spec) > 1 && spec.points as f64 / sample_size(spec) > 2.0 * stride).then_some(stride)
 }
 
@@ -50,15 +50,16 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
     if shard % skip != skip / 2 {
         return Ok(());
     }
-    let points = files.shard()?;
     let stride = (spec.points as f64 / sample_size(spec) / f64::from(skip)).max(1.0);
-    let sampled = draw(points.len(), stride, 2 * u64::from(shard));
+    let thinning = if stride >= GLIMPSE_STRIDE as f64 { GLIMPSE_STRIDE as f64 } else { 1.0 };
+    let points = if thinning > 1.0 { files.glimpse()? } else { files.shard()? };
+    let sampled = draw(points.len(), stride / thinning, 2 * u64::from(shard));
     let write = |kind, rows: &[u32]| {
         files.write(kind, spread(0, [("vectors", list::<F32>(points.select(rows).coords))]))
     };
     write(Kind::Sample, &sampled)?;
     if let Some(stride) = reserve_stride(spec) {
-        let mut reserve = draw(points.len(), stride, 2 * u64::from(shard) + 1);
+        let mut reserve = draw(points.len(), stride / thinning, 2 * u64::from(shard) + 1);
         reserve.retain(|row| sampled.binary_search(row).is_err());
         write(Kind::Reserve, &reserve)?;
     }

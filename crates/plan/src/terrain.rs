@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use kestrel_search::{Points, squared_distance};
-use kestrel_task::JobSpec;
+use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
 use libm::{exp, log};
 
 use crate::diagram::voronoi_biases;
@@ -110,8 +110,8 @@ fn profile(spec: &JobSpec, survey: &Survey, probe: usize, hits: &[f64]) -> Profi
     let (Some(stride), Some(handover)) = (reserve_stride(spec), survey.handover(spec)) else {
         return sampled.map(|distance| (distance, mass)).collect();
     };
-    // Inside the handover the sample and the reserve are one larger sample.
-    let inner = 1.0 / (1.0 / stride + 1.0 / mass);
+    // Inside the handover the sample and the reserve are one larger sample. Both come from the glimpse.
+    let inner = 1.0 / (1.0 / stride + (1.0 - GLIMPSE_STRIDE as f64 / stride) / mass);
     let sampled =
         sampled.enumerate().map(|(at, distance)| (distance, if at <= handover { inner } else { mass }));
     let mut profile: Profile = hits.iter().map(|&distance| (distance, inner)).chain(sampled).collect();

@@ -98,13 +98,16 @@ impl Input {
         Ok(PyByteArray::new(py, &ids))
     }
 
-    /// The rows from `start` up to `stop`, in the form in which a cluster stores them.
+    /// The rows from `start` up to `stop`, in the form and order in which a cluster stores them.
     fn shard(&self, py: Python<'_>, start: u64, stop: u64) -> PyResult<Blob> {
         if start >= stop || stop > self.0.rows() {
             return Err(PyIndexError::new_err(format!("rows {start} to {stop} of {}", self.0.rows())));
         }
-        let shard =
-            py.detach(|| self.0.read(start..stop).map(|points| kestrel_tables::encode_shard(&points)));
+        let encode = |mut points| {
+            kestrel_task::lead_with_glimpse(&mut points);
+            kestrel_tables::encode_shard(&points)
+        };
+        let shard = py.detach(|| self.0.read(start..stop).map(encode));
         Ok(Blob(shard.map_err(Failure::from)?.into()))
     }
 }

@@ -90,6 +90,28 @@ impl StoredFile {
         Ok(blob)
     }
 
+    pub fn blob_ends(&self, head_bytes: usize, tail_bytes: usize) -> Result<Vec<u8>> {
+        self.expect_blob()?;
+        let length = self.stat.bytes.min(self.file.metadata()?.len()) as usize;
+        let (mut blob, mut frames) = (vec![0; length], self.index.select(None));
+        let (mut start, mut end) = (0, length);
+        while start < head_bytes
+            && let Some(position) = frames.next()
+        {
+            let chunk = self.frame(position)?.chunk()?;
+            blob[start..][..chunk.len()].copy_from_slice(&chunk);
+            start += chunk.len();
+        }
+        while length - end < tail_bytes
+            && let Some(position) = frames.next_back()
+        {
+            let chunk = self.frame(position)?.chunk()?;
+            end -= chunk.len();
+            blob[end..][..chunk.len()].copy_from_slice(&chunk);
+        }
+        Ok(blob)
+    }
+
     pub fn expect_blob(&self) -> Result<()> {
         if self.index.is_blob() {
             Ok(())

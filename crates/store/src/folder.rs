@@ -98,6 +98,17 @@ impl Folder {
         self.open_file(name, checksum)?.blob()
     }
 
+    /// A blob of which only the two ends are read, at least so many bytes of each. Between them are zeros.
+    pub fn read_blob_ends(
+        &self,
+        name: &Name,
+        checksum: Option<Checksum>,
+        head: usize,
+        tail: usize,
+    ) -> Result<Vec<u8>> {
+        self.open_file(name, checksum)?.blob_ends(head, tail)
+    }
+
     pub fn read_sections(&self, name: &Name, key: u32) -> Result<Sections> {
         self.open_file(name, None)?.sections(key)
     }

@@ -9,6 +9,6 @@ mod read;
 mod write;
 
 pub use error::{Problem, TableError};
-pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard};
-pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard};
+pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard, decode_shard_head};
+pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
 pub use write::{StoredNeighbours, StoredRows, attach_scores, write_scores};

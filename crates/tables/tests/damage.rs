@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_search::Points;
-use kestrel_tables::{Input, InputOptions, decode_shard, encode_shard};
+use kestrel_tables::{Input, InputOptions, decode_shard, decode_shard_head, encode_shard, shard_head_bytes};
 use parquet::basic::{Compression, Encoding};
 use parquet::data_type::{FloatType, Int64Type};
 use parquet::file::properties::{WriterProperties, WriterVersion};
@@ -94,6 +94,16 @@ proptest! {
     fn a_shard_reads_back(values in 1024..2_500_000usize, dim in 1..=1024usize) {
         let points = points(values / dim, dim);
         prop_assert!(decode_shard(encode_shard(&points).into()).unwrap() == points);
+    }
+
+    #[test]
+    fn a_shard_s_head_needs_nothing_of_its_middle(values in 1024..3_500_000usize, dim in 1..=1024usize) {
+        let points = points(values / dim, dim);
+        let (rows, mut bytes) = (points.len().div_ceil(32), encode_shard(&points));
+        let footer = bytes.len().saturating_sub(16 << 10);
+        bytes[shard_head_bytes(dim, rows).min(footer)..footer].fill(0);
+        let head = points.select(&Vec::from_iter(0..rows as u32));
+        prop_assert!(decode_shard_head(bytes.into(), rows as u64).unwrap() == head);
     }
 }
 

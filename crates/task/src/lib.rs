@@ -7,12 +7,14 @@
 pub mod columns;
 mod error;
 mod files;
+mod glimpse;
 mod graph;
 mod scoring;
 mod spec;
 
 pub use error::{Result, TaskError};
 pub use files::{BATCH_BYTES_MAX, Files, Section};
+pub use glimpse::{GLIMPSE_STRIDE, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use scoring::{PileFinding, Scoring};
 pub use spec::{Facts, Forecast, JobSpec, PlanSummary};

@@ -7,13 +7,15 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 use kestrel_search::Points;
 use kestrel_store::{Checksum, ErrorKind, Name, Sections, StoreError};
-use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError};
+use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, glimpse_rows};
 
 use super::{Attempt, malformed_assignment};
 use crate::protocol::{NodeId, Read, Source};
 
 /// A few for each of a few jobs.
 const PLANS_KEPT: usize = 8;
+/// A shard's footer takes about 200 bytes for each 4 MiB of points.
+const FOOTER_BYTES_MAX: usize = 256 << 10;
 
 /// What an attempt has moved, and what it has learnt of other nodes.
 #[derive(Default)]
@@ -57,14 +59,19 @@ impl Attempt<'_> {
         self.reads.lock().unwrap()
     }
 
-    pub(super) fn read_shard(&self) -> Result<Points> {
+    /// Ingest puts the glimpse first, so from this node's own disk that needs only the two ends of the file.
+    pub(super) fn read_shard(&self, glimpse: bool) -> Result<Points> {
         let shard = self.assignment.shard.as_ref();
         let shard = shard.ok_or_else(|| TaskError::Malformed("assignment: it has no shard".into()))?;
         let file = FileId { kind: Kind::Shard, index: self.assignment.task.index };
         let name = Name::new(&shard.path).map_err(malformed_assignment)?;
         let checksum = Some(shard.checksum.parse().map_err(malformed_assignment)?);
-        let points = kestrel_tables::decode_shard(self.read_blob(file, &name, checksum, &shard.holders)?)?;
-        if (points.len() as u64, points.dim) != (shard.rows, self.assignment.spec.dim) {
+        let dim = self.assignment.spec.dim;
+        let rows = if glimpse { glimpse_rows(shard.rows as usize) } else { shard.rows as usize };
+        let head = glimpse.then(|| kestrel_tables::shard_head_bytes(dim, rows));
+        let bytes = self.read_blob(file, &name, checksum, &shard.holders, head)?;
+        let points = kestrel_tables::decode_shard_head(bytes, if glimpse { rows as u64 } else { u64::MAX })?;
+        if (points.len(), points.dim) != (rows, dim) {
             return Err(TaskError::Malformed(format!("{name}: its rows are not those that were recorded")));
         }
         Ok(points)
@@ -74,7 +81,7 @@ impl Attempt<'_> {
         let source = self.assignment.inputs.get(&kind).and_then(|sources| sources.first());
         let Some(Source(index, holders)) = source else { return Ok(None) };
         let file = FileId { kind, index: *index };
-        self.read_blob(file, &self.name(file)?, None, holders).map(Some)
+        self.read_blob(file, &self.name(file)?, None, holders, None).map(Some)
     }
 
     fn read_blob(
@@ -83,11 +90,15 @@ impl Attempt<'_> {
         name: &Name,
         checksum: Option<Checksum>,
         holders: &[NodeId],
+        head_bytes: Option<usize>,
     ) -> Result<Bytes> {
         let mut failures = Vec::new();
         for holder in self.nearest_first(holders) {
             let blob = if holder == self.assignment.node {
-                self.worker.folder.read_blob(name, checksum)
+                match head_bytes {
+                    Some(head) => self.worker.folder.read_blob_ends(name, checksum, head, FOOTER_BYTES_MAX),
+                    None => self.worker.folder.read_blob(name, checksum),
+                }
             } else {
                 let peer = self.peer(holder)?;
                 self.turn.give();

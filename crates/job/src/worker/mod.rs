@@ -182,7 +182,11 @@ impl Attempt<'_> {
 
 impl Files for Attempt<'_> {
     fn shard(&self) -> Result<Points> {
-        self.read_shard()
+        self.read_shard(false)
+    }
+
+    fn glimpse(&self) -> Result<Points> {
+        self.read_shard(true)
     }
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {

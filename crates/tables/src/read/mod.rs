@@ -38,6 +38,11 @@ impl Default for InputOptions {
 
 /// The inverse of [`crate::encode_shard`].
 pub fn decode_shard(bytes: Bytes) -> Result<Points, TableError> {
+    decode_shard_head(bytes, u64::MAX)
+}
+
+/// A shard's first `rows` rows, or all if it has fewer.
+pub fn decode_shard_head(bytes: Bytes, rows: u64) -> Result<Points, TableError> {
     distrusting(|| {
         // A shard is not compressed, so its size bounds what a damaged footer can make us allocate.
         let values_max = bytes.len() as u64 / 4;
@@ -47,8 +52,9 @@ pub fn decode_shard(bytes: Bytes) -> Result<Points, TableError> {
         if table.rows() * dim as u64 > values_max {
             return Err(crate::Problem::damaged("it claims more rows than it has room for"));
         }
-        let mut points = Points::with_capacity(dim, table.rows() as usize);
-        table.read(0..table.rows(), false, &mut points)?;
+        let rows = rows.min(table.rows());
+        let mut points = Points::with_capacity(dim, rows as usize);
+        table.read(0..rows, false, &mut points)?;
         Ok(points)
     })
     .map_err(|problem| problem.in_file("a shard"))

@@ -10,5 +10,5 @@ mod stored;
 
 pub use results::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
 pub use scores::{attach_scores, write_scores};
-pub use shard::encode_shard;
+pub use shard::{encode_shard, shard_head_bytes};
 pub use stored::{StoredNeighbours, StoredRows};

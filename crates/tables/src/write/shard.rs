@@ -37,3 +37,9 @@ pub fn encode_shard(points: &Points) -> Vec<u8> {
     write().expect("writing to memory cannot fail");
     bytes
 }
+
+/// Decoding a shard's first `rows` rows touches only its footer and this many bytes at its start.
+pub fn shard_head_bytes(dim: usize, rows: usize) -> usize {
+    let group_rows = PAGE_BYTES / (4 * dim) * GROUP_PAGES;
+    rows.next_multiple_of(group_rows) * (10 + 4 * dim + dim / 4) + (64 << 10)
+}

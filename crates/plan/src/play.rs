@@ -1,0 +1,104 @@
+//! Plays the rounds for the probes. Visits are real: the plan's own bounds, at the estimated radius.
+//! Neighbours are made up, since no sample holds a point's true ones.
+
+use kestrel_search::{Points, squared_distance};
+use kestrel_task::JobSpec;
+use libm::pow;
+use rayon::prelude::*;
+
+use crate::costs;
+use crate::plan::Plan;
+use crate::terrain::Terrain;
+use crate::visits::Walk;
+
+/// A point borrows whatever lies within this many of its final radii.
+const LOAN_RADII: f64 = 1.045;
+/// Made-up neighbours reach out to this many times k.
+const RANKS_MADE: f64 = 2.4;
+const PROBES_MAX: usize = 2048;
+
+/// One probe's traffic with other regions.
+#[derive(Default)]
+pub struct Traffic {
+    pub home: u32,
+    pub visits: f64,
+    /// Their points that lie within its radius at home.
+    pub distances: f64,
+    /// Those that hold one of its neighbours. As many, on average, borrow it.
+    pub loans: f64,
+    pub seconds: f64,
+}
+
+pub fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
+    let probes = Vec::from_iter(0..terrain.probes.len().min(PROBES_MAX) as u32);
+    let homes =
+        plan.assign(&terrain.survey.sample.select(&probes)).into_iter().map(|cell| plan.region_of(cell));
+    let probes: Vec<(usize, u32)> = homes.enumerate().collect();
+    let chunks = probes.par_chunks(256).flat_map_iter(|probes| {
+        let mut walk = Walk::new(plan, spec.dim);
+        probes.iter().map(move |&(at, home)| play_one(spec, terrain, plan, &mut walk, at, home))
+    });
+    chunks.collect()
+}
+
+fn play_one(
+    spec: &JobSpec,
+    terrain: &Terrain,
+    plan: &Plan,
+    walk: &mut Walk,
+    at: usize,
+    home: u32,
+) -> Traffic {
+    let (probe, vector, group) =
+        (&terrain.probes[at], terrain.survey.sample.vector(at), plan.tile_group(home));
+    if probe.radius == 0.0 || walk.reach(vector, probe.radius, &group).is_empty() {
+        return Traffic { home, ..Traffic::default() };
+    }
+    let (around, ranks) = surround(spec, terrain, at);
+    let regions = plan.assign(&around).into_iter().map(|cell| plan.region_of(cell));
+    let abroad: Vec<(u32, f64)> = regions.zip(ranks).filter(|(region, _)| !group.contains(region)).collect();
+
+    // At home the probe finds only the share of its neighbours that lie there, so its radius is larger.
+    let thinning = (around.len() + 1) as f64 / (around.len() - abroad.len() + 1) as f64;
+    let visits = walk.reach(vector, probe.radius * pow(thinning, 1.0 / probe.dimension), &group).len() as f64;
+    let k = spec.list_length() as f64;
+    let lent = k * pow(LOAN_RADII, probe.dimension);
+    let mut lenders: Vec<u32> = abroad.iter().filter(|near| near.1 <= lent).map(|near| near.0).collect();
+    lenders.sort_unstable();
+    lenders.dedup();
+    Traffic {
+        home,
+        visits: probe.moved * visits,
+        distances: probe.moved * (thinning - 1.0) * lent,
+        loans: probe.moved * lenders.len() as f64,
+        seconds: probe.moved * costs::boundary_seconds(spec, probe.crowd, visits),
+    }
+}
+
+/// A probe's made-up neighbours at full scale, and their ranks.
+/// Its neighbours in the sample give the directions, both ways, and its radius and dimension the distances.
+fn surround(spec: &JobSpec, terrain: &Terrain, at: usize) -> (Points, Vec<f64>) {
+    let (sample, probe, k) = (&terrain.survey.sample, &terrain.probes[at], spec.list_length() as f64);
+    let (centre, neighbours) = (sample.vector(at), &terrain.survey.neighbours[at]);
+    let count = 2 * neighbours.len();
+    let step = (RANKS_MADE * k / count as f64).max(1.0);
+    let (mut around, mut ranks) = (Points::with_capacity(spec.dim, count), Vec::with_capacity(count));
+    for index in 0..count {
+        let toward = sample.vector(neighbours[index / 2] as usize);
+        let length = squared_distance(centre, toward).sqrt();
+        // A stride coprime to the count keeps a direction and its mirror from having like ranks.
+        let rank = step * ((index * 29 % count) as f64 + 0.5);
+        if length > 0.0 {
+            let distance = probe.radius * pow(rank / k, 1.0 / probe.dimension);
+            let stretch = if index % 2 == 0 { distance / length } else { -distance / length };
+            let moved =
+                |(&from, &to): (&f32, &f32)| f64::from(from) + stretch * (f64::from(to) - f64::from(from));
+            around
+                .coords
+                .extend(centre.iter().zip(toward).map(|pair| (moved(pair) as f32).clamp(f32::MIN, f32::MAX)));
+            around.ids.push(0);
+            ranks.push(rank);
+        }
+    }
+    (around, ranks)
+}
