@@ -14,7 +14,7 @@ pub const TASK_SECONDS: f64 = 5e-3;
 /// An id and two floats, for each point in another region's lists.
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
-pub const LOAN_SHARE: f64 = 0.78;
+pub const LOAN_SHARE: f64 = 0.82;
 /// One rough distance, and asking for its point.
 pub const DISTANCE_BYTES: f64 = 0.45;
 /// Each id, in the check for repeated ids.
@@ -62,8 +62,9 @@ pub fn blob_seconds(dim: usize, points: f64) -> f64 {
 
 /// Answering one point's sketches and merging the replies.
 pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
-    // Most visits beyond the first only graze a corner.
-    point_bytes(spec) / 104.0 * (1.5e-6 * visits + 4e-8 * (crowd * visits).sqrt())
+    // Being open at all costs another search. Most visits beyond the first only graze a corner.
+    let open = visits / (visits + 0.7);
+    point_bytes(spec) / 104.0 * (0.9e-6 * visits + open * (1e-6 + 7e-8 * crowd.sqrt()))
 }
 
 /// The barriers, fetches and syncs of a job, however small.
