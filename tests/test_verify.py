@@ -1,5 +1,8 @@
 """`kestrel verify` passes what is right, and catches each way of being wrong."""
 
+import subprocess
+import sys
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -94,3 +97,13 @@ def test_a_missing_row_is_caught(tmp_path):
     case.ids, case.neighbors, case.distances = case.ids[1:], case.neighbors[1:], case.distances[1:]
     with pytest.raises(WrongResultError, match="1,500 points, and the result 1,499 rows"):
         case.check(1)
+
+
+def test_the_command_checks_npy_input_against_what_knn_wrote(tmp_path):
+    for part, vectors in enumerate(np.split(cloud().astype(np.float32), 3)):
+        np.save(tmp_path / f"part-{part}.npy", vectors)
+    inputs, out = sorted(map(str, tmp_path.iterdir())), str(tmp_path / "out")
+    subprocess.run([sys.executable, "-m", "kestrel", "knn", *inputs, out], check=True)
+    verify = [sys.executable, "-m", "kestrel", "verify"]
+    assert subprocess.run([*verify, *inputs, out], check=False).returncode == 0
+    assert subprocess.run([*verify, *inputs[::-1], out], check=False).returncode == WrongResultError.exit_code

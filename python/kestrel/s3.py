@@ -10,6 +10,8 @@ from kestrel.errors import AccessDeniedError, ConflictError, InputError, NotFoun
 from kestrel.parallel import in_parallel
 
 SCHEME = "s3://"
+#: Of the files in a folder that count as input.
+SUFFIXES = (".parquet", ".parq", ".pq", ".npy")
 
 
 def is_url(path: object) -> bool:
@@ -75,7 +77,7 @@ def _download(url: str, spool: Path) -> Path:
 
     with _errors(url):
         store, prefix = _open(url)
-        keys = [key for key in _files(store, prefix) if key == prefix or key.endswith((".parquet", ".npy"))]
+        keys = [key for key in _files(store, prefix) if key == prefix or key.lower().endswith(SUFFIXES)]
         if not keys:
             raise NotFoundError(f"{url} holds no .parquet or .npy files; check the path")
         list(in_parallel(copy, keys))

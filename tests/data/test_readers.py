@@ -1,6 +1,8 @@
 """Readers see nothing before the commit and everything after it, from whichever copy is good."""
 
 import json
+import subprocess
+import sys
 
 import duckdb
 import kestrel
@@ -119,6 +121,23 @@ def test_verify_runs_on_the_workers_and_catches_a_wrong_commit(rig, result):
     rig.etcd.put("results/forged", forged.encode() | {"dataset": "cards"})
     wrong = rig.kestrel("verify", "forged", check=False)
     assert wrong.returncode == errors.WrongResultError.exit_code and "brute force finds" in wrong.stderr
+
+
+def test_reading_loads_no_ray(rig, result, tmp_path):
+    script = """import kestrel, sys
+result = kestrel.connect().result("nightly")
+result.export(sys.argv[1]), result.neighbors(2**63), result.to_arrow()
+assert "ray" not in sys.modules"""
+    subprocess.run([sys.executable, "-c", script, tmp_path / "out"], env=rig.cluster.env, check=True)
+
+
+def test_verify_outlives_a_node(start_rig):
+    rig = start_rig(4, upkeep_seconds=1000)
+    rig.client.ingest("cards", rig.points(COUNT))
+    rig.client.run("cards", "nightly", K, regions=4)
+    rig.arm("store.read", "crash")
+    assert "verified" in rig.kestrel("verify", "nightly").stdout
+    rig.caught("store.read")
 
 
 def test_the_other_copy_is_read_and_a_loss_is_named(start_rig, tmp_path):

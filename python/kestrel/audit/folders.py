@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from kestrel.audit.check import Verdict, check, spread_on_threads
 from kestrel.audit.scans import RESULT_COLUMNS, Piece
 from kestrel.errors import InputError, NotFoundError
+from kestrel.s3 import SUFFIXES
 
 _PIECE_ROWS = 1 << 18
 
@@ -83,7 +84,7 @@ def _files(path: Path) -> Iterator[Path]:
         yield path
         return
     for child in sorted(path.iterdir()):
-        if child.name[0] not in "._" and (child.is_dir() or child.suffix in (".parquet", ".npy")):
+        if child.name[0] not in "._" and (child.is_dir() or child.suffix.lower() in SUFFIXES):
             yield from _files(child)
 
 
