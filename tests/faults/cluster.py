@@ -34,17 +34,19 @@ class Cluster:
         self._kestrel = kestrel
         self._logs = logs
         self._keepers: dict[Host, subprocess.Popen] = {}
+        # The short wait makes a spare host take the etcd seat of one that will be back.
+        settings = {**SETTINGS, "etcd_replace_seconds": rng.choice([6, 60])}
         self.environment = {
             **os.environ,
-            "KESTREL_CLUSTER": str(self._write_config()),
+            "KESTREL_CLUSTER": str(self._write_config(settings)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
         }
 
-    def _write_config(self) -> Path:
+    def _write_config(self, settings: dict) -> Path:
         hosts = [f"{host.name}={host.address}" for host in self.hosts]
-        settings = [f"--set={name}={value}" for name, value in SETTINGS.items()]
+        flags = [f"--set={name}={value}" for name, value in settings.items()]
         file = SCRATCH / "config" / "cluster.toml"
-        sh(self._kestrel, "init", file.parent, "--nodes-per-host=2", *settings, "--host", *hosts)
+        sh(self._kestrel, "init", file.parent, "--nodes-per-host=2", *flags, "--host", *hosts)
         text = re.sub(r'dir = "/var/lib/kestrel/(h\d)', rf'dir = "{SCRATCH}/\1/disk/\1', file.read_text())
         unwanted = [f'name = "{host.name}-1"' for host in self.hosts if host is not self.shared_host]
         tables = (table for table in text.split("\n\n") if not any(name in table for name in unwanted))

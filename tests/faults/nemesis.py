@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from random import Random
 
 from . import actions
@@ -15,7 +16,7 @@ from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, Cluster, ails
 from .history import Op
 from .machines import Host
 from .schedule import DESTRUCTIVE, SCRIPTS, Fault, Schedule
-from .workload import Workload
+from .workload import SCORED, Workload
 
 CATCH_SECONDS = 10
 HOLD_SECONDS = 5
@@ -82,8 +83,8 @@ class Nemesis:
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
         if fault.action in SCRIPTS:
-            script = self.depose if fault.action == "depose a coordinator" else self.ambush
-            return script(fault, rng)
+            scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}
+            return scripts.get(fault.action, self.ambush)(fault, rng)
         with contextlib.ExitStack() as mend:
             with self._failpoint_locks[fault.failpoint]:
                 holder = self.failpoints.catch(
@@ -127,7 +128,11 @@ class Nemesis:
             with self.having([host]), actions.empty_disk(self.cluster, Victim([host]), rng):
                 self.history.note("fault", "empty disk", hosts=[host.name])
         else:
-            acts = {"ingest": self.workload.ingest, "collection": self.workload.ingest_and_drop}
+            acts = {
+                "ingest": self.workload.ingest,
+                "collection": self.workload.ingest_and_drop,
+                "scoring": partial(self.workload.submit, **SCORED),
+            }
             self.workload.spawn(f"bait-{fault.seed}", acts.get(fault.phase, self.workload.submit))
 
     def doom(self, host: Host) -> Host:
@@ -224,6 +229,27 @@ class Nemesis:
                             self.client.export(job)
                             self.client.status()
                         self.history.note("fence", job, since)
+
+    def amnesia(self, fault: Fault, rng: Random) -> None:
+        """Two etcd members store a batch. One forgets it, and is left with the member that never knew.
+
+        Together they are a majority. If they act as one before the witness is back, the batch is lost.
+        """
+        cluster = self.cluster
+        with self.having(cluster.hosts):
+            self.recover()
+            members = rng.sample(cluster.etcd_hosts(self._status), 3)
+            forgetful = self.doom(members[0])
+            ignorant, witness = [host for host in members if host is not forgetful][:2]
+            with self.recording(fault, [forgetful, ignorant, witness], phase=fault.phase):
+                ignorant.kill()
+                batch = self.workload.new_batch()
+                self.workload.persist(lambda: self.client.ingest(batch))
+                witness.kill()
+                with rng.choice([actions.old_disk, actions.empty_disk])(cluster, Victim([forgetful]), rng):
+                    cluster.start([forgetful, ignorant])
+                    self.workload.spawn(f"bait-{fault.seed}", lambda client, _: client.batches())
+                    time.sleep(8)
 
     @contextlib.contextmanager
     def alone(self) -> Iterator[None]:

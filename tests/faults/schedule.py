@@ -17,6 +17,9 @@ PHASES = {
         name: [f"task.{stage}.{side}" for stage in stages for side in ("start", "end")]
         for name, stages in ROUNDS.items()
     },
+    "scoring": [
+        f"task.{stage}.{side}" for stage in ("radii", "spreads", "scores") for side in ("start", "end")
+    ],
     "result write": [*WRITE, "store.between_copies"],
     "commit": ["submit.after_record", *["commit.before", "commit.after"] * 2],
     "ingest": [*WRITE, "ingest.before_record", "ingest.after_record"],
@@ -54,10 +57,11 @@ SCRIPTS = {
     "ambush an acknowledgement": "ingest",
     "ambush a commit": "commit",
     "depose a coordinator": "commit",
+    "amnesia": "ingest",
 }
 """Faults in several steps, each aimed at one promise, and their phases."""
 
-DESTRUCTIVE = {"empty disk", "old disk", "flip bits", "ambush an acknowledgement", "ambush a commit"}
+DESTRUCTIVE = {"empty disk", "old disk", "flip bits"}
 
 
 @dataclass(frozen=True)
@@ -85,8 +89,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
     one_at_a_time = seed % 2 == 0
     faults = []
     for _ in range(5 if one_at_a_time else 8):
-        action = rng.choice([*TARGETS, *SCRIPTS])
-        # To strike during a repair takes an earlier loss, and that makes two faults.
+        # Amnesia is several faults, and so is a blow during a repair, which takes an earlier loss.
+        action = rng.choice([name for name in (*TARGETS, *SCRIPTS) if name != "amnesia" or not one_at_a_time])
         phases = [phase for phase in PHASES if phase != "repair" or not one_at_a_time]
         phase = SCRIPTS.get(action) or rng.choice([*phases, "ingest", "commit"])
         outlasts = "pause" in action or "partition" in action or action == "cut link"

@@ -16,6 +16,7 @@ from .history import Op, Outcome
 
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
+SCORED = {"scores": True, "scoring": "scikit-learn"}
 
 
 class Workload:
@@ -70,9 +71,9 @@ class Workload:
 
     def new_job(self, rng: Random, **options) -> str:
         name = f"{self.client.dataset}-{rng.getrandbits(24):06x}"
-        self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), "regions": rng.choice([2, 3, 5, 8]), **options}
-        if rng.random() < 0.25:
-            self.jobs[name] |= {"scores": True, "scoring": "scikit-learn"}
+        regions = rng.choice([{}, *({"regions": count} for count in (2, 3, 4, 5, 8))])
+        scores = rng.choice([{}, {}, {}, SCORED])
+        self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **options}
         return name
 
     def run(self, client: Client, job: str) -> Op:
@@ -100,8 +101,8 @@ class Workload:
         if self.persist(lambda: client.ingest(batch)).ok:
             client.drop(batch)
 
-    def submit(self, client: Client, rng: Random) -> None:
-        if self.run(client, job := self.new_job(rng)).ok:
+    def submit(self, client: Client, rng: Random, **options) -> None:
+        if self.run(client, job := self.new_job(rng, **options)).ok:
             client.export(job)
 
     def analyse(self, client: Client, rng: Random) -> None:
