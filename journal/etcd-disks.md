@@ -7,8 +7,8 @@ Nothing on A's disk shows that it is old.
 ## First design: never trust a disk while there is a quorum
 
 Every member that restarted was removed, wiped, added as a learner, and promoted when it had caught up (e909390).
-That is safe, and took under a second. But for that second there were two voters, and neither could be lost. The fault
-tests found it twice in about 110 runs: a plain `kill -9`, then another host's disk lost within the
+That is safe. But until the promotion there were two voters, and neither could be lost. The fault
+tests found it twice in about 110 runs: a member died with its disk intact, another host's disk was lost within the
 window, and no quorum ever again. The commonest fault had become half of a fatal one.
 
 ## Now

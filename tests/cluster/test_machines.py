@@ -25,9 +25,10 @@ def test_hosts_run_a_job_restart_their_nodes_and_stop_whole(start_machines, tmp_
     cluster.wait_for(lambda status: all(n["worker_pid"] and n["pid"] != killed for n in status["nodes"]))
     assert_a_job_commits(cluster, tmp_path)
     keeper = cluster.children[0]
+    processes = [process for _, process in Site(cluster.config, "host0").running()]
     keeper.terminate()
     assert keeper.wait(timeout=120) == 0
-    assert not list(Site(cluster.config, "host0").running())
+    assert processes and not any(process.alive for process in processes)
 
 
 def test_a_node_brings_its_host_up_and_takes_it_down(start_machines):

@@ -12,8 +12,8 @@ import ray
 
 from kestrel import _native
 from kestrel.cluster.config import Config, Node
-from kestrel.cluster.errors import Rejected, Unavailable
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Rejected, Unavailable
 from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any

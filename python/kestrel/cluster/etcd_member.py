@@ -21,7 +21,7 @@ from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
 from kestrel.cluster.etcd import Get, connect_to
 from kestrel.cluster.etcd_marks import Marks
 from kestrel.cluster.etcd_seats import Seat, peer_url, seats
-from kestrel.cluster.processes import Process, Site
+from kestrel.cluster.processes import Process, Site, as_flags
 from kestrel.cluster.quorum import VOTERS, Mark, Start, decide
 
 log = logging.getLogger(__name__)
@@ -34,6 +34,7 @@ VACANCY_SECONDS = 5
 GO_ON_ALONE = "go-on-alone"
 #: A forgotten order must not split the cluster in some later partition.
 ORDER_SECONDS = 600
+SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
 SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -71,6 +72,7 @@ class EtcdMember:
         self._folder = self.marks.folder
         self._others = connect_to(self._config, [h for h in self._hosts if h != self._me] or self._hosts, 0)
         self._each = {host: connect_to(self._config, [host], 0) for host in self._hosts}
+        #: When each condition that is being timed was first seen.
         self._since: dict[object, float] = {}
         self._witnessed = Mark()
         self._failed_starts = 0
@@ -114,11 +116,8 @@ class EtcdMember:
 
     def _decide(self, marks: dict[str, Mark]) -> Start:
         order = self._folder / GO_ON_ALONE
-        if (
-            order.exists()
-            and time.time() - order.stat().st_mtime < ORDER_SECONDS
-            and marks[self._me].has_data
-        ):
+        is_ordered = order.exists() and time.time() - order.stat().st_mtime < ORDER_SECONDS
+        if is_ordered and marks[self._me].has_data:
             return Start.ALONE
         return decide(self._me, marks, self._hosts, self._lasted("no quorum", ABSENT_VOTER_SECONDS))
 
@@ -170,9 +169,8 @@ class EtcdMember:
         self._since = {key: since for key, since in self._since.items() if key in silent}
         if len(silent) == 1:
             (seat,) = silent
-            if self._lasted(
-                seat, VACANCY_SECONDS if seat.learner else self._config.settings.etcd_replace_seconds
-            ):
+            grace = VACANCY_SECONDS if seat.learner else self._config.settings.etcd_replace_seconds
+            if self._lasted(seat, grace):
                 log.warning("replacing the etcd member on %s, which has been silent too long", seat.host)
                 self._others.call(self._others.client.remove, seat.id)
                 self._since = {"vacancy": -VACANCY_SECONDS}
@@ -204,15 +202,10 @@ class EtcdMember:
                 f"{side}cert-file": certificate,
                 f"{side}key-file": key,
             }
-        command = [
-            self._binary,
-            *SERVER_FLAGS,
-            *flags,
-            *(f"--{name}={value}" for name, value in options.items()),
-        ]
+        command = [self._binary, *SERVER_FLAGS, *flags, *as_flags(options)]
         self._folder.mkdir(parents=True, exist_ok=True)
         if not self._stop.is_set():
-            self._tend(self._site.start("etcd", command, {"GOMAXPROCS": "4"}, start_new_session=True))
+            self._tend(self._site.start("etcd", command, SERVER_ENV, start_new_session=True))
 
     def _tend(self, process: Process) -> None:
         """Keeps the mark up to date while etcd runs, and promotes it if it is a learner."""
@@ -240,11 +233,13 @@ class EtcdMember:
                 if self._decide(self.marks.gather()) is Start.ALONE:
                     process.kill()
         else:
-            seated = seats(self._config, self._others)
-            for seat in seated:
-                if seat.host == self._me and seat.learner:
-                    # etcd refuses to promote a learner that has not caught up.
-                    change = (
-                        self._others.client.promote if len(seated) <= VOTERS else self._others.client.remove
-                    )
-                    self._others.call(change, seat.id)
+            self._seek_promotion()
+
+    def _seek_promotion(self) -> None:
+        """etcd refuses until the learner has caught up. If another took the seat meanwhile, it leaves."""
+        others = self._others
+        seated = seats(self._config, others)
+        change = others.client.promote if len(seated) <= VOTERS else others.client.remove
+        for seat in seated:
+            if seat.host == self._me and seat.learner:
+                others.call(change, seat.id)

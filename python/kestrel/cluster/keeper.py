@@ -12,6 +12,7 @@ import itertools
 import json
 import logging
 import os
+import shutil
 import signal
 import socket
 import time
@@ -94,6 +95,9 @@ class Keeper:
 
     def _start_services(self) -> None:
         site, settings, stop = self._site, self._config.settings, self._stop
+        if len({host.ip.startswith("127.") for host in (site.host, *self._config.control_hosts)}) > 1:
+            remedy = "correct /etc/hosts here, or give addresses as numbers"
+            raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
         ray = RayHost(site, connect(self._config), stop)
         routes = {}
         if site.host in self._config.control_hosts:
@@ -151,3 +155,5 @@ class Keeper:
         for name, process in site.running():
             if name != "keeper" and (name not in self._nodes or process in nodes):
                 process.kill()
+        if self._linger:
+            shutil.rmtree(site.folder, ignore_errors=True)

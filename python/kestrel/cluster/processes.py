@@ -105,6 +105,10 @@ def wait_for_any(processes: Sequence[Process], timeout: float | None) -> bool:
         return bool(poll.poll(None if timeout is None else timeout * 1000))
 
 
+def as_flags(options: dict[str, object]) -> list[str]:
+    return [f"--{name}={value}" for name, value in options.items()]
+
+
 def private_folder(path: Path) -> Path:
     path.mkdir(mode=0o700, exist_ok=True)
     status = path.lstat()

@@ -17,7 +17,7 @@ import shutil
 import sys
 from pathlib import Path
 
-from kestrel.cluster.processes import Process, Site
+from kestrel.cluster.processes import Process, Site, as_flags
 
 NAMESPACE_PREFIX = "kestrel-"
 #: Points never pass through Ray, and a task's description is small.
@@ -109,10 +109,6 @@ def _package() -> Path:
     return Path(importlib.util.find_spec("ray").origin).parent
 
 
-def _flags(options: dict[str, object]) -> list[str]:
-    return [f"--{name}={value}" for name, value in options.items()]
-
-
 def _fresh_folder(path: Path, epoch: int) -> Path:
     shutil.rmtree(path, ignore_errors=True)
     session = path / session_name(epoch)
@@ -134,7 +130,7 @@ def start_head(site: Site, epoch: int, env: dict[str, str]) -> Process:
         "node-id": os.urandom(28).hex(),
         "stdout_filepath": session / "logs" / "gcs_server.out",
     }
-    command = [str(_package() / "core/src/ray/gcs/gcs_server"), *_flags(options)]
+    command = [str(_package() / "core/src/ray/gcs/gcs_server"), *as_flags(options)]
     return site.start("head", command, env, start_new_session=True)
 
 
@@ -158,7 +154,7 @@ def start_raylet(site: Site, epoch: int, head: dict, env: dict[str, str]) -> Pro
     scripts = [
         str(_package() / "_private/workers" / name) for name in ("setup_worker.py", "default_worker.py")
     ]
-    worker = [sys.executable, *scripts, *_flags(worker_options), "RAY_WORKER_DYNAMIC_OPTION_PLACEHOLDER"]
+    worker = [sys.executable, *scripts, *as_flags(worker_options), "RAY_WORKER_DYNAMIC_OPTION_PLACEHOLDER"]
     options = {
         **shared,
         "node_id": os.urandom(28).hex(),
@@ -189,4 +185,4 @@ def start_raylet(site: Site, epoch: int, head: dict, env: dict[str, str]) -> Pro
         "plasma_directory": "/dev/shm",
         "fallback_directory": session,
     }
-    return site.start("raylet", [str(_package() / "core/src/ray/raylet/raylet"), *_flags(options)], env)
+    return site.start("raylet", [str(_package() / "core/src/ray/raylet/raylet"), *as_flags(options)], env)
