@@ -109,6 +109,19 @@ class Worker:
         """Return a receipt as JSON, even for a failure."""
     def cancel(self, folder: str, attempt: int | None = None) -> None:
         """Stop one attempt, even one that has yet to begin, or all that are running in ``folder``."""
+    def give_up_on(self, node: str, address: str, is_down: bool) -> None:
+        """Fail the calls that wait for that node; if it is only slow, just those sending it a second copy."""
+
+class Schedule:
+    """A job's state machine. Its setup, events and actions are JSON: see ``schedule/messages.rs``."""
+
+    def __init__(self, setup: str, now: float) -> None: ...
+    def step(self, now: float, events: list[str]) -> tuple[list[tuple[str, int, str]], str]:
+        """The tasks to start, as (node, attempt, assignment), and a list of the other actions."""
+    def round(self) -> int: ...
+    def progress(self) -> str: ...
+    def plan(self) -> str | None: ...
+    def report(self, seconds: float) -> str: ...
 
 def failpoint(name: str) -> None:
     """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""

@@ -39,6 +39,10 @@ impl Worker {
         py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
     }
 
+    fn give_up_on(&self, node: String, address: String, is_down: bool) {
+        self.0.give_up_on(kestrel_store::Peer { node, address }, is_down);
+    }
+
     #[pyo3(signature = (folder, attempt=None))]
     fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         self.0.cancel(folder, attempt);

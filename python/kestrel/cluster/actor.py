@@ -7,6 +7,7 @@ import importlib
 import logging
 import os
 import threading
+import time
 
 import ray
 
@@ -92,6 +93,16 @@ class NodeWorker:
     @ray.method(concurrency_group="control")
     def cancel(self, folder: str, attempt: int | None = None) -> None:
         self._worker.cancel(folder, attempt)
+
+    @ray.method(concurrency_group="control")
+    def give_up_on(self, peers: list[tuple[str, str, bool]]) -> None:
+        """Frees the tasks that wait for these nodes: (name, address, whether down or only slow)."""
+        for peer in peers:
+            self._worker.give_up_on(*peer)
+
+    @ray.method(concurrency_group="control")
+    def cpu_seconds(self) -> float:
+        return time.process_time()
 
 
 def _tether(node: Process, session: Session) -> None:

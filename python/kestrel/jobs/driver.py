@@ -18,6 +18,8 @@ from kestrel.jobs.roster import Post, Roster
 log = logging.getLogger(__name__)
 
 _TICK_SECONDS = 0.05
+_POLL_SECONDS = 0.5
+_POLLS_PER_SECOND_MAX = 200
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
@@ -39,6 +41,8 @@ class Driver:
         self._posts: dict[str, Post] = {}
         #: The actor of each attempt in flight.
         self._actors: dict[int, object] = {}
+        self._verdicts: list[tuple[str, str, bool]] = []
+        self._poll_at = self.now() + _POLL_SECONDS
         #: The schedule's last action, if that was to commit or to fail.
         self.ending: dict | None = None
 
@@ -64,6 +68,8 @@ class Driver:
                         self._run(node, attempt, assignment)
                     for action in json.loads(others):
                         self._act(action)
+                    self._spread_verdicts()
+                    self._poll_cpu()
                     yield
         finally:
             self._pool.shutdown(wait=False, cancel_futures=True)
@@ -122,6 +128,8 @@ class Driver:
         match action:
             case {"do": "cancel", "attempt": attempt}:
                 self._cancel(attempt)
+            case {"do": "give-up", "node": node, "address": address, "is_down": is_down}:
+                self._verdicts.append((node, address, is_down))
             case {"do": "delete", "node": node, "paths": paths}:
                 # What this misses is collected with the rest of the folder.
                 self._pool.submit(store.delete, self._peer(node), paths)
@@ -133,6 +141,26 @@ class Driver:
                 self._pool.submit(self._do_chore, chore, partial(self._copy, *peers, action))
             case _:
                 self.ending = action
+
+    def _busy_actors(self) -> dict[str, object]:
+        busy = {id(actor) for actor in self._actors.copy().values()}
+        return {name: post.actor for name, post in self._posts.items() if id(post.actor) in busy}
+
+    def _spread_verdicts(self) -> None:
+        if self._verdicts:
+            for actor in self._busy_actors().values():
+                actor.give_up_on.remote(self._verdicts)
+            self._verdicts = []
+
+    def _poll_cpu(self) -> None:
+        if self.now() >= self._poll_at:
+            self._poll_at = self.now() + max(_POLL_SECONDS, len(self._posts) / _POLLS_PER_SECOND_MAX)
+            for node, actor in self._busy_actors().items():
+                actor.cpu_seconds.remote().future().add_done_callback(partial(self._on_cpu, node))
+
+    def _on_cpu(self, node: str, reply: Future) -> None:
+        if not reply.exception():
+            self.tell("cpu", {"node": node, "seconds": reply.result()})
 
     def _peer(self, node: str) -> tuple[str, str]:
         return self._posts[node].member.peer

@@ -29,6 +29,8 @@ _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
+#: Late in a job every task is short and soon waits for a lost node, so a mistake costs less than a delay.
+_HURRY = 0.4
 #: Between jobs, pings only keep the connections open.
 _IDLE_INTERVAL_SECONDS = 2.0
 
@@ -45,6 +47,7 @@ class Roster:
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
+        self.is_hurried = False
         self._listeners: list[Callable[[], None]] = []
         self._actors: dict[str, ActorHandle] = {}
         #: As (name, incarnation), so that a node that has come back starts with a clean record.
@@ -52,7 +55,7 @@ class Roster:
         self._posts: dict[str, Post] = {}
         self._in_majority_at = time.monotonic()
         #: A limit on silence, and when it was set.
-        self._raised = (_SILENCE_SECONDS, 0.0)
+        self._raised = (0.0, 0.0)
         self._membership: Membership | None = None
         self._membership = Membership(context.etcd, self._on_members)
         self._on_members()
@@ -78,6 +81,7 @@ class Roster:
             yield
         finally:
             self._listeners.remove(on_change)
+            self.is_hurried = False
 
     def close(self) -> None:
         self._closed = True
@@ -120,7 +124,8 @@ class Roster:
 
     def _silence_seconds(self) -> float:
         limit, since = self._raised
-        return max(_SILENCE_SECONDS, limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS))
+        decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
+        return max(_SILENCE_SECONDS * (_HURRY if self.is_hurried else 1), decayed)
 
     def _ping(self, members: list[Member]) -> set[tuple[str, int]]:
         """Those that did not answer."""

@@ -113,7 +113,9 @@ impl Schedule {
                 self.mark_slow(holder);
             }
         }
-        self.judge_speed(attempt, receipt.cpu_seconds);
+        if receipt.unreachable.is_empty() {
+            self.judge_speed(attempt, receipt.cpu_seconds);
+        }
         self.nodes[attempt.node].delivered_at = self.now;
     }
 
@@ -137,12 +139,26 @@ impl Schedule {
         }
     }
 
+    /// Finds a node that gets little of its core without waiting for one of its tasks to end.
+    pub(super) fn note_cpu(&mut self, node: NodeId, cpu_seconds: f64) {
+        let Some((then, before)) = self.nodes[node].speed.reading.replace((self.now, cpu_seconds)) else {
+            return;
+        };
+        let was_busy = self.attempts.values().any(|attempt| attempt.node == node && attempt.start <= then);
+        let share = (cpu_seconds - before) / (self.now - then).max(1e-3);
+        let is_starved = was_busy && self.pace.is_starved(share);
+        if self.nodes[node].speed.add_reading(is_starved) {
+            self.mark_slow(node);
+        }
+    }
+
     /// If many nodes seem slow, the cause is something that they share, and avoiding them would not help.
     fn mark_slow(&mut self, node: NodeId) {
         let slow_count = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).count();
         if !self.nodes.is_slow(node) && slow_count <= self.nodes.ids().len() / 5 {
-            self.nodes[node].slow.strike(self.now, 20.0);
+            self.nodes[node].slow.strike(self.now, 15.0);
             self.note_fault(node, "is slow".to_owned());
+            self.give_up_on(node, false);
         }
     }
 

@@ -51,6 +51,11 @@ pub enum Event {
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
     Receipt(Box<Receipt>),
+    /// The CPU time of a busy worker's process so far, about twice a second.
+    Cpu {
+        node: String,
+        seconds: f64,
+    },
     /// The worker died, or the call to it failed.
     Crashed {
         attempt: AttemptId,
@@ -101,6 +106,12 @@ pub enum Action {
         chore: ChoreId,
         node: String,
         files: Vec<(String, String)>,
+    },
+    /// The busy workers are to stop waiting for `node`: altogether if it is down, and else as a mirror.
+    GiveUp {
+        node: String,
+        address: String,
+        is_down: bool,
     },
     /// Needs no answer.
     Delete {

@@ -26,7 +26,7 @@ use self::attempts::Attempt;
 use self::custody::Custody;
 use self::lineage::{File, Lineage, kinds};
 pub use self::messages::{Action, ChoreId, Event, Failure, Member, Setup, StoredFile};
-use self::nodes::Nodes;
+use self::nodes::{Node, Nodes};
 use self::pace::Pace;
 pub use self::progress::Progress;
 use crate::protocol::{self, AttemptId, NodeId, Receipt};
@@ -125,9 +125,14 @@ impl Schedule {
                 if self.nodes[node].is_up {
                     self.nodes.mark_down(node);
                     self.do_without(node, "went down");
+                    self.give_up_on(node, true);
                 }
             }
             Event::Receipt(receipt) => self.receive(&receipt),
+            Event::Cpu { node, seconds } => {
+                let node = self.nodes.id(&node);
+                self.note_cpu(node, seconds);
+            }
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
             Event::ChoreDone { chore, absent } => self.finish_chore(chore, &absent),
             Event::ChoreFailed { chore, unreachable, reason } => self.fail_chore(chore, unreachable, &reason),
@@ -168,6 +173,11 @@ impl Schedule {
         self.note_fault(node, why.to_owned());
     }
 
+    fn give_up_on(&mut self, node: NodeId, is_down: bool) {
+        let Node { name, address, .. } = &self.nodes[node];
+        self.actions.push(Action::GiveUp { node: name.clone(), address: address.clone(), is_down });
+    }
+
     fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)>) {
         receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
         receipts.dedup_by_key(|receipt| receipt.attempt);
@@ -187,6 +197,7 @@ impl Schedule {
         self.started.resize(self.nodes.ids().len(), 0);
         for node in self.nodes.judge() {
             self.do_without(node, "cannot be reached by other nodes");
+            self.give_up_on(node, true);
             // Outlasts the shunning, so that its files are tried again before it is trusted with new ones.
             self.nodes[node].slow.strike(self.now, 60.0);
         }

@@ -10,6 +10,9 @@ const BLIND_SECONDS: f64 = 4.0;
 /// No task is late sooner than this, for a second attempt has its own fixed costs.
 const SLACK_SECONDS: f64 = 0.25;
 
+/// What even a task with nothing to do may take.
+const DISPATCH_SECONDS: f64 = 0.01;
+
 /// Samples in ascending order.
 #[derive(Clone, Default)]
 struct Samples(Vec<f64>);
@@ -39,6 +42,8 @@ pub struct Pace {
     /// Over all nodes, to tell a slow node from a busy cluster.
     service_total: f64,
     cpu_total: f64,
+    /// The share of a core that busy workers have been getting lately.
+    usual_share: f64,
 }
 
 impl Pace {
@@ -49,6 +54,7 @@ impl Pace {
             region_seconds: Vec::new(),
             service_total: 0.0,
             cpu_total: 0.0,
+            usual_share: 0.0,
         }
     }
 
@@ -80,6 +86,13 @@ impl Pace {
         self.stages[task.stage as usize].services_per_weight.add(per_weight);
     }
 
+    /// Whether this share of a core is far below the usual. It becomes part of the usual, so that a
+    /// stall of the whole cluster accuses no node for long.
+    pub fn is_starved(&mut self, share: f64) -> bool {
+        self.usual_share += 0.1 * (share - self.usual_share);
+        share < 0.35 * self.usual_share
+    }
+
     pub fn note_false_alarm(&mut self, stage: Stage) {
         self.stages[stage as usize].false_alarms += 1;
     }
@@ -97,7 +110,7 @@ impl Pace {
     /// The service that an ordinary node would have needed for this much work.
     pub fn due(&self, task: TaskId, cpu_seconds: f64) -> Option<f64> {
         let usual = self.usual(task)?;
-        let by_cpu = cpu_seconds * self.service_total / self.cpu_total.max(1e-6);
+        let by_cpu = cpu_seconds * self.service_total / self.cpu_total.max(1e-6) + DISPATCH_SECONDS;
         Some(if is_predictable(task.stage) { by_cpu.min(usual) } else { by_cpu })
     }
 
@@ -118,21 +131,42 @@ fn is_predictable(stage: Stage) -> bool {
     !stage.spec().inputs.iter().any(|input| matches!(input, Input::Mail(_)))
 }
 
-/// What a node's recent tasks took, and what they should have taken.
+/// The evidence that a node is slow.
 #[derive(Debug, Default)]
 pub struct Speed {
+    /// Its latest run of slow tasks: how many, what they took, and what they should have taken.
+    slow_tasks: u32,
     served: f64,
     due: f64,
+    /// When its worker last told its CPU time, and what that was.
+    pub reading: Option<(f64, f64)>,
+    starved_readings: u32,
 }
 
 impl Speed {
-    /// Returns whether the node now seems slow.
+    /// Returns whether the node now seems slow. One slow task proves nothing: it may have waited for a peer.
     pub fn add(&mut self, service: f64, due: f64) -> bool {
-        (self.served, self.due) = (0.5 * self.served + service, 0.5 * self.due + due);
-        self.served > 4.0 * self.due + 2.0 * SLACK_SECONDS
+        if service > 3.0 * due {
+            (self.slow_tasks, self.served, self.due) =
+                (self.slow_tasks + 1, self.served + service, self.due + due);
+        } else {
+            (self.slow_tasks, self.served, self.due) = (0, 0.0, 0.0);
+        }
+        self.slow_tasks >= 3 && self.served > self.due + 2.0 * SLACK_SECONDS
+    }
+
+    /// Returns whether the node now seems slow.
+    pub fn add_reading(&mut self, is_starved: bool) -> bool {
+        self.starved_readings = if is_starved { self.starved_readings + 1 } else { 0 };
+        self.is_starved()
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.starved_readings >= 3
     }
 
     pub fn slowdown(&self) -> f64 {
-        (self.served / self.due.max(1e-3)).max(1.0)
+        let by_tasks = if self.slow_tasks >= 3 { self.served / self.due.max(1e-3) } else { 1.0 };
+        by_tasks.max(if self.is_starved() { 5.0 } else { 1.0 })
     }
 }

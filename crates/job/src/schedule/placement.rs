@@ -55,10 +55,19 @@ impl Room {
 impl Schedule {
     pub(super) fn place(&mut self, survey: &Survey) {
         let mut running: HashMap<TaskId, Vec<(NodeId, bool)>> = HashMap::new();
-        for attempt in self.attempts.values().filter(|attempt| attempt.cancelled.is_none()) {
+        let mut room = self.room();
+        // A long task on a starved node starts again in its turn. Racing it at the end would cost a whole task.
+        let is_hopeless = |attempt: &Attempt| {
+            let node = attempt.node;
+            !room.willing[node as usize]
+                && self.state_holders(attempt.task).is_empty()
+                && self.nodes[node].speed.is_starved()
+        };
+        for attempt in
+            self.attempts.values().filter(|attempt| attempt.cancelled.is_none() && !is_hopeless(attempt))
+        {
             running.entry(attempt.task).or_default().push((attempt.node, attempt.is_late()));
         }
-        let mut room = self.room();
         let ready = || survey.needs.iter().filter(|need| need.is_ready);
         let mut waiting: Vec<Need> =
             ready().filter(|need| !running.contains_key(&need.task)).copied().collect();

@@ -83,6 +83,11 @@ impl Worker {
         receipt
     }
 
+    /// See [`Client::give_up_on`].
+    pub fn give_up_on(&self, peer: Peer, is_down: bool) {
+        self.client.give_up_on(peer, is_down);
+    }
+
     /// Stops one attempt, even if it has yet to begin; or, with `None`, all that are running in `folder`.
     pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         self.attempts.cancel(folder, attempt);

@@ -78,7 +78,7 @@ impl Attempt<'_> {
     fn mirror(&self, kind: Kind, bytes: u64) -> Result<Option<String>> {
         let name = self.output_name(kind)?;
         let timeout = MIRROR_TIMEOUT + Duration::from_secs(bytes / MIRROR_BYTES_PER_SECOND_MIN);
-        let client = self.worker.client.impatient(MIRROR_SILENCE, Some(timeout));
+        let client = self.worker.client.impatient(MIRROR_SILENCE, Some(timeout)).with_choice();
         for peer in self.mirrors() {
             match client.put_file(&peer, &self.worker.folder, &name, durability(kind), self.stop) {
                 Ok(_) => return Ok(Some(peer.node)),

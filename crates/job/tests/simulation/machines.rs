@@ -34,6 +34,7 @@ pub struct Machine {
     pub disk: BTreeMap<FileId, Stored>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
+    pub cpu_seconds: f64,
     pub is_dead: bool,
     /// Paused, or destroyed: it does not even refuse.
     pub is_silent: bool,
@@ -160,6 +161,7 @@ impl Machines {
                 let is_done = |task: &mut Running| {
                     let spent = if task.waits_until <= now { task.seconds_left.min(budget) } else { 0.0 };
                     (task.seconds_left, budget) = (task.seconds_left - spent, budget - spent);
+                    machine.cpu_seconds += spent;
                     task.waits_until <= now && task.seconds_left <= 0.0
                 };
                 ended.extend(machine.running.extract_if(.., is_done).map(|task| (node, task)));

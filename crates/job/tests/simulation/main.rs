@@ -130,6 +130,17 @@ fn a_slow_sick_or_half_connected_node_is_worked_around() {
 }
 
 #[test]
+fn nodes_that_waited_for_a_silent_peer_are_not_taken_for_slow() {
+    let model = Model::new(0, 8, 24, 96);
+    for (trouble, end) in [(Trouble::Pause, 0.9), (Trouble::Destroy, f64::INFINITY)] {
+        let mut world = World::new(&model, 1, 0);
+        world.fault_round = 3;
+        let report = world.run(&[Fault { end, ..forever(trouble, 7) }]).unwrap();
+        assert!(report.faults.iter().all(|fault| fault.node.as_deref() == Some("n7")), "{:?}", report.faults);
+    }
+}
+
+#[test]
 fn a_new_coordinator_redoes_only_what_was_in_flight() {
     let report = long_job(1, &[Fault { start: 30.0, ..forever(Trouble::NewCoordinator, 0) }]).unwrap();
     let successes = report.timeline.iter().filter(|span| span.ending == Ending::Done).count();

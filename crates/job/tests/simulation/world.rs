@@ -13,6 +13,7 @@ use crate::model::{Dice, Model};
 
 const TICK_SECONDS: f64 = 0.02;
 const DETECT_SECONDS: f64 = 1.0;
+const POLL_SECONDS: f64 = 0.5;
 const REPAIR_SECONDS: f64 = 2.0;
 const STALL_SECONDS: f64 = 60.0;
 /// No job here has half a minute of work. One that is neither committed nor failed by then hangs.
@@ -106,6 +107,9 @@ impl<'a> World<'a> {
                 }
             }
             self.do_chores();
+            if self.now % POLL_SECONDS < seconds {
+                self.poll_cpu();
+            }
         }
         panic!("the job hangs: {:?}", self.schedule.as_ref().map(Schedule::progress));
     }
@@ -143,6 +147,12 @@ impl<'a> World<'a> {
             },
             Action::Cancel { node, attempt } => {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
+            }
+            Action::GiveUp { node, is_down, .. } => {
+                let tasks = self.machines.all.iter_mut().flat_map(|machine| &mut machine.running);
+                let waiting =
+                    tasks.filter(|task| is_down && task.receipt.unreachable.iter().all(|name| *name == node));
+                waiting.for_each(|task| task.waits_until = 0.0);
             }
             Action::Delete { node, paths } => {
                 for id in paths.iter().map(|path| self.ids[path]) {
@@ -202,6 +212,14 @@ impl<'a> World<'a> {
         let stored = found.map(|stored| Stored { is_synced: true, ..*stored });
         self.machines.all[node].disk.extend(stored.map(|stored| (id, stored)));
         stored.is_some()
+    }
+
+    fn poll_cpu(&mut self) {
+        for (node, machine) in self.machines.all.iter().enumerate() {
+            if machine.answers() && !machine.is_hung && !machine.running.is_empty() {
+                self.events.push(Event::Cpu { node: name(node), seconds: machine.cpu_seconds });
+            }
+        }
     }
 
     fn ping(&mut self) {

@@ -9,6 +9,7 @@ use arrow_flight::{Action, FlightData, FlightDescriptor};
 use bytes::Bytes;
 use futures::{SinkExt, StreamExt, future, stream};
 use serde::de::DeserializeOwned;
+use tokio::sync::watch;
 
 use super::background::Background;
 use super::connection::Connection;
@@ -24,6 +25,8 @@ use crate::{
 const SILENCE_DEFAULT: Duration = Duration::from_secs(4);
 /// For this long, a peer that did not answer is tried after the other holders of a file.
 const SUSPICION: Duration = Duration::from_secs(10);
+/// For this long, calls to a peer that has been given up on fail: enough to catch those about to begin.
+const GIVEN_UP: Duration = Duration::from_millis(500);
 /// Enough to hide round trips, and few enough that a thousand senders do not swamp one receiver.
 const PEERS_AT_ONCE: usize = 16;
 const STOP_POLL: Duration = Duration::from_millis(20);
@@ -38,21 +41,25 @@ pub struct Client {
     slack: u32,
     silence: Duration,
     timeout: Option<Duration>,
+    /// Whether another peer would do as well.
+    has_choice: bool,
 }
 
 struct Pool {
     credentials: Credentials,
     connections: Mutex<HashMap<Peer, Connection>>,
     last_failures: Mutex<HashMap<Peer, Instant>>,
+    /// When each peer was given up on, and whether as down or only as slow.
+    given_up: watch::Sender<HashMap<Peer, (Instant, bool)>>,
     runtime: Background,
 }
 
 impl Client {
     pub fn new(credentials: Credentials) -> Result<Self> {
-        let (connections, last_failures) = Default::default();
+        let (connections, last_failures, given_up) = Default::default();
         let runtime = Background::start("store-client", 2)?;
-        let pool = Arc::new(Pool { credentials, connections, last_failures, runtime });
-        Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None })
+        let pool = Arc::new(Pool { credentials, connections, last_failures, given_up, runtime });
+        Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None, has_choice: false })
     }
 
     /// The same connections, giving up on a peer after `silence`, or after `timeout` even if it lives.
@@ -64,6 +71,30 @@ impl Client {
     /// that run more nodes than they have cores.
     pub fn with_slack(self, slack: u32) -> Self {
         Self { slack: slack.max(1), ..self }
+    }
+
+    /// The same connections, for calls that another peer could serve as well. See [`Self::give_up_on`].
+    pub fn with_choice(self) -> Self {
+        Self { has_choice: true, ..self }
+    }
+
+    /// Fails the calls that are waiting for `peer`, on the word of someone who knows sooner than their
+    /// own limits would tell. If it is only slow, fails just those that have a choice.
+    pub fn give_up_on(&self, peer: Peer, is_down: bool) {
+        self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
+        self.pool.given_up.send_modify(|peers| {
+            peers.insert(peer, (Instant::now(), is_down));
+        });
+    }
+
+    async fn given_up(&self, peer: &Peer) {
+        let applies =
+            |(when, is_down): &(Instant, bool)| when.elapsed() < GIVEN_UP && (*is_down || self.has_choice);
+        let mut verdicts = self.pool.given_up.subscribe();
+        verdicts
+            .wait_for(|peers| peers.get(peer).is_some_and(applies))
+            .await
+            .expect("the pool outlives its calls");
     }
 
     /// Whether `peer` has just failed to answer, and had better be tried last.
@@ -269,6 +300,7 @@ impl Client {
                     may_retry = false;
                     ErrorKind::Unreachable.because(format_args!("silent for {silence:.1?}"))
                 }
+                () = self.given_up(peer) => return Err(blame(peer, ErrorKind::Unreachable.because("given up on"))),
                 () = overdue => return Err(blame(peer, ErrorKind::Unreachable.because("no answer in time"))),
             };
             self.pool.discard(peer, &connection);
