@@ -312,3 +312,29 @@ fn a_task_fetches_its_input_while_another_has_the_core_but_does_not_compute() {
         assert_eq!(outcome, Err(TaskError::Cancelled));
     });
 }
+
+#[test]
+fn a_task_stops_waiting_for_a_peer_that_the_coordinator_has_given_up_on() {
+    let nodes = Nodes::start();
+    let patient = nodes.client.impatient(Duration::from_secs(3600), None);
+    let worker = Worker::new("n1".into(), nodes.folders[1].clone(), patient, 1, read_digits);
+    let assignment = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[SILENT])]);
+    let (node, address) = nodes.peers[&SILENT].clone();
+    let receipt = thread::scope(|scope| {
+        let task = scope.spawn(|| worker.run(&assignment));
+        let _connection = nodes.silent.accept().unwrap();
+        worker.give_up_on(Peer { node, address }, true);
+        task.join().unwrap()
+    });
+    assert!(matches!(receipt.outcome, Err(TaskError::Unreadable { .. })));
+    assert_eq!(receipt.unreachable, ["n4"]);
+}
+
+#[test]
+fn a_small_scratch_file_gets_a_spare_copy_if_the_assignment_allows() {
+    let nodes = Nodes::start();
+    let assignment = Assignment { spare_bytes_max: 1 << 20, ..nodes.assignment(Stage::Home, &[]) };
+    let receipt = nodes.worker(write_outputs).run(&assignment);
+    assert!(receipt.written.iter().all(|file| file.mirror.as_deref() == Some("n2")));
+    assert!(nodes.holds(2, Kind::Sketches));
+}

@@ -3,6 +3,7 @@
 use kestrel_task::{FileId, TaskError, TaskId};
 
 use super::lineage::Contradiction;
+use super::pace::is_predictable;
 use super::survey::Survey;
 use super::{Action, Failure, Schedule};
 use crate::protocol::{AttemptId, NodeId, Receipt};
@@ -144,7 +145,9 @@ impl Schedule {
         let Some((then, before)) = self.nodes[node].speed.reading.replace((self.now, cpu_seconds)) else {
             return;
         };
-        let was_busy = self.attempts.values().any(|attempt| attempt.node == node && attempt.start <= then);
+        // Tasks that read mail are short, and one that lasts is more likely waiting for a peer.
+        let mut long = self.attempts.values().filter(|attempt| attempt.node == node && attempt.start <= then);
+        let was_busy = long.any(|attempt| is_predictable(attempt.task.stage));
         let share = (cpu_seconds - before) / (self.now - then).max(1e-3);
         let is_starved = was_busy && self.pace.is_starved(share);
         if self.nodes[node].speed.add_reading(is_starved) {

@@ -127,7 +127,7 @@ impl Pace {
 }
 
 /// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
-fn is_predictable(stage: Stage) -> bool {
+pub fn is_predictable(stage: Stage) -> bool {
     !stage.spec().inputs.iter().any(|input| matches!(input, Input::Mail(_)))
 }
 
@@ -146,10 +146,9 @@ pub struct Speed {
 impl Speed {
     /// Returns whether the node now seems slow. One slow task proves nothing: it may have waited for a peer.
     pub fn add(&mut self, service: f64, due: f64) -> bool {
-        if service > 3.0 * due {
-            (self.slow_tasks, self.served, self.due) =
-                (self.slow_tasks + 1, self.served + service, self.due + due);
-        } else {
+        self.slow_tasks += u32::from(service > 3.0 * due);
+        (self.served, self.due) = (self.served + service, self.due + due);
+        if self.served <= 3.0 * self.due {
             (self.slow_tasks, self.served, self.due) = (0, 0.0, 0.0);
         }
         self.slow_tasks >= 3 && self.served > self.due + 2.0 * SLACK_SECONDS
@@ -166,7 +165,6 @@ impl Speed {
     }
 
     pub fn slowdown(&self) -> f64 {
-        let by_tasks = if self.slow_tasks >= 3 { self.served / self.due.max(1e-3) } else { 1.0 };
-        by_tasks.max(if self.is_starved() { 5.0 } else { 1.0 })
+        if self.slow_tasks >= 3 { self.served / self.due } else { 1.0 }
     }
 }

@@ -112,7 +112,9 @@ impl Schedule {
             load.attempts += 1;
             load.redos += u32::from(attempt.is_redo);
             load.is_stuck |= attempt.lateness > 2.0
-                || attempt.cancelled.is_some_and(|time| self.now - time > CANCEL_SECONDS);
+                || attempt
+                    .cancelled
+                    .is_some_and(|time| self.now - time > CANCEL_SECONDS || self.nodes.is_slow(attempt.node));
         }
         let is_fit = |node| !self.nodes.is_slow(node) && !loads[node as usize].is_stuck;
         let any_is_fit = self.nodes.ids().any(|node| self.nodes.can_work(node) && is_fit(node));
