@@ -61,4 +61,4 @@ cluster-tools:
 	@scripts/require etcd:etcd-server
 
 test-tools:
-	@scripts/require ip:iproute2 nft:nftables strace:strace mkfs.ext4:e2fsprogs
+	@scripts/require ip:iproute2 nft:nftables strace:strace mkfs.ext4:e2fsprogs chromium:chromium

@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,17 +27,28 @@ def outliers(folder: str | os.PathLike, top: int = 5000) -> pa.Table:
     The columns are `id`, `score`, `k_distance`, `neighbors` and `distances`. The highest score is
     first, and equal scores are in the order of their ids.
     """
-    require_scores(read_report(folder), str(folder))
-    return highest(sorted(Path(folder).glob("*.parquet")), _scores_in, _rows_in, top)
+    return FolderResult(folder).outliers(top)
 
 
-def read_report(folder: str | os.PathLike) -> dict:
-    try:
-        return json.loads(Path(folder, REPORT_NAME).read_text())
-    except (FileNotFoundError, NotADirectoryError):
-        raise NotFoundError(
-            f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote"
-        ) from None
+class FolderResult:
+    """A folder that `knn` or `export` wrote, read as a `JobResult` is."""
+
+    def __init__(self, folder: str | os.PathLike):
+        try:
+            self.report: dict = json.loads(Path(folder, REPORT_NAME).read_text())
+        except (FileNotFoundError, NotADirectoryError):
+            raise NotFoundError(
+                f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote"
+            ) from None
+        self._name, self._files = str(folder), sorted(Path(folder).glob("*.parquet"))
+
+    def outliers(self, top: int) -> pa.Table:
+        require_scores(self.report, self._name)
+        return highest(self._files, _scores_in, _rows_in, top)
+
+    def scores(self) -> Iterator[pa.ChunkedArray]:
+        require_scores(self.report, self._name)
+        return in_parallel(_scores_in, self._files)
 
 
 def require_scores(report: dict, name: str) -> None:

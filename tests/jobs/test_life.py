@@ -1,6 +1,7 @@
 """What `run`, `plan`, `jobs`, `cancel` and `delete` promise, on a real cluster."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -82,6 +83,26 @@ def test_a_job_outlives_its_client_and_others_queue_behind_it(cluster, failpoint
     failpoints.release()
     cluster.kestrel("run", "cards", "--job=second")
     assert job(cluster, "orphan")["digest"] == job(cluster, "second")["digest"] == points.digest
+
+
+def test_status_tells_a_person_how_far_a_job_is_and_who_holds_it_up(cluster, failpoints, points, tmp_path):
+    failpoints.arm("task.tighten.start", "always hold")
+    cluster.kestrel("run", "cards", "--job=watched", "--detach", "--scores", *points.options)
+    cluster.wait_for(lambda status: status["jobs"][-1]["round"] == 3 and status["jobs"][-1]["slowest_nodes"])
+    shown = cluster.kestrel("status").stdout
+    assert re.search(
+        r"watched .* round 3 of 4, \d+% done, about .* left, .* replication [\d.]+ so far", shown
+    )
+    assert re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 0/\d+\n +slowest nodes: node\d", shown)
+    assert "every one is on two hosts" in shown
+    refusal(cluster, errors.NotCommittedError, "report", "watched", "-o", "-")
+
+    failpoints.release()
+    cluster.kestrel("run", "cards", "--job=watched", "--scores", *points.options)
+    cluster.kestrel("export", "watched", tmp_path / "out")
+    page = cluster.kestrel("report", "watched", "-o", "-").stdout
+    assert page == cluster.kestrel("report", tmp_path / "out", "-o", "-").stdout
+    assert all(words in page for words in ("node2", "Top outliers", "60,000"))
 
 
 def test_a_cancelled_job_is_retried_on_the_batches_that_it_pinned(cluster, failpoints, tmp_path):

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use kestrel_task::{Class, Facts, JobSpec, Kind, PileFinding, PlanSummary, Scoring, TaskId};
+use kestrel_task::{Class, Facts, JobSpec, Kind, PileFinding, PlanSummary, Scoring, Stage, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Read, Receipt};
@@ -58,6 +58,7 @@ impl Traffic {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Round {
     pub round: u8,
+    pub stages: Vec<Stage>,
     pub start: f64,
     /// From the start of its first task to the end of its last. Rounds overlap.
     pub seconds: f64,
@@ -289,6 +290,7 @@ impl Tally {
         let written_here = kinds.iter().filter(|(kind, _)| is_written_here(kind));
         Round {
             round,
+            stages: Stage::ALL.iter().copied().filter(|stage| stage.spec().round == round).collect(),
             start,
             seconds: spans().map(|span| span.end - start).fold(0.0, f64::max),
             cpu_seconds: spans().fold(0.0, |sum, span| sum + span.cpu_seconds),

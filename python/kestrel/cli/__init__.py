@@ -21,6 +21,7 @@ COMMANDS = [
     "jobs",
     "results",
     "outliers",
+    "report",
     "cluster",
     "status",
 ]

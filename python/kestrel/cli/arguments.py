@@ -1,6 +1,7 @@
 """Arguments that several commands share."""
 
 import argparse
+import os
 
 from kestrel import units
 from kestrel.errors import InputError
@@ -70,3 +71,26 @@ def connect(arguments: argparse.Namespace):
 
     config = Config.load(arguments.cluster)
     return config, etcd.connect(config)
+
+
+def add_result_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("source", metavar="ID", help="a job, or a folder written by `knn` or `export`")
+
+
+def open_result(arguments: argparse.Namespace):
+    """The `JobResult` or `FolderResult` that `add_result_argument` names."""
+    from kestrel._outliers import FolderResult
+    from kestrel.local import REPORT_NAME
+
+    source = arguments.source
+    has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
+    # A job's id has no slash. An explicit --cluster means the job, even beside a folder of its name.
+    if (
+        "/" in source
+        or not has_cluster
+        or (not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"))
+    ):
+        return FolderResult(source)
+    from kestrel.data.results import JobResult
+
+    return JobResult(*connect(arguments), source)

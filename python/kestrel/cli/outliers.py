@@ -1,7 +1,6 @@
 """`kestrel outliers`: the points with the highest scores, and the piles of duplicates."""
 
 import contextlib
-import os
 import sys
 
 from kestrel.cli import arguments as shared
@@ -20,7 +19,7 @@ def register(commands) -> None:
         "Needs a job run with --scores. Prints a table on a terminal, and CSV when piped. Large piles of equal "
         "points score as ordinary, and are reported apart, on stderr.",
     )
-    parser.add_argument("source", metavar="ID", help="a job, or a folder written by `knn` or `export`")
+    shared.add_result_argument(parser)
     parser.add_argument("--top", type=int, default=5000, metavar="N", help="default: %(default)s")
     parser.add_argument(
         "--format", choices=["table", "csv", "parquet"], help="default: by where the output goes"
@@ -30,7 +29,8 @@ def register(commands) -> None:
 
 
 def run(arguments) -> None:
-    found, report = _find(arguments)
+    result = shared.open_result(arguments)
+    found = result.outliers(arguments.top)
     form = arguments.format or _default_format(arguments.output)
     with contextlib.ExitStack() as stack:
         if arguments.output:
@@ -38,26 +38,7 @@ def run(arguments) -> None:
         {"table": _print_table, "csv": _print_csv, "parquet": _print_parquet}[form](found)
         sys.stdout.flush()
     if not arguments.quiet:
-        _print_piles(report["piles"])
-
-
-def _find(arguments):
-    from kestrel import _outliers
-    from kestrel.local import REPORT_NAME
-
-    source = arguments.source
-    has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
-    # A job's id has no slash. An explicit --cluster means the job, even beside a folder of its name.
-    if (
-        "/" in source
-        or not has_cluster
-        or (not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"))
-    ):
-        return _outliers.outliers(source, arguments.top), _outliers.read_report(source)
-    from kestrel.data.results import JobResult
-
-    result = JobResult(*shared.connect(arguments), source)
-    return result.outliers(arguments.top), result.report
+        _print_piles(result.report["piles"])
 
 
 def _default_format(output: str | None) -> str:

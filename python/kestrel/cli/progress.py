@@ -5,7 +5,7 @@ import sys
 import threading
 import time
 
-from kestrel import units
+from kestrel.units import format_bytes, format_count
 
 ROUND_NAMES = ("plan", "home", "support", "reach", "finish")
 BAR_WIDTH = 24
@@ -60,7 +60,7 @@ class Progress:
 
     def planned(self, plan: dict) -> None:
         chosen = plan["chosen"]
-        regions, seconds = _count(chosen["regions"], "region"), max(1, chosen["seconds"])
+        regions, seconds = format_count(chosen["regions"], "region"), max(1, chosen["seconds"])
         self.note(f"plan: {regions}, replication about {chosen['replication']:.2f}, roughly {seconds:,.0f} s")
         if plan["warning"]:
             self.warn(plan["warning"])
@@ -90,19 +90,15 @@ class Progress:
             self.note(f"{self._title()} done")
 
 
-def _count(number: int, noun: str) -> str:
-    return f"{number:,} {noun}{'' if number == 1 else 's'}"
-
-
 def summary(report: dict) -> str:
     """The few lines that end a job, from its `_report.json`."""
-    redone = f", {_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""
+    redone = f", {format_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""
     lines = {
         "points": f"{report['points']:,} of dimension {report['dim']}, k = {report['k']}",
         "time": f"{report['seconds']:.2f} s, {report['cpu_seconds']:.2f} CPU s{redone}",
-        "replication": f"{report['replication']:.2f} over {_count(report['regions'], 'region')}"
+        "replication": f"{report['replication']:.2f} over {format_count(report['regions'], 'region')}"
         f" (forecast {report['forecast_replication']:.2f})",
-        "stored": units.format_bytes(report["result_bytes"]),
+        "stored": format_bytes(report["result_bytes"]),
         "digest": report["digest"],
     }
     return "\n".join(f"  {name:<12} {text}" for name, text in lines.items())

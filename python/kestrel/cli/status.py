@@ -4,6 +4,7 @@ import argparse
 import json
 
 from kestrel.cli.arguments import add_cluster_option
+from kestrel.units import format_seconds
 
 #: In a larger cluster, the table has only the nodes that need attention.
 NODE_ROWS_MAX = 32
@@ -82,13 +83,16 @@ def _job_lines(job: dict):
     if job["state"] == "running":
         parts += [f"round {job['round']} of 4", f"{job['progress']:.0%} done"]
         if job["seconds_left"] is not None:
-            parts.append(f"about {job['seconds_left']:.0f} s left")
+            parts.append(f"about {format_seconds(job['seconds_left'])} left")
         parts.append(f"coordinated by {job['coordinator']}")
     elif job["state"] == "committed":
-        parts[0] += f" in {job['seconds']:.1f} s"
+        parts[0] += f" in {format_seconds(job['seconds'])}"
     if job["replication"] is not None:
         parts.append(f"replication {job['replication']:.2f}{' so far' * (job['state'] == 'running')}")
     yield f"job {job['id']} on {job['dataset']}: {', '.join(parts)}"
-    if job["slowest_nodes"]:
-        yield f"    slowest: {', '.join(map(str, job['slowest_nodes']))}"
+    if job["rounds"]:
+        begun = [(number, *tasks) for number, tasks in job["rounds"].items() if int(number) <= job["round"]]
+        counts = (f"round {number} {done:,}/{known:,}" for number, done, known in begun)
+        yield f"    tasks done: {', '.join(counts)}"
+        yield f"    slowest nodes: {', '.join(job['slowest_nodes']) or 'none is behind'}"
     yield from (f"    {job[note]}" for note in ("warning", "stalled", "error") if job[note])

@@ -114,6 +114,13 @@ class JobResult:
         _outliers.require_scores(self.report, f"job {self.record.job}")
         return _outliers.highest(self._files, self._scores, self._rows, top)
 
+    def scores(self) -> Iterator[pa.ChunkedArray]:
+        """Streams every score once, in the order of `batches`, without reading any list."""
+        from kestrel import _outliers
+
+        _outliers.require_scores(self.report, f"job {self.record.job}")
+        return in_parallel(self._scores, self._files)
+
     def batches(self, columns: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
         """Streams every row once, as `id`, `neighbors`, `distances` and any `lof`, always in one order."""
         for data in in_parallel(self._fetch, self._files, _FILES_AHEAD):

@@ -1,0 +1,32 @@
+"""`kestrel report`: one page about a finished job."""
+
+import sys
+from pathlib import Path
+
+from kestrel.cli import arguments as shared
+
+
+def register(commands) -> None:
+    parser = shared.add_cluster_command(
+        commands,
+        "report",
+        run,
+        "write an HTML page about a finished job",
+        "The page shows each node's tasks and faults, the bytes of each round, and any outlier scores. "
+        "It is one file, with no scripts, and loads nothing.",
+    )
+    shared.add_result_argument(parser)
+    parser.add_argument("-o", "--output", metavar="FILE", help="or - for stdout (default: ID.html)")
+
+
+def run(arguments) -> None:
+    from kestrel.report import render
+
+    result, name = shared.open_result(arguments), Path(arguments.source).absolute().name
+    page = render(result, name).encode(errors="replace")
+    if arguments.output == "-":
+        sys.stdout.buffer.write(page)
+        return
+    path = Path(arguments.output or f"{name}.html")
+    path.write_bytes(page)
+    print(f"wrote {path}")
