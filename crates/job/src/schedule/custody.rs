@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Kind, Width};
+use kestrel_task::{Class, FileId, Input, Kind, Width};
 
 use super::lineage::{File, kinds, readers};
 use super::messages::{ChoreId, StoredFile};
@@ -69,7 +69,10 @@ impl Schedule {
         let has_slack = spec.regions.is_none()
             && spec.max_replication.is_none_or(|limit| forecast.replication + SPARE_SLACK < limit)
             && (self.tally.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
-        if !has_slack || need.is_redo || stage.width != Width::Regions {
+        // What is made from result files, which are on two hosts, is quick to make again.
+        let reads_results =
+            stage.inputs.iter().any(|input| matches!(input, Input::Own(kind) if is_result(kind)));
+        if !has_slack || reads_results || need.is_redo || stage.width != Width::Regions {
             return 0;
         }
         // The early files are the large ones, and must leave most of the share to the replies.
