@@ -49,6 +49,13 @@ def test_a_pile_does_not_make_outliers_of_its_neighbours():
     assert pile["beside"] == (found.neighbors[:4000] >= 4000).all(axis=1).sum() > 0
 
 
+def test_an_outlier_whose_neighbours_are_all_in_a_pile_is_named_with_that_pile():
+    points = np.vstack([cloud(1000, 3), np.full((PILE, 3), 100), [[100, 100, 150]]]).astype(np.float32)
+    found = kestrel.knn(points, scores=True, regions=3)
+    assert found.lof[-1] == 1
+    assert found.report["piles"] == [{"id": 1000, "points": PILE, "beside": 1, "farthest": [50, 1000 + PILE]}]
+
+
 @pytest.mark.filterwarnings("ignore:Duplicate values")
 def test_scikit_learns_formula_is_on_offer():
     found = kestrel.knn(with_pile(), scores="scikit-learn", regions=4)

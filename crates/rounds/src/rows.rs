@@ -59,7 +59,8 @@ pub fn write_groups<T: Sync>(
     }
     let storage = |error: std::io::Error| TaskError::Storage(error.to_string());
     let k = context.spec.list_length();
-    let mut writer = ResultWriter::new(context.files.create(kind)?).map_err(storage)?;
+    let (sink, leaves_room) = (context.files.create(kind)?, context.files.leaves_room_for_scores());
+    let mut writer = ResultWriter::new(sink, leaves_room).map_err(storage)?;
     let mut encoded = Vec::new();
     for wave in groups.chunks(rayon::current_num_threads()) {
         if context.files.cancelled() {

@@ -40,7 +40,7 @@ impl Files for Attempt<'_> {
         Ok(sections.collect())
     }
 
-    fn read_rows(&self, _: Kind) -> Result<Option<bytes::Bytes>> {
+    fn read_rows(&self, _: Kind) -> Result<Option<kestrel_task::RowsFile>> {
         unreachable!("these jobs have no scores")
     }
 

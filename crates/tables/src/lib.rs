@@ -11,4 +11,4 @@ mod write;
 pub use error::{Problem, TableError};
 pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard, decode_shard_head};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
-pub use write::{StoredNeighbours, StoredRows, attach_scores, write_scores};
+pub use write::{StoredNeighbours, StoredRows, attach_scores, fill_scores, write_scores};

@@ -1,5 +1,6 @@
 //! A task's only window on the world.
 
+use std::fs::File;
 use std::io::Write;
 
 use arrow_array::RecordBatch;
@@ -19,6 +20,13 @@ pub struct Section {
     pub batch: RecordBatch,
 }
 
+/// A result file that is read back.
+pub enum RowsFile {
+    InMemory(Bytes),
+    /// Only the columns that a task needs are then read, by the threads that decode them.
+    OnDisk(File),
+}
+
 /// The inputs and outputs of one attempt at one task. The executor counts every byte that passes.
 pub trait Files: Sync {
     /// The validated points of this task's shard, always in the same order.
@@ -35,7 +43,12 @@ pub trait Files: Sync {
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>>;
 
     /// This task's own [`crate::Class::Result`] input of `kind`, if there is one.
-    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>>;
+    fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>>;
+
+    /// Whether result files get a blank column, which the executor fills from their files of scores.
+    fn leaves_room_for_scores(&self) -> bool {
+        false
+    }
 
     /// False for an output that an earlier attempt stored safely. The task may then skip the work
     /// behind it; if it writes it anyway, the executor discards it.

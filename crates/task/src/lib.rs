@@ -13,7 +13,7 @@ mod scoring;
 mod spec;
 
 pub use error::{Result, TaskError};
-pub use files::{BATCH_BYTES_MAX, Files, Section};
+pub use files::{BATCH_BYTES_MAX, Files, RowsFile, Section};
 pub use glimpse::{GLIMPSE_STRIDE, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use scoring::{PileFinding, Scoring};

@@ -8,9 +8,8 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_array::RecordBatch;
-use bytes::Bytes;
 use kestrel_search::Points;
-use kestrel_task::{Class, FileId, Files, Kind, Result, Section, TaskError, TaskId};
+use kestrel_task::{Class, FileId, Files, Kind, Result, RowsFile, Section, TaskError, TaskId};
 
 use super::{Job, kind_of, last_inputs};
 use crate::protocol::{Read, Written};
@@ -79,9 +78,15 @@ impl Files for TaskFiles<'_> {
         Ok(sections)
     }
 
-    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>> {
-        let rows = read_result(self.job.folder, FileId { kind, index: self.task.index })?;
-        Ok(rows.inspect(|rows| self.read.add(kind, rows.len() as u64)))
+    fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {
+        let file = FileId { kind, index: self.task.index };
+        let Some((rows, bytes)) = open_result(self.job.folder, file)? else { return Ok(None) };
+        self.read.add(kind, bytes);
+        Ok(Some(RowsFile::OnDisk(rows)))
+    }
+
+    fn leaves_room_for_scores(&self) -> bool {
+        self.job.spec.scores.is_some()
     }
 
     fn wants(&self, _: Kind) -> bool {
@@ -116,7 +121,10 @@ struct ResultFile<'a> {
 impl Write for ResultFile<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.write_all(bytes).map_err(|error| io::Error::other(explain(&self.path, &error)))?;
-        self.tab.add(self.kind, bytes.len() as u64);
+        // Scores were counted with their rows, as the room that they fill.
+        if self.kind.scores().is_some() {
+            self.tab.add(self.kind, bytes.len() as u64);
+        }
         Ok(bytes.len())
     }
 
@@ -125,27 +133,24 @@ impl Write for ResultFile<'_> {
     }
 }
 
-fn read_result(folder: &Path, file: FileId) -> Result<Option<Bytes>> {
-    match std::fs::read(folder.join(file.to_string())) {
-        Ok(bytes) => Ok(Some(bytes.into())),
+/// The file and its length.
+fn open_result(folder: &Path, file: FileId) -> Result<Option<(File, u64)>> {
+    let opened = File::options().read(true).write(true).open(folder.join(file.to_string()));
+    match opened.and_then(|opened| opened.metadata().map(|metadata| (opened, metadata.len()))) {
+        Ok(found) => Ok(Some(found)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(TaskError::Unreadable { file, reason: error.to_string() }),
     }
 }
 
-/// Moves the scores of a result file, if it has any, into that file.
+/// Moves the scores of a result file, if it has any, into the room that was left for them.
 pub(super) fn attach_scores(folder: &Path, rows: FileId) -> Result<()> {
-    let Some(scores) = rows.kind.scores().map(|kind| FileId { kind, ..rows }) else { return Ok(()) };
-    let (Some(score_bytes), Some(row_bytes)) = (read_result(folder, scores)?, read_result(folder, rows)?)
-    else {
-        return Ok(());
-    };
-    let path = folder.join(rows.to_string());
-    File::create(&path)
-        .and_then(|file| {
-            kestrel_tables::attach_scores(&row_bytes, &score_bytes, BufWriter::with_capacity(1 << 20, file))
-        })
-        .and_then(|()| std::fs::remove_file(folder.join(scores.to_string())))
+    let Some(kind) = rows.kind.scores() else { return Ok(()) };
+    let Some((file, _)) = open_result(folder, rows)? else { return Ok(()) };
+    let path = folder.join(FileId { kind, ..rows }.to_string());
+    std::fs::read(&path)
+        .and_then(|scores| kestrel_tables::fill_scores(&file, &scores.into()))
+        .and_then(|()| std::fs::remove_file(&path))
         .map_err(|error| TaskError::Storage(explain(&path, &error)))
 }
 

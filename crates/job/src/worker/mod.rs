@@ -20,7 +20,7 @@ use bytes::Bytes;
 use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
-use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Section, TaskError, TaskId};
+use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId};
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
@@ -198,8 +198,8 @@ impl Files for Attempt<'_> {
         self.read_sections(kind, key)
     }
 
-    fn read_rows(&self, kind: Kind) -> Result<Option<Bytes>> {
-        self.read_result(kind)
+    fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {
+        Ok(self.read_result(kind)?.map(RowsFile::InMemory))
     }
 
     fn wants(&self, kind: Kind) -> bool {

@@ -16,7 +16,7 @@ mod spreads;
 mod wants;
 
 use kestrel_tables::StoredRows;
-use kestrel_task::{Kind, Result, TaskError};
+use kestrel_task::{Kind, Result, RowsFile, TaskError};
 
 pub use factor::{scores, write_scores};
 pub use radii::radii;
@@ -40,9 +40,12 @@ struct Group<'a> {
 fn open_rows(context: Context) -> Result<Vec<(Kind, StoredRows)>> {
     let mut files = Vec::new();
     for kind in ROWS {
-        if let Some(bytes) = context.files.read_rows(kind)? {
-            files.push((kind, StoredRows::open(bytes).map_err(damaged)?));
-        }
+        let rows = match context.files.read_rows(kind)? {
+            Some(RowsFile::InMemory(bytes)) => StoredRows::in_memory(bytes),
+            Some(RowsFile::OnDisk(file)) => StoredRows::on_disk(file),
+            None => continue,
+        };
+        files.push((kind, rows.map_err(damaged)?));
     }
     Ok(files)
 }

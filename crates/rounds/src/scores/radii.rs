@@ -15,13 +15,7 @@ pub fn radii(context: Context) -> Result<Facts> {
     let read = |group: &Group| {
         let radii = match k {
             0 => vec![0.0; group.rows.len()],
-            _ => group
-                .file
-                .distances(group.number)
-                .map_err(damaged)?
-                .chunks(k)
-                .map(|list| list[k - 1])
-                .collect(),
+            _ => group.file.last_distances(group.number, k).map_err(damaged)?,
         };
         Ok((group.file.ids(group.number).map_err(damaged)?, radii))
     };

@@ -9,6 +9,6 @@ mod shard;
 mod stored;
 
 pub use results::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
-pub use scores::{attach_scores, write_scores};
+pub use scores::{attach_scores, fill_scores, write_scores};
 pub use shard::{encode_shard, shard_head_bytes};
 pub use stored::{StoredNeighbours, StoredRows};

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, schema};
 use super::dictionary::Dictionary;
 use super::levels::{entries, list_levels, pack_indices};
+use super::scores::{score_chunk, with_score_column};
 
 /// A page and its compressed form stay in the second cache.
 const PAGE_ENTRIES: usize = 32 << 10;
@@ -145,12 +146,15 @@ fn digest(rows: Rows) -> Written {
 /// One file of a result, with the columns `id`, `neighbors` and `distances`.
 pub struct ResultWriter<W: Write + Send> {
     file: FileWriter<W>,
+    leaves_room: bool,
     written: Written,
 }
 
 impl<W: Write + Send> ResultWriter<W> {
-    pub fn new(sink: W) -> io::Result<Self> {
-        Ok(Self { file: FileWriter::new(sink, &SCHEMA)?, written: Written::default() })
+    /// With `leaves_room`, there is also a blank column for [`crate::fill_scores`].
+    pub fn new(sink: W, leaves_room: bool) -> io::Result<Self> {
+        let schema = if leaves_room { &with_score_column(&SCHEMA)? } else { &*SCHEMA };
+        Ok(Self { file: FileWriter::new(sink, schema)?, leaves_room, written: Written::default() })
     }
 
     pub fn append(&mut self, group: EncodedGroup) -> io::Result<()> {
@@ -158,7 +162,8 @@ impl<W: Write + Send> ResultWriter<W> {
             return Ok(());
         }
         self.written.add(group.written.rows, group.written.digest);
-        self.file.append_group(group.chunks)
+        let blank = self.leaves_room.then(|| score_chunk(&vec![f32::NAN; group.written.rows as usize]));
+        self.file.append_group(group.chunks.into_iter().chain(blank))
     }
 
     /// Writes the footer, and flushes and drops the sink.

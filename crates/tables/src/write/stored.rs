@@ -1,13 +1,18 @@
 //! Reads back what `results.rs` wrote, and only that. It leaves the neighbours dictionary-encoded, so that
 //! scoring looks up each distinct neighbour once, and not once for every list that it is in.
 
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
 use bytemuck::pod_collect_to_vec;
 use bytes::Bytes;
 use parquet::column::page::Page;
 use parquet::errors::{ParquetError, Result};
-use parquet::file::reader::{FileReader, SerializedFileReader};
+use parquet::file::reader::{ChunkReader, FileReader, Length, SerializedFileReader};
 
-pub struct StoredRows(SerializedFileReader<Bytes>);
+pub struct StoredRows(Box<dyn FileReader>);
 
 /// A neighbour's id is `dictionary[slot]`. There are k slots for each row.
 pub struct StoredNeighbours {
@@ -16,8 +21,12 @@ pub struct StoredNeighbours {
 }
 
 impl StoredRows {
-    pub fn open(file: Bytes) -> Result<Self> {
-        SerializedFileReader::new(file).map(Self)
+    pub fn in_memory(file: Bytes) -> Result<Self> {
+        Ok(Self(Box::new(SerializedFileReader::new(file)?)))
+    }
+
+    pub fn on_disk(file: File) -> Result<Self> {
+        Ok(Self(Box::new(SerializedFileReader::new(Cursor { file: Arc::new(file), at: 0 })?)))
     }
 
     /// The rows of each group.
@@ -60,10 +69,20 @@ impl StoredRows {
     pub fn distances(&self, group: usize) -> Result<Vec<f32>> {
         let mut distances = Vec::with_capacity(self.entries(group));
         self.each_page(group, 2, |page| {
-            let mut planes = values(page)?.chunks_exact((page.num_values() as usize).max(1));
-            let [a, b, c, d] = [planes.next()?, planes.next()?, planes.next()?, planes.next()?];
+            let [a, b, c, d] = planes(page)?;
             let bytes = a.iter().zip(b).zip(c).zip(d);
             distances.extend(bytes.map(|(((&a, &b), &c), &d)| f32::from_le_bytes([a, b, c, d])));
+            Some(())
+        })?;
+        Ok(distances)
+    }
+
+    /// The k-th of each row. A page holds whole rows.
+    pub fn last_distances(&self, group: usize, k: usize) -> Result<Vec<f32>> {
+        let mut distances = Vec::with_capacity(self.entries(group) / k);
+        self.each_page(group, 2, |page| {
+            let (planes, places) = (planes(page)?, (k - 1..page.num_values() as usize).step_by(k));
+            distances.extend(places.map(|at| f32::from_le_bytes(planes.map(|plane| plane[at]))));
             Some(())
         })?;
         Ok(distances)
@@ -91,4 +110,43 @@ fn values(page: &Page) -> Option<&[u8]> {
         let (length, rest) = bytes.split_first_chunk()?;
         rest.get(u32::from_le_bytes(*length) as usize..)
     })
+}
+
+/// A page of floats has all their first bytes, then all their second bytes, and so on.
+fn planes(page: &Page) -> Option<[&[u8]; 4]> {
+    let mut planes = values(page)?.chunks_exact((page.num_values() as usize).max(1));
+    Some([planes.next()?, planes.next()?, planes.next()?, planes.next()?])
+}
+
+/// A place in a file. Threads cannot share the `parquet` crate's own reader of files, which seeks.
+struct Cursor {
+    file: Arc<File>,
+    at: u64,
+}
+
+impl Read for Cursor {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.at).inspect(|&count| self.at += count as u64)
+    }
+}
+
+impl Length for Cursor {
+    fn len(&self) -> u64 {
+        self.file.len()
+    }
+}
+
+impl ChunkReader for Cursor {
+    type T = BufReader<Cursor>;
+
+    /// Only page headers are read this way.
+    fn get_read(&self, at: u64) -> Result<Self::T> {
+        Ok(BufReader::with_capacity(256, Cursor { file: self.file.clone(), at }))
+    }
+
+    fn get_bytes(&self, at: u64, length: usize) -> Result<Bytes> {
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, at)?;
+        Ok(bytes.into())
+    }
 }

@@ -1,0 +1,67 @@
+//! Scores join their rows in two ways, which must give one file.
+
+use std::fs::File;
+use std::io::{Read, Seek, Write};
+
+use bytes::Bytes;
+use kestrel_tables::{
+    ResultWriter, Rows, StoredRows, attach_scores, encode_group, fill_scores, write_scores,
+};
+
+const K: usize = 7;
+/// The first takes several pages.
+const GROUPS: [usize; 3] = [12_000, 1, 300];
+
+fn numbers(count: usize) -> Vec<f32> {
+    (0..count).map(|at| (at as f32).sqrt()).collect()
+}
+
+fn rows(leaves_room: bool) -> Vec<u8> {
+    let mut file = Vec::new();
+    let mut writer = ResultWriter::new(&mut file, leaves_room).unwrap();
+    for count in GROUPS {
+        let ids: Vec<u64> = (0..count as u64).collect();
+        let slots: Vec<u32> = (0..count * K).map(|at| (at % count) as u32).collect();
+        let rows = Rows { k: K, ids: &ids, slots: &slots, dictionary: &ids, distances: &numbers(count * K) };
+        writer.append(encode_group(rows)).unwrap();
+    }
+    writer.finish().unwrap();
+    file
+}
+
+fn scores(groups: [usize; 3]) -> Bytes {
+    let mut file = Vec::new();
+    write_scores(&mut file, &groups.map(numbers)).unwrap();
+    file.into()
+}
+
+fn on_disk(bytes: &[u8]) -> File {
+    let mut file = tempfile::tempfile().unwrap();
+    file.write_all(bytes).unwrap();
+    file
+}
+
+#[test]
+fn filling_in_place_equals_splicing() {
+    let (mut file, mut filled, mut spliced) = (on_disk(&rows(true)), Vec::new(), Vec::new());
+    fill_scores(&file, &scores(GROUPS)).unwrap();
+    file.rewind().unwrap();
+    file.read_to_end(&mut filled).unwrap();
+    attach_scores(&rows(false).into(), &scores(GROUPS), &mut spliced).unwrap();
+    assert!(filled == spliced);
+}
+
+#[test]
+fn scores_that_do_not_fit_are_refused() {
+    assert!(fill_scores(&on_disk(&rows(false)), &scores(GROUPS)).is_err());
+    assert!(fill_scores(&on_disk(&rows(true)), &scores([12_000, 2, 299])).is_err());
+}
+
+#[test]
+fn last_distances_come_back_from_memory_and_from_disk() {
+    let files = [StoredRows::in_memory(rows(false).into()), StoredRows::on_disk(on_disk(&rows(true)))];
+    let expected: Vec<f32> = numbers(GROUPS[0] * K).chunks(K).map(|list| list[K - 1]).collect();
+    for file in files {
+        assert_eq!(file.unwrap().last_distances(0, K).unwrap(), expected);
+    }
+}
