@@ -37,7 +37,9 @@ pub fn task_bytes(spec: &JobSpec, points: f64, visits: f64, borrowed: f64) -> f6
     let lists = 16.0 * spec.list_length() as f64;
     let home = points * (3.0 * point_bytes(spec) + lists);
     let finish = points.min(visits) * (point_bytes(spec) + lists) + borrowed * 3.0 * point_bytes(spec);
-    home.max(finish) + visits * (24.0 + sketch_bytes(spec))
+    // Open points are held twice while they are set aside, and again while they are read back.
+    let copied = (points + points.min(visits)) * (point_bytes(spec) + row_bytes(spec));
+    home.max(finish).max(copied) + visits * (24.0 + sketch_bytes(spec))
 }
 
 /// Reading, assigning and packing one point.
