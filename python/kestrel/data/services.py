@@ -25,6 +25,8 @@ _one_keeper = threading.Lock()
 # Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
 _NODES_AT_FULL_PACE = 100
 _PASSES_SKIPPED_MAX = 15
+# While a job or an ingest is writing here. Not zero, since jobs may follow each other for ever.
+_SCRUB_SHARE_WHEN_BUSY = 1 / 16
 
 
 def reconcile(context: Context) -> None:
@@ -116,6 +118,8 @@ class _Upkeep:
         draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
         repair = Repair(node, members, draining, self._absences, self._disk, self._client)
         held = list(self._holdings.survey(listing))
+        if not all(map(self._holdings.is_sealed, listing)):
+            scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
         due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), draining))
         for holding in [*self._scrub(held, scrub_bytes), *due]:
             # A long pass would go on sending files to nodes that have died since it began.
@@ -138,9 +142,10 @@ class _Upkeep:
         if not self._unscrubbed:
             # Shuffled, so that a node that restarts often still gets round to every file.
             self._unscrubbed = random.sample(held, len(held))
-        self._scrub_credit = min(self._scrub_credit, 0) + budget
+            self._scrub_credit = 0.0
+        self._scrub_credit += budget
         corrupt = []
-        while self._unscrubbed and self._scrub_credit > 0:
+        while self._unscrubbed and self._scrub_credit >= self._unscrubbed[-1].file.size:
             holding = self._unscrubbed.pop()
             self._scrub_credit -= holding.file.size
             if self._disk.examine(holding.folder, holding.file) != State.GOOD:
