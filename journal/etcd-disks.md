@@ -29,9 +29,13 @@ After a power cut there is nobody to commit that entry. The hosts compare marks,
 furthest mark starts; Raft then elects a member with the longest log. `test_quorum.py` tries every order of three marks, and
 `test_etcd_members.py` stages the case above on real members.
 
-If a voter does not answer within 5 s, the other two go on without it, unless some host saw a revision that neither has.
-Waiting for ever would be safer still, but then a power cut and one dead machine would need a person.
+**A wrong trade.** At first, if a voter did not answer within 5 s, the other two went on without it, so that a power cut
+and one dead machine would not need a person. We knew that this could lose a write, and judged that it took too many
+faults at once. It takes one bad disk and two ordinary restarts: the fault tests staged it (seed 303), and lost an
+acknowledged batch. Two returning members cannot tell that case from a harmless one. Nor can one that never stopped,
+since it may have been cut off. So now, without the third, only disks that a live keeper has watched since they last served
+may form a majority. Otherwise they wait until the third host answers, even with an empty disk, or until an operator
+vouches for them.
 
-**What is left.** Marks trail their disks by up to half a second, and what peers were shown is kept in memory. A write can
-be lost only if three things meet: one of its two holders has an old disk, the third member never received it, and the
-other holder is either away with no witness left, or got the write in its last half second.
+**What is left.** Marks trail their disks by up to half a second, so an image that is younger than that can pass for current,
+which matters only if the third member lags as well and all three stop. And two bad disks out of three can lose a write.

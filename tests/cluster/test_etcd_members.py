@@ -80,8 +80,28 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     wait_for_mark(cluster, "host2", etcd.put("test", "acknowledged"))
     crash(cluster, "host0", "host2")
     restore()
+    early = [cluster.popen("host", "--name", host) for host in ("host0", "host1")]
+    for keeper in early:
+        verdict = next(line for line in keeper.stderr if "etcd_member" in line)
+        assert "waits for host2" in verdict
+    for keeper in early:
+        keeper.terminate()
+        keeper.communicate()
     cluster.up()
     assert etcd.get("test").value == "acknowledged"
+
+
+def test_two_that_restart_go_on_without_the_third_when_an_operator_vouches(start_cluster):
+    cluster = start_cluster(3)
+    etcd = connect(cluster.config, patience=120)
+    revision = etcd.put("test", "kept")
+    for host in ("host0", "host1"):
+        wait_for_mark(cluster, host, revision)
+    cluster.down()
+    for host in ("host0", "host1"):
+        (cluster.dir / host / "etcd/disk-is-current").touch()
+        cluster.children.append(cluster.popen("host", "--name", host, stdout=None, stderr=None))
+    assert etcd.get("test").value == "kept"
 
 
 def test_a_member_lost_for_good_is_replaced_and_its_host_returns_as_a_standby(start_cluster):

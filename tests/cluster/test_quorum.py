@@ -8,12 +8,12 @@ from kestrel.cluster.quorum import Mark, Start, decide
 HOSTS = ["a", "b", "c"]
 
 
-def disk(revision, running=False, voters=HOSTS):
-    return Mark(revision, tuple(voters), has_data=True, running=running)
+def disk(revision, running=False, voters=HOSTS, trusted=False):
+    return Mark(revision, tuple(voters), has_data=True, running=running, trusted=trusted)
 
 
-def starters(marks, hosts=HOSTS, waited=True):
-    decisions = {host: decide(host, marks, hosts, waited) for host in marks}
+def starters(marks, hosts=HOSTS):
+    decisions = {host: decide(host, marks, hosts) for host in marks}
     return {host: start for host, start in decisions.items() if start is not Start.WAIT}
 
 
@@ -21,7 +21,7 @@ def test_a_cluster_is_founded_only_when_every_founder_says_it_is_empty():
     assert starters(dict.fromkeys(HOSTS, Mark())) == dict.fromkeys(HOSTS, Start.FOUND)
     assert not starters({"a": Mark(), "b": Mark()})
     assert not starters({"a": Mark(), "b": Mark(), "c": disk(7)})
-    assert not starters({**dict.fromkeys(HOSTS, Mark()), "d": Mark(7, ("a", "b", "c"))}, [*HOSTS, "d"])
+    assert not starters({**dict.fromkeys(HOSTS, Mark()), "d": disk(7, voters="bcd")}, [*HOSTS, "d"])
 
 
 def test_any_majority_that_can_form_includes_the_newest_disk():
@@ -34,14 +34,16 @@ def test_any_majority_that_can_form_includes_the_newest_disk():
                 assert max(marks[host].revision for host in pair) == max(revisions), (marks, pair)
 
 
-def test_two_go_on_without_the_third_only_after_waiting_for_it():
-    marks = {"a": disk(5), "b": disk(5)}
-    assert not starters(marks, waited=False)
-    assert starters(marks) == dict.fromkeys("ab", Start.RESUME)
+def test_two_go_on_without_the_third_only_if_neither_disk_can_be_old():
+    assert not starters({"a": disk(5), "b": disk(5)})
+    # One that never stopped may have been cut off while the other two went on.
+    assert not starters({"a": disk(5, running=True, trusted=True), "b": disk(5)})
+    both = {"a": disk(5, trusted=True), "b": disk(4, trusted=True)}
+    assert starters(both) == dict.fromkeys("ab", Start.RESUME)
 
 
-def test_two_stale_disks_wait_if_a_witness_saw_more():
-    assert not starters({"a": disk(5), "b": disk(5), "d": Mark(9, tuple(HOSTS))}, [*HOSTS, "d"])
+def test_two_wait_for_a_further_disk_that_will_not_start():
+    assert not starters({"a": disk(5), "b": disk(5), "c": disk(9)._replace(has_data=False)})
 
 
 def test_a_replaced_member_does_not_count():

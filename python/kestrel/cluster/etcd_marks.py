@@ -15,6 +15,12 @@ from kestrel.errors import KestrelError
 PATH = "/etcd-mark"
 #: A disk on which etcd keeps failing to start counts as empty for this long, so the others need not wait.
 UNFIT_SECONDS = 15
+#: An operator's orders are files in the etcd folder. This disk was not restored from a copy:
+DISK_IS_CURRENT = "disk-is-current"
+#: The other members are gone for good:
+GO_ON_ALONE = "go-on-alone"
+#: A forgotten order must not apply to some later failure.
+ORDER_SECONDS = 600
 
 
 class Marks:
@@ -23,6 +29,8 @@ class Marks:
         self.folder = site.host.dir / "etcd"
         self.served = False
         self._unfit_until = 0.0
+        #: The revision that this process last saved for a member that served.
+        self._watched: int | None = None
         #: The furthest revision that each host has ever shown here. A disk that shows less is an old one.
         self._shown: dict[str, int] = {}
 
@@ -34,12 +42,20 @@ class Marks:
         is_fit = self.served or time.monotonic() >= self._unfit_until
         has_data = has_data and is_fit and (self.folder / "data" / "member" / "wal").is_dir()
         running = self._site.find("etcd") is not None
-        return Mark(revision, tuple(voters), has_data, running, self.served, dict(self._shown))
+        trusted = revision == self._watched or self.is_ordered(DISK_IS_CURRENT)
+        return Mark(revision, tuple(voters), has_data, running, self.served, trusted, dict(self._shown))
+
+    def is_ordered(self, order: str) -> bool:
+        try:
+            return abs(time.time() - (self.folder / order).stat().st_mtime) < ORDER_SECONDS
+        except OSError:
+            return False
 
     def save(self, revision: int, voters: tuple[str, ...], has_data: bool) -> None:
         if self.own()[:3] != (revision, voters, has_data):
             self.folder.mkdir(parents=True, exist_ok=True)
             write_durably(self.folder / "mark.json", json.dumps([revision, voters, has_data]))
+        self._watched = revision if self.served else None
 
     def declare_unfit(self) -> None:
         self._unfit_until = time.monotonic() + UNFIT_SECONDS

@@ -18,22 +18,18 @@ import time
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
-from kestrel.cluster.etcd import Get, connect_to
-from kestrel.cluster.etcd_marks import Marks
+from kestrel.cluster.etcd import connect_to
+from kestrel.cluster.etcd_marks import GO_ON_ALONE, Marks
 from kestrel.cluster.etcd_seats import Seat, peer_url, seats
 from kestrel.cluster.processes import Process, Site, as_flags
-from kestrel.cluster.quorum import VOTERS, Mark, Start, decide
+from kestrel.cluster.quorum import VOTERS, Mark, Start, decide, is_old
 
 log = logging.getLogger(__name__)
 
-#: Without a quorum, how long a majority waits for the mark of a voter that does not answer.
-ABSENT_VOTER_SECONDS = 5
+#: A lack of quorum that lasts this long is more than an election.
+NO_QUORUM_SECONDS = 5
 #: How long a seat is left for the member that vacated it, or for a learner that is silent.
 VACANCY_SECONDS = 5
-#: An operator's order, as a file in the etcd folder: the other members are gone for good.
-GO_ON_ALONE = "go-on-alone"
-#: A forgotten order must not split the cluster in some later partition.
-ORDER_SECONDS = 600
 SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
 SERVER_FLAGS = (
     "--logger=zap",
@@ -74,13 +70,14 @@ class EtcdMember:
         self._each = {host: connect_to(self._config, [host], 0) for host in self._hosts}
         #: When each condition that is being timed was first seen.
         self._since: dict[object, float] = {}
-        self._witnessed = Mark()
         self._failed_starts = 0
 
     def _update_mark(self) -> bool:
         """False if this host's member is not a voter with a leader."""
         own = self._each[self._me]
         try:
+            if not self.marks.served:
+                own.get("identity")  # Through the log: it answers once it has caught up.
             voters = tuple(sorted(seat.host for seat in seats(self._config, own) if not seat.learner))
         except Unavailable:
             return False
@@ -101,13 +98,13 @@ class EtcdMember:
         if len(marks) < len(self._hosts) or any(mark.served for mark in marks.values()):
             try:
                 # Through the log, so that success proves a quorum and the seats read next are current.
-                revision = self._others.txn(then=[Get("identity")]).revision
+                self._others.get("identity")
                 seated = seats(self._config, self._others)
             except Unavailable:
                 marks = self.marks.gather()
             else:
                 self._since.pop("no quorum", None)
-                self._join(seated, revision, marks)
+                self._join(seated, marks)
                 return
         self._start_without_quorum(marks)
 
@@ -115,11 +112,9 @@ class EtcdMember:
         return time.monotonic() - self._since.setdefault(condition, time.monotonic()) >= seconds
 
     def _decide(self, marks: dict[str, Mark]) -> Start:
-        order = self._folder / GO_ON_ALONE
-        is_ordered = order.exists() and time.time() - order.stat().st_mtime < ORDER_SECONDS
-        if is_ordered and marks[self._me].has_data:
+        if self.marks.is_ordered(GO_ON_ALONE) and marks[self._me].has_data:
             return Start.ALONE
-        return decide(self._me, marks, self._hosts, self._lasted("no quorum", ABSENT_VOTER_SECONDS))
+        return decide(self._me, marks, self._hosts)
 
     def _start_without_quorum(self, marks: dict[str, Mark]) -> None:
         self._since = {"no quorum": self._since.get("no quorum", time.monotonic())}
@@ -131,17 +126,17 @@ class EtcdMember:
         elif start is Start.ALONE:
             (self._folder / GO_ON_ALONE).unlink(missing_ok=True)
             self._start(start.value, [self._me], "--force-new-cluster")
-        elif self._lasted("no quorum", ABSENT_VOTER_SECONDS):
-            log.warning("etcd has no quorum: waiting for the hosts that hold its newest data")
+        elif self._lasted("no quorum", NO_QUORUM_SECONDS):
+            absent = ", ".join(host for host in self._hosts if host not in marks) or "the furthest disk"
+            log.warning("etcd has no quorum, and waits for %s, which may hold its newest data", absent)
             self._stop.wait(0.5)
 
-    def _join(self, seated: list[Seat], revision: int, marks: dict[str, Mark]) -> None:
+    def _join(self, seated: list[Seat], marks: dict[str, Mark]) -> None:
         others = self._others
         if mine := next((seat for seat in seated if seat.host == self._me), None):
             mark = marks[self._me]
-            is_old = any(other.shown.get(self._me, 0) > mark.revision for other in marks.values())
             # etcd itself exits if its leader remembers more of this disk than the disk does.
-            if mark.has_data and not (is_old or mine.learner or self._failed_starts):
+            if mark.has_data and not (is_old(self._me, marks) or mine.learner or self._failed_starts):
                 self._start("resume", [self._me], "--initial-cluster-state=existing")
                 return
             # If the quorum is lost halfway, this disk may still vote, but it ranks last.
@@ -155,16 +150,13 @@ class EtcdMember:
             shutil.rmtree(self._folder / "data")
         voters = tuple(sorted(seat.host for seat in seated if not seat.learner))
         if len(seated) >= VOTERS or len(voters) < len(seated):
-            self._stand_by(seated, Mark(revision, voters))
+            self._stand_by(seated)
         elif self._me in self._hosts[:VOTERS] or self._lasted("vacancy", VACANCY_SECONDS):
             others.call(others.client.add_learner, peer_url(self._site.host))
             self._start("rejoin", [*voters, self._me], "--initial-cluster-state=existing")
 
-    def _stand_by(self, seated: list[Seat], seen: Mark) -> None:
+    def _stand_by(self, seated: list[Seat]) -> None:
         """Unseats a member that has long been silent, but only while all the others are well."""
-        # The mark lags a step, so that it is never ahead of the members' own for want of time.
-        self.marks.save(*self._witnessed[:3])
-        self._witnessed = seen
         silent = [seat for seat in seated if not self._follows_a_leader(seat.host)]
         self._since = {key: since for key, since in self._since.items() if key in silent}
         if len(silent) == 1:
@@ -228,7 +220,7 @@ class EtcdMember:
     def _tend_outside_quorum(self, process: Process) -> None:
         if self.marks.own().has_data:
             # Not at once: one that was told to go on alone must have time to elect itself.
-            if self._lasted("no quorum", ABSENT_VOTER_SECONDS):
+            if self._lasted("no quorum", NO_QUORUM_SECONDS):
                 del self._since["no quorum"]
                 if self._decide(self.marks.gather()) is Start.ALONE:
                     process.kill()

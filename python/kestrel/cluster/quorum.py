@@ -3,7 +3,8 @@
 Raft assumes that a disk never forgets, and nothing on a disk shows that it was restored from last week. An
 old member and a lagging one could elect a leader that lacks acknowledged writes. So each host keeps a
 *mark* beside its data, and the first majority to start always includes the furthest mark. The others
-join once it has a leader.
+join once it has a leader. While a voter does not answer, nobody knows the furthest mark, and only a
+majority of trusted disks may go on.
 """
 
 from __future__ import annotations
@@ -17,14 +18,15 @@ VOTERS = 3
 
 
 class Mark(NamedTuple):
-    #: A revision that this disk has reached or, without data, that this host saw the cluster reach.
+    #: A revision that this disk has reached, and the hosts that voted at that time.
     revision: int = 0
-    #: The hosts that voted at that time.
     voters: tuple[str, ...] = ()
     has_data: bool = False
     running: bool = False
-    #: Whether it has followed a leader since it started.
+    #: Whether it has caught up with a leader since it started.
     served: bool = False
+    #: The disk cannot be an old one: its keeper has watched it since it served, or an operator vouches.
+    trusted: bool = False
     #: The furthest revision that it has seen in the mark of each other host.
     shown: Mapping[str, int] = MappingProxyType({})
 
@@ -38,31 +40,33 @@ class Start(Enum):
     ALONE = "alone"
 
 
-def decide(me: str, marks: dict[str, Mark], hosts: list[str], waited_enough: bool) -> Start:
+def is_old(host: str, marks: dict[str, Mark]) -> bool:
+    """Whether its disk shows less than it once did. False proves nothing."""
+    return any(mark.shown.get(host, 0) > marks[host].revision for mark in marks.values())
+
+
+def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
     """`marks` come from those of the control `hosts` that answered, this one included."""
     furthest = max(marks.values(), key=lambda mark: (mark.revision, mark.has_data, -len(mark.voters)))
     if furthest.revision == 0:
         founders = hosts[:VOTERS]
         return Start.FOUND if me in founders and all(host in marks for host in founders) else Start.WAIT
 
-    voters = furthest.voters
+    voters, majority = furthest.voters, len(furthest.voters) // 2 + 1
     holders = [host for host in voters if host in marks and marks[host].has_data]
     holders.sort(key=lambda host: (-marks[host].revision, host))
     if me not in holders:
         return Start.WAIT
     best = marks[holders[0]].revision
-    witnessed = max([furthest.revision, *(r for mark in marks.values() for r in mark.shown.values())])
-    if any(host not in marks for host in voters) and (not waited_enough or best < witnessed):
-        return Start.WAIT
-    # A host that has left the voters may still have a disk, but it is no rival unless it is as far on.
-    rivals = [host for host, m in marks.items() if m.has_data and (host in voters or m.revision >= best)]
-    is_old = any(mark.shown.get(me, 0) > best for mark in marks.values())
-    if len(voters) == 2 and len(marks) == len(hosts) and rivals == [me] and not is_old:
-        return Start.ALONE
+    if best < furthest.revision or any(host not in marks for host in voters):
+        trusted = [host for host in holders if marks[host].trusted]
+        return Start.RESUME if me in trusted and len(trusted) >= majority else Start.WAIT
 
-    majority = len(voters) // 2 + 1
     if len(holders) < majority:
-        return Start.WAIT
+        # A host that has left the voters may still have a disk, but it is no rival unless it is as far on.
+        has_rival = any(host != me and m.has_data and m.revision >= best for host, m in marks.items())
+        is_last = len(voters) == 2 and len(marks) == len(hosts) and not has_rival
+        return Start.ALONE if is_last and not is_old(me, marks) else Start.WAIT
     first = {host for host in holders if marks[host].running or marks[host].revision == best}
     for host in holders:
         if len(first) < majority:
