@@ -20,8 +20,14 @@ leader remembers more of it than it does), or if it is known to be old: each hos
 has reached, and its peers remember the furthest one that they were shown.
 
 If a second disk is lost while one member is being added again, the last voter holds every write, since each
-needed both. It founds the cluster anew from its own data, once every control host has answered and none has a rival
-disk. The same rule lets a cluster of two hosts lose one.
+needed both. Once every control host has answered and none has a rival disk, the empty member takes its old seat with an
+empty log: it cannot stand for election, so it elects the last disk and is filled from it. The same rule lets a cluster of two
+hosts lose one disk.
+
+We first used etcd's own remedy for this, `--force-new-cluster` (ffa0c7d), and our test of it passed for half an hour before it
+lost an acknowledged key. As far as we can tell, that flag cuts the log at the commit index *on disk*, which trails the
+real one, and the new member is then filled from the shortened log. The test now crashes straight after the write, and reads
+from every member.
 
 ## With no quorum to ask
 

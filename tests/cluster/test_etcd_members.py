@@ -4,8 +4,9 @@ import json
 import shutil
 import signal
 
+import pytest
 from kestrel.cluster import etcd_marks, web
-from kestrel.cluster.etcd import connect
+from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd_seats import seats
 from kestrel.cluster.processes import Site
 from kestrel.cluster.quorum import Mark
@@ -117,14 +118,21 @@ def test_a_member_lost_for_good_is_replaced_and_its_host_returns_as_a_standby(st
     assert etcd.get("test").value == "kept"
 
 
-def test_two_hosts_survive_the_loss_of_one_disk(start_cluster):
+def held_by_each_member(cluster):
+    clients = [connect_to(cluster.config, [host], patience=120) for host in cluster.config.hosts]
+    return [(entry := client.get("test")) and entry.value for client in clients]
+
+
+@pytest.mark.parametrize("crashed", [["host0"], ["host1"], ["host0", "host1"]])
+def test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost(start_cluster, crashed):
     cluster = start_cluster(2)
-    etcd = connect(cluster.config, patience=120)
-    wait_for_mark(cluster, "host1", etcd.put("test", "kept"))
-    crash(cluster, "host0")
-    shutil.rmtree(cluster.dir / "host0")
+    for host in cluster.config.hosts:
+        wait_for_mark(cluster, host, 1)
+    connect(cluster.config, patience=120).put("test", "kept")
+    crash(cluster, *crashed)
+    shutil.rmtree(cluster.dir / crashed[0])
     cluster.up()
-    assert etcd.get("test").value == "kept"
+    assert held_by_each_member(cluster) == ["kept"] * 2
 
 
 def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
@@ -150,7 +158,7 @@ def test_the_last_of_three_goes_on_alone_when_told_to(start_cluster):
         shutil.rmtree(cluster.dir / host)
     (cluster.dir / "host2/etcd/go-on-alone").touch()
     cluster.up()
-    assert etcd.get("test").value == "kept"
+    assert held_by_each_member(cluster) == ["kept"] * 3
 
 
 def test_nodes_refuse_an_etcd_that_was_founded_again(start_cluster):

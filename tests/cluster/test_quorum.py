@@ -2,7 +2,6 @@
 
 import itertools
 
-import pytest
 from kestrel.cluster.quorum import Mark, Start, decide
 
 HOSTS = ["a", "b", "c"]
@@ -52,12 +51,19 @@ def test_a_replaced_member_does_not_count():
     assert set(starters(marks, [*HOSTS, "d"])) == set(now)
 
 
-@pytest.mark.parametrize(("other", "expected"), [({"b": Mark()}, {"a": Start.ALONE}), ({}, {})])
-def test_one_of_two_goes_on_alone_only_if_the_other_says_it_is_empty(other, expected):
-    assert starters({"a": disk(5, voters="ab"), **other}, ["a", "b"]) == expected
+def test_one_of_two_refills_the_other_only_if_that_says_it_is_empty():
+    last = disk(5, running=True, voters="ab")
+    assert starters({"a": last, "b": Mark()}, ["a", "b"]) == {"a": Start.RESUME, "b": Start.REFILL}
+    assert not starters({"a": last}, ["a", "b"])
 
 
-def test_the_last_voter_goes_on_if_the_other_is_wiped_while_the_third_is_rejoining():
-    marks = {"a": disk(5, voters="ab"), "b": Mark(), "c": disk(0)}
-    assert starters(marks) == {"a": Start.ALONE}
+def test_the_last_voter_refills_one_that_was_wiped_while_the_third_was_rejoining():
+    marks = {"a": disk(5, running=True, voters="ab"), "b": Mark(), "c": disk(0)}
+    assert starters(marks) == {"a": Start.RESUME, "b": Start.REFILL}
     assert not starters({**marks, "b": Mark(shown={"a": 9})})
+
+
+def test_one_of_three_refills_the_others_only_when_told_to():
+    marks = {"a": disk(5, running=True), "b": Mark(), "c": Mark()}
+    assert not starters(marks)
+    assert starters({**marks, "a": marks["a"]._replace(alone=True)})["b"] is Start.REFILL

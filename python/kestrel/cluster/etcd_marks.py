@@ -17,7 +17,7 @@ PATH = "/etcd-mark"
 UNFIT_SECONDS = 15
 #: An operator's orders are files in the etcd folder. This disk was not restored from a copy:
 DISK_IS_CURRENT = "disk-is-current"
-#: The other members are gone for good:
+#: The other members' disks are gone for good:
 GO_ON_ALONE = "go-on-alone"
 #: A forgotten order must not apply to some later failure.
 ORDER_SECONDS = 600
@@ -42,10 +42,13 @@ class Marks:
         is_fit = self.served or time.monotonic() >= self._unfit_until
         has_data = has_data and is_fit and (self.folder / "data" / "member" / "wal").is_dir()
         running = self._site.find("etcd") is not None
-        trusted = revision == self._watched or self.is_ordered(DISK_IS_CURRENT)
-        return Mark(revision, tuple(voters), has_data, running, self.served, trusted, dict(self._shown))
+        trusted = revision == self._watched or self._is_ordered(DISK_IS_CURRENT)
+        alone = self._is_ordered(GO_ON_ALONE)
+        return Mark(
+            revision, tuple(voters), has_data, running, self.served, trusted, alone, dict(self._shown)
+        )
 
-    def is_ordered(self, order: str) -> bool:
+    def _is_ordered(self, order: str) -> bool:
         try:
             return abs(time.time() - (self.folder / order).stat().st_mtime) < ORDER_SECONDS
         except OSError:

@@ -19,8 +19,8 @@ import time
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
 from kestrel.cluster.etcd import connect_to
-from kestrel.cluster.etcd_marks import GO_ON_ALONE, Marks
-from kestrel.cluster.etcd_seats import Seat, peer_url, seats
+from kestrel.cluster.etcd_marks import Marks
+from kestrel.cluster.etcd_seats import Seat, peer_url, seats, seats_known_to
 from kestrel.cluster.processes import Process, Site, as_flags
 from kestrel.cluster.quorum import VOTERS, Mark, Start, decide, is_old
 
@@ -111,25 +111,33 @@ class EtcdMember:
     def _lasted(self, condition: object, seconds: float) -> bool:
         return time.monotonic() - self._since.setdefault(condition, time.monotonic()) >= seconds
 
-    def _decide(self, marks: dict[str, Mark]) -> Start:
-        if self.marks.is_ordered(GO_ON_ALONE) and marks[self._me].has_data:
-            return Start.ALONE
-        return decide(self._me, marks, self._hosts)
-
     def _start_without_quorum(self, marks: dict[str, Mark]) -> None:
         self._since = {"no quorum": self._since.get("no quorum", time.monotonic())}
-        start = self._decide(marks)
+        start = decide(self._me, marks, self._hosts)
         if start is Start.FOUND:
             self._start(start.value, self._hosts[:VOTERS], "--initial-cluster-state=new")
         elif start is Start.RESUME:
             self._start(start.value, [self._me], "--initial-cluster-state=existing")
-        elif start is Start.ALONE:
-            (self._folder / GO_ON_ALONE).unlink(missing_ok=True)
-            self._start(start.value, [self._me], "--force-new-cluster")
+        elif start is Start.REFILL:
+            self._refill(marks)
         elif self._lasted("no quorum", NO_QUORUM_SECONDS):
             absent = ", ".join(host for host in self._hosts if host not in marks) or "the furthest disk"
             log.warning("etcd has no quorum, and waits for %s, which may hold its newest data", absent)
             self._stop.wait(0.5)
+
+    def _refill(self, marks: dict[str, Mark]) -> None:
+        """Not etcd's --force-new-cluster, which drops the writes that the last disk holds but has not yet
+        recorded as committed, acknowledged ones among them."""
+        last = max((host for host in marks if marks[host].has_data), key=lambda host: marks[host].revision)
+        seated = seats_known_to(self._site, self._config.hosts[last])
+        if sum(not seat.learner for seat in seated) <= 2 or marks[last].alone:
+            self._empty_the_disk()
+            self._start("refill", [seat.host for seat in seated], "--initial-cluster-state=existing")
+
+    def _empty_the_disk(self) -> None:
+        if (self._folder / "data").exists():
+            self.marks.save(0, (), has_data=False)
+            shutil.rmtree(self._folder / "data")
 
     def _join(self, seated: list[Seat], marks: dict[str, Mark]) -> None:
         others = self._others
@@ -145,9 +153,7 @@ class EtcdMember:
             others.call(others.client.remove, mine.id)
             self._since = {"vacancy": -VACANCY_SECONDS}
             return
-        if (self._folder / "data").exists():
-            self.marks.save(0, (), has_data=False)
-            shutil.rmtree(self._folder / "data")
+        self._empty_the_disk()
         voters = tuple(sorted(seat.host for seat in seated if not seat.learner))
         if len(seated) >= VOTERS or len(voters) < len(seated):
             self._stand_by(seated)
@@ -207,25 +213,14 @@ class EtcdMember:
             with contextlib.suppress(Unavailable, Rejected, OSError):
                 if self._update_mark():
                     pause = 0.4
-                    self._since.clear()
-                else:
-                    self._tend_outside_quorum(process)
+                elif not self.marks.own().has_data:
+                    self._seek_promotion()
         if not self._stop.is_set():
             log.warning("etcd has stopped; see %s", self._site.log_path("etcd"))
             self._failed_starts = 0 if self.marks.served else self._failed_starts + 1
             if self._failed_starts >= 3:
                 self.marks.declare_unfit()
             self._stop.wait(max(0.0, started + 1 - time.monotonic()))
-
-    def _tend_outside_quorum(self, process: Process) -> None:
-        if self.marks.own().has_data:
-            # Not at once: one that was told to go on alone must have time to elect itself.
-            if self._lasted("no quorum", NO_QUORUM_SECONDS):
-                del self._since["no quorum"]
-                if self._decide(self.marks.gather()) is Start.ALONE:
-                    process.kill()
-        else:
-            self._seek_promotion()
 
     def _seek_promotion(self) -> None:
         """etcd refuses until the learner has caught up. If another took the seat meanwhile, it leaves."""

@@ -27,6 +27,8 @@ class Mark(NamedTuple):
     served: bool = False
     #: The disk cannot be an old one: its keeper has watched it since it served, or an operator vouches.
     trusted: bool = False
+    #: An operator says that the other voters' disks are gone for good.
+    alone: bool = False
     #: The furthest revision that it has seen in the mark of each other host.
     shown: Mapping[str, int] = MappingProxyType({})
 
@@ -36,13 +38,23 @@ class Start(Enum):
     #: Nobody has ever held a revision.
     FOUND = "found"
     RESUME = "resume"
-    #: Of two voters, the other has lost its disk. Every write needed both, so this one has them all.
-    ALONE = "alone"
+    #: Takes its old seat with an empty log, to elect the one disk that is left and be filled from it.
+    REFILL = "refill"
 
 
 def is_old(host: str, marks: dict[str, Mark]) -> bool:
     """Whether its disk shows less than it once did. False proves nothing."""
     return any(mark.shown.get(host, 0) > marks[host].revision for mark in marks.values())
+
+
+def _is_last_disk(host: str, marks: dict[str, Mark], hosts: list[str], furthest: Mark) -> bool:
+    """With two voters every write needed both, so either has them all. With three, only a person can say."""
+    own = marks[host]
+    if own.alone:
+        return True
+    # A host that has left the voters may still have a disk, but it is no rival unless it is as far on.
+    has_rival = any(name != host and m.has_data and m.revision >= own.revision for name, m in marks.items())
+    return len(furthest.voters) == 2 and len(marks) == len(hosts) and not (has_rival or is_old(host, marks))
 
 
 def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
@@ -55,18 +67,19 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
     voters, majority = furthest.voters, len(furthest.voters) // 2 + 1
     holders = [host for host in voters if host in marks and marks[host].has_data]
     holders.sort(key=lambda host: (-marks[host].revision, host))
-    if me not in holders:
+    if me not in voters or not holders:
         return Start.WAIT
+    if len(holders) == 1 < majority and _is_last_disk(holders[0], marks, hosts, furthest):
+        if me == holders[0]:
+            return Start.RESUME
+        return Start.REFILL if marks[holders[0]].running else Start.WAIT
+
     best = marks[holders[0]].revision
     if best < furthest.revision or any(host not in marks for host in voters):
         trusted = [host for host in holders if marks[host].trusted]
         return Start.RESUME if me in trusted and len(trusted) >= majority else Start.WAIT
-
     if len(holders) < majority:
-        # A host that has left the voters may still have a disk, but it is no rival unless it is as far on.
-        has_rival = any(host != me and m.has_data and m.revision >= best for host, m in marks.items())
-        is_last = len(voters) == 2 and len(marks) == len(hosts) and not has_rival
-        return Start.ALONE if is_last and not is_old(me, marks) else Start.WAIT
+        return Start.WAIT
     first = {host for host in holders if marks[host].running or marks[host].revision == best}
     for host in holders:
         if len(first) < majority:
