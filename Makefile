@@ -55,6 +55,7 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3
 	@$(PYTHON) -c 'import ensurepip' 2>/dev/null || scripts/require :python3-venv
+	@test -e /usr/include/google/protobuf/descriptor.proto -o ! -e /etc/debian_version || scripts/require :libprotobuf-dev
 	@scripts/require-rust
 
 cluster-tools:
