@@ -33,6 +33,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     try:
         nemesis.recover()
         workload.begin()
+        workload.submit(workload.client, rng, regions=8)  # so that every disk has something to lose
         for host in cluster.hosts:
             host.disk.back_up()
         workload.start()

@@ -71,7 +71,7 @@ class Fault:
     phase: str
     failpoint: str
     seconds: float
-    """How long it lasts. Pauses and partitions always outlast a lease."""
+    """How long it lasts. Pauses, partitions and clock jumps always outlast a lease."""
     gap: float
     """The wait before the next fault, where faults overlap."""
     seed: int
@@ -93,7 +93,7 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         action = rng.choice([name for name in (*TARGETS, *SCRIPTS) if name != "amnesia" or not one_at_a_time])
         phases = [phase for phase in PHASES if phase != "repair" or not one_at_a_time]
         phase = SCRIPTS.get(action) or rng.choice([*phases, "ingest", "commit"])
-        outlasts = "pause" in action or "partition" in action or action == "cut link"
+        outlasts = "pause" in action or "partition" in action or action in ("cut link", "clock jump")
         fault = Fault(
             action=action,
             target=rng.choice(TARGETS.get(action, [""])),
