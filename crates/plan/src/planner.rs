@@ -15,6 +15,9 @@ use crate::terrain::Terrain;
 const REGIONS_PER_WORKER: u32 = 3;
 /// A region smaller than this costs more in messages and tasks than it saves.
 const REGION_POINTS_MIN: u64 = 8192;
+const SMALL_REGION_POINTS: u64 = 1 << 18;
+/// One worker takes small regions only if their boundaries add less than this share of the work.
+const SMALL_REGIONS_BOUNDARY_MAX: f64 = 0.03;
 /// Plans aim this far under the limit, which leaves room for the forecast's error and for a retry.
 const LIMIT_SHARE: f64 = 0.95;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
@@ -46,12 +49,19 @@ fn regions_min(spec: &JobSpec, points: f64) -> u32 {
     needed(needed(1))
 }
 
+/// One worker needs only one region. But small ones reuse memory, and overlap each other's serial
+/// steps, which is worth their planning once there would be several. See `journal/one-process.md`.
+fn small_regions(spec: &JobSpec) -> u32 {
+    let count = spec.points.div_ceil(SMALL_REGION_POINTS).min(64) as u32;
+    if count >= 8 { count } else { 1 }
+}
+
 /// The most regions worth trying.
 pub fn regions_max(spec: &JobSpec) -> u32 {
     // With m regions each, a worker loses about half of one to waiting, and pays the overhead of m.
     let share = 4.0 * costs::home_seconds(spec) * spec.points as f64 / f64::from(spec.workers);
     let each = ((0.5 * share / costs::region_seconds(spec)).sqrt() as u32).clamp(1, REGIONS_PER_WORKER);
-    let wanted = if spec.workers == 1 { 1 } else { each * spec.workers };
+    let wanted = if spec.workers == 1 { small_regions(spec) } else { each * spec.workers };
     let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
     spec.regions.unwrap_or(wanted.max(regions_min(spec, spec.points as f64))).max(1)
 }
@@ -125,6 +135,15 @@ impl Planner<'_> {
         let most = if spec.workers == 1 { fewest } else { regions_max(spec).max(fewest) };
         let (ladder, aim) = (ladder(spec, fewest, most), self.aim);
         let is_lean = |forecast: &Forecast| forecast.replication <= aim && fits_disk(spec, forecast);
+        if spec.workers == 1 && regions_max(spec) > fewest {
+            let Outlook { forecast, boundary_share, .. } = self.attempt(regions_max(spec));
+            if *boundary_share < SMALL_REGIONS_BOUNDARY_MAX
+                && is_lean(forecast)
+                && fits_memory(spec, forecast)
+            {
+                return;
+            }
+        }
         let first = self.attempt(most);
         if is_lean(&first.forecast) {
             if first.boundary_share > 0.25 {
