@@ -1,7 +1,9 @@
 //! Plans a job as a cluster would, and times round 0. With `measure`, also searches every region at home,
 //! and prints its forecast beside its cost. All times are CPU times.
 //!
-//!     cargo run --release --example round_zero -- INPUT WORKERS [REGIONS] [inf] [explain] [measure]
+//!     cargo run --release --example round_zero -- INPUT WORKERS [REGIONS] [inf] [explain] [measure | as=POINTS]
+//!
+//! `as=1.2e9` plans a job of that size, taking the input for the share of it that round 0 would read.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
@@ -9,24 +11,34 @@ mod support;
 use cpu_time::{ProcessTime, ThreadTime};
 use kestrel_search::{Index, Points};
 use kestrel_tables::{Input, InputOptions};
-use kestrel_task::Kind;
+use kestrel_task::{Kind, glimpse_rows};
 use rayon::prelude::*;
-use support::Planned;
+use support::{Planned, Source};
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let has = |word: &str| arguments.iter().any(|argument| argument == word);
     let input =
         Input::open(&[arguments[0].clone().into()], &InputOptions::default()).expect("a readable input");
-    let shards = input.cut(input.rows().div_ceil(input.shard_rows_max()));
+    let pretended = arguments.iter().find_map(|argument| argument.strip_prefix("as=")?.parse::<f64>().ok());
+    let points = pretended.map_or(input.rows(), |points| points as u64);
+    let count = points.div_ceil(input.shard_rows_max());
+    let each = glimpse_rows((points / count) as usize) as u64;
+    let shards = if pretended.is_some() {
+        (0..count).map(|at| at * each..(at + 1) * each).collect()
+    } else {
+        input.cut(count)
+    };
+    assert!(shards.iter().all(|rows| rows.end <= input.rows()), "the input is too small a share of the job");
     let workers = arguments[1].parse().expect("a count of workers");
-    let mut spec = support::cluster_job(input.dim(), input.rows(), shards.len() as u32, workers);
+    let mut spec = support::cluster_job(input.dim(), points, shards.len() as u32, workers);
     spec.regions = arguments.get(2).and_then(|regions| regions.parse().ok());
     spec.max_replication = spec.max_replication.filter(|_| !has("inf"));
     spec.explain = has("explain");
     let shard = |shard: u32| input.read(shards[shard as usize].clone()).expect("valid rows");
 
-    let planned = alone(|| support::run_round_zero(&spec, &shard));
+    let source = if pretended.is_some() { Source::Glimpses(&shard) } else { Source::Shards(&shard) };
+    let planned = alone(|| support::run_round_zero(&spec, source));
     describe(&planned);
     let (plan, points) = (&planned.plan, shard(0));
     let start = ProcessTime::now();

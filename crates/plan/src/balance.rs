@@ -2,6 +2,8 @@
 
 use crate::diagram::{rounded, voronoi_biases};
 use crate::lanes::{Columns, Podium, dot, square, widely};
+use crate::scan::nearest;
+use crate::stats::median;
 
 /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
 const STRAY_LENGTH: f32 = 5.0;
@@ -63,6 +65,14 @@ impl Cloud<'_> {
     /// The greatest standard deviation in any direction.
     pub fn spread(&self) -> f64 {
         self.long_axis(0..self.loads.len() as u32).1
+    }
+
+    /// The typical distance from a row to the nearest of a thousand others.
+    pub fn spacing(&self) -> f64 {
+        let rows = self.loads.len().min(1024);
+        let (probes, others) = self.local[..rows * self.dim].split_at((rows / 2).min(16) * self.dim);
+        let found = nearest(self.dim, probes, &[f32::INFINITY; 16][..probes.len() / self.dim], others, 1);
+        median(found.iter().flatten().map(|near| f64::from(near.0).sqrt())).unwrap_or(0.0)
     }
 
     /// Sorts `rows` along their direction of greatest spread, and returns it.

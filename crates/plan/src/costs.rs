@@ -11,6 +11,8 @@ pub const SECTION_BYTES: f64 = 300.0;
 pub const FETCH_SECONDS: f64 = 200e-6;
 /// Scheduling one task, and storing its files.
 pub const TASK_SECONDS: f64 = 5e-3;
+/// Drafting and forecasting one region, while every other worker waits.
+pub const PLANNING_SECONDS: f64 = 0.7e-3;
 /// An id and two floats, for each point in another region's lists.
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
@@ -66,7 +68,7 @@ pub fn blob_seconds(dim: usize, points: f64) -> f64 {
 pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
     // Being open at all costs another search. Most visits beyond the first only graze a corner.
     let open = visits / (visits + 0.7);
-    point_bytes(spec) / 104.0 * (0.9e-6 * visits + open * (1e-6 + 7e-8 * crowd.sqrt()))
+    point_bytes(spec) / 104.0 * (1.1e-6 * visits + open * (0.5e-6 + 1e-7 * crowd.sqrt()))
 }
 
 /// The barriers, fetches and syncs of a job, however small.

@@ -6,6 +6,7 @@ use crate::grow::{Tree, grow};
 use crate::plan::{Child, Plan};
 use crate::terrain::Terrain;
 
+#[derive(Clone, Copy)]
 pub struct Request {
     pub regions: u32,
     /// How many points a region should hold at most.
@@ -14,6 +15,7 @@ pub struct Request {
     pub tiles_max: u32,
     /// With this, the number of regions is only a guide, and the last are made small to suit so many workers.
     pub taper_for: Option<u32>,
+    pub polish: bool,
 }
 
 pub struct Draft {
@@ -25,7 +27,7 @@ pub struct Draft {
 /// Regions carry equal work, as nearly as the data's shape allows.
 pub fn draft(terrain: &Terrain, request: &Request) -> Draft {
     let mut seconds: Vec<f64> = terrain.sites.iter().map(|site| site.seconds).collect();
-    let mut tree = grow(terrain, &loads(terrain, request, &seconds));
+    let mut tree = grow(terrain, request, &loads(terrain, request, &seconds));
     if !tree.blobs.is_empty() {
         // Now that the blobs are known, so is their cost. One that may not have all the tiles that
         // its work deserves leaves more regions for the rest.
@@ -45,7 +47,7 @@ pub fn draft(terrain: &Terrain, request: &Request) -> Draft {
         for ((blob, work), tiles) in tree.blobs.iter().zip(works).zip(tiles).filter(|_| unit > 1e-6 * total) {
             blob.rows.iter().for_each(|&row| weights[row as usize] *= (unit * tiles / work).min(1.0));
         }
-        tree = grow(terrain, &loads(terrain, request, &weights));
+        tree = grow(terrain, request, &loads(terrain, request, &weights));
     }
     Draft { plan: deal(tree, request), seconds }
 }

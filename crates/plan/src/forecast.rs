@@ -16,6 +16,8 @@ const PRIOR_PROBES: f64 = 6.0;
 pub struct Outlook {
     pub forecast: Forecast,
     pub region_seconds: Vec<f64>,
+    /// The points of the region that needs the most memory.
+    pub peak_points: f64,
     /// The part of replication that tiles cause by reading each other.
     pub tiling: f64,
     /// The share of all work that exists only because there are several regions.
@@ -68,15 +70,17 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
     };
     let region_seconds: Vec<f64> =
         loads.iter().map(|load| load.home_seconds + load.boundary_seconds).collect();
+    let peak = loads.iter().max_by(|a, b| memory(a).total_cmp(&memory(b))).expect("there is a region");
     let input_bytes = spec.input_bytes().max(1) as f64;
     Outlook {
         forecast: Forecast {
             regions: plan.regions(),
             replication: (written + tiling) / input_bytes,
             seconds: seconds(spec, &loads),
-            task_memory_bytes: loads.iter().map(memory).fold(0.0, f64::max) as u64,
+            task_memory_bytes: memory(peak) as u64,
             disk_bytes: (written + indexed + open + results) as u64,
         },
+        peak_points: peak.points,
         tiling: tiling / input_bytes,
         boundary_share: total(|load| load.boundary_seconds)
             / region_seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE),

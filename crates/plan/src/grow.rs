@@ -5,6 +5,7 @@
 use crate::balance::Cloud;
 use crate::bundles::{Bundle, LOAD_MAX, gather};
 use crate::diagram::Diagram;
+use crate::draft::Request;
 use crate::frame::Frame;
 use crate::gaps::{Clusters, find_clusters};
 use crate::knot::find_knot;
@@ -13,6 +14,8 @@ use crate::polish::polish;
 use crate::stats::{grouped, median};
 use crate::terrain::Terrain;
 
+/// Of one worker's work. The rest allows for the error in a cluster's forecast cost.
+const WORKER_SHARE_MAX: f64 = 0.8;
 const PARTS_MAX: usize = 512;
 const DEPTH_MAX: usize = 64;
 /// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
@@ -37,8 +40,8 @@ pub struct Tree {
     pub blobs: Vec<Blob>,
 }
 
-pub fn grow(terrain: &Terrain, loads: &[f64]) -> Tree {
-    let mut grower = Grower { terrain, loads, tree: Tree::default() };
+pub fn grow(terrain: &Terrain, request: &Request, loads: &[f64]) -> Tree {
+    let mut grower = Grower { terrain, request, loads, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
         grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
@@ -48,6 +51,7 @@ pub fn grow(terrain: &Terrain, loads: &[f64]) -> Tree {
 
 struct Grower<'a> {
     terrain: &'a Terrain,
+    request: &'a Request,
     loads: &'a [f64],
     tree: Tree,
 }
@@ -64,10 +68,19 @@ impl Grower<'_> {
         self.tree.nodes.len() - 1
     }
 
+    /// Cutting a cluster opens its points, and every later round then waits for them. So with small
+    /// regions to fill in at the end, it is better left whole if one worker can finish it in time.
+    fn may_stay_whole(&self, load: f64, points: f64) -> bool {
+        let Request { regions, region_points, taper_for, .. } = *self.request;
+        let in_time = |workers| load <= WORKER_SHARE_MAX * f64::from(regions) / f64::from(workers);
+        load <= LOAD_MAX || points <= region_points && taper_for.is_some_and(in_time)
+    }
+
     fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
         let Terrain { vectors, sites, .. } = self.terrain;
         let (count, load) = (rows.len(), rows.iter().map(|&row| self.loads[row as usize]).sum());
-        if load <= LOAD_MAX || count < 2 || depth == DEPTH_MAX {
+        let points = rows.iter().map(|&row| sites[row as usize].points).sum();
+        if self.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
         let (rule, clean) = self.rule_for(&rows);
@@ -75,8 +88,7 @@ impl Grower<'_> {
             Rule::Diagram(diagram) => diagram.len(),
             Rule::Sphere(_) => 2,
             Rule::Hash => {
-                let (node, points) =
-                    (self.new_node(), rows.iter().map(|&row| sites[row as usize].points).sum());
+                let node = self.new_node();
                 self.tree.blobs.push(Blob { node, rows, load, points });
                 return (Child::Node(node as u32), Vec::new());
             }
@@ -115,15 +127,16 @@ impl Grower<'_> {
         let sites = || rows.iter().map(|&row| &sites[row as usize]);
         let loads: Vec<f64> = rows.iter().map(|&row| self.loads[row as usize]).collect();
         let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads };
-        let reach = median(sites().map(|site| site.radius * frame.scale)).unwrap_or(0.0) / cloud.spread();
+        let radius = median(sites().map(|site| site.radius * frame.scale)).unwrap_or(0.0);
+        // A site's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
+        let reach = radius.min(cloud.spacing()) / cloud.spread();
         if reach > BLOB_REACH && rows.len() >= BLOB_SITES_MIN {
             return (Rule::Hash, true);
         }
         let targets = targets(loads.iter().sum(), rows.len());
         let (mut pivots, mut biases) = cloud.split(&targets);
-        // Polishing takes up to two seconds, and saves a tenth of what crosses the walls. With few rows it only fits their noise.
-        let is_long = sites().map(|site| site.seconds).sum::<f64>() > 30.0 + 2.0 * targets.len() as f64;
-        if is_long && reach > POLISHED_REACH && targets.len() <= (rows.len() / 250).min(64) {
+        // With few rows for each part, polishing only fits their noise.
+        if self.request.polish && reach > POLISHED_REACH && targets.len() <= (rows.len() / 250).min(64) {
             let radii: Vec<f32> = sites().map(|site| (site.radius * frame.scale) as f32).collect();
             polish(&cloud, &radii, &targets, &mut pivots, &mut biases);
         }

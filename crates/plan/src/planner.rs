@@ -22,6 +22,10 @@ const SMALL_REGIONS_BOUNDARY_MAX: f64 = 0.03;
 const LIMIT_SHARE: f64 = 0.95;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
+/// Polishing takes up to two seconds, so only a job longer than this is worth it.
+const POLISHED_SECONDS_MIN: f64 = 15.0;
+/// If walls cause less of the work than this, fewer regions cannot be faster.
+const BOUNDARY_SHARE_SMALL: f64 = 0.25;
 
 struct Candidate {
     /// The plan has more regions than this if it tapers, and fewer if the data had no use for them all.
@@ -30,23 +34,24 @@ struct Candidate {
     outlook: Outlook,
 }
 
-/// The memory that one task may use. A worker runs two at once, unless there are workers to spare.
-fn task_memory(spec: &JobSpec, regions: u32) -> f64 {
-    spec.worker_memory_bytes as f64
-        * if spec.workers == 1 || 2 * regions <= spec.workers { 0.85 } else { 0.45 }
+/// The memory that one task may use.
+fn task_memory(spec: &JobSpec) -> f64 {
+    0.9 * spec.worker_memory_bytes as f64
 }
 
-fn region_points_max(spec: &JobSpec, regions: u32) -> f64 {
-    (task_memory(spec, regions) / costs::task_bytes(spec, 1.0, 0.0, 0.0)).max(1.0)
+/// The points that a region should hold at most.
+fn room(spec: &JobSpec) -> f64 {
+    (FILL * task_memory(spec) / costs::task_bytes(spec, 1.0, 0.0, 0.0)).max(1.0)
 }
 
-/// The fewest regions that can hold this many points.
-fn regions_min(spec: &JobSpec, points: f64) -> u32 {
-    if points <= region_points_max(spec, 1) {
-        return 1;
-    }
-    let needed = |regions| (points / (FILL * region_points_max(spec, regions))).ceil() as u32;
-    needed(needed(1))
+/// In a cluster, regions of half the room let a worker fetch for one task while it computes another.
+fn easy_room(spec: &JobSpec) -> f64 {
+    room(spec) / if spec.workers == 1 { 1.0 } else { 2.0 }
+}
+
+/// The fewest regions that can hold this many points, with so much room in each. One region's size is certain.
+fn regions_for(points: f64, room: f64) -> u32 {
+    if points * FILL <= room { 1 } else { (points / room).ceil() as u32 }
 }
 
 /// One worker needs only one region. But small ones reuse memory, and overlap each other's serial
@@ -60,10 +65,11 @@ fn small_regions(spec: &JobSpec) -> u32 {
 pub fn regions_max(spec: &JobSpec) -> u32 {
     // With m regions each, a worker loses about half of one to waiting, and pays the overhead of m.
     let share = 4.0 * costs::home_seconds(spec) * spec.points as f64 / f64::from(spec.workers);
-    let each = ((0.5 * share / costs::region_seconds(spec)).sqrt() as u32).clamp(1, REGIONS_PER_WORKER);
+    let overhead = costs::region_seconds(spec) + costs::PLANNING_SECONDS * f64::from(spec.workers);
+    let each = ((0.5 * share / overhead).sqrt() as u32).clamp(1, REGIONS_PER_WORKER);
     let wanted = if spec.workers == 1 { small_regions(spec) } else { each * spec.workers };
     let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
-    spec.regions.unwrap_or(wanted.max(regions_min(spec, spec.points as f64))).max(1)
+    spec.regions.unwrap_or(wanted.max(regions_for(spec.points as f64, easy_room(spec)))).max(1)
 }
 
 /// Region counts worth telling apart, ascending. Above the number of workers, only its multiples are.
@@ -96,7 +102,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
         tried: Vec::new(),
     };
     if let Some(regions) = spec.regions {
-        planner.attempt(regions.max(1));
+        let seconds: f64 = terrain.sites.iter().map(|site| site.seconds).sum();
+        planner.tried.push(planner.candidate(regions.max(1), seconds > 8.0 * POLISHED_SECONDS_MIN));
     } else {
         planner.search();
     }
@@ -104,11 +111,11 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
     if spec.explain {
         let regions = planner.tried[chosen].plan.regions();
         let others = [regions / 16, regions / 4, regions / 2, 2 * regions, 4 * regions, spec.workers];
-        others.into_iter().filter(|&other| other > 0 && other as usize <= terrain.sites.len() / 16).for_each(
-            |other| {
-                planner.attempt(other);
-            },
-        );
+        for other in
+            others.into_iter().filter(|&other| other > 0 && other as usize <= terrain.sites.len() / 16)
+        {
+            planner.attempt(other);
+        }
     }
     let Candidate { plan, outlook, .. } = planner.tried.swap_remove(chosen);
     let mut alternatives = vec![outlook.forecast.clone()];
@@ -131,7 +138,7 @@ impl Planner<'_> {
     /// with the count and time falls, so it bisects for the limit, or failing that for the deadline.
     fn search(&mut self) {
         let spec = self.spec;
-        let fewest = regions_min(spec, self.terrain.sites.iter().map(|site| site.points).sum());
+        let fewest = regions_for(self.terrain.points(), room(spec));
         let most = if spec.workers == 1 { fewest } else { regions_max(spec).max(fewest) };
         let (ladder, aim) = (ladder(spec, fewest, most), self.aim);
         let is_lean = |forecast: &Forecast| forecast.replication <= aim && fits_disk(spec, forecast);
@@ -145,30 +152,40 @@ impl Planner<'_> {
             }
         }
         let first = self.attempt(most);
-        if is_lean(&first.forecast) {
-            if first.boundary_share > 0.25 {
-                for &regions in ladder.iter().rev().skip(1).take_while(|&&regions| regions >= spec.workers) {
-                    self.attempt(regions);
-                }
-            }
-        } else {
-            self.bisect(&ladder, is_lean);
-            if !self
-                .tried
-                .iter()
-                .any(|tried| is_lean(&tried.outlook.forecast) && is_timely(spec, &tried.outlook.forecast))
-            {
+        if !is_lean(&first.forecast) {
+            let lean = self.bisect(&ladder, is_lean);
+            if !self.has_tried(|forecast| is_lean(forecast) && is_timely(spec, forecast)) {
                 self.bisect(&ladder, |forecast| !is_timely(spec, forecast));
             }
-        }
-        // Uneven regions can overflow although their mean fits.
-        let mut regions = most;
-        for _ in 0..4 {
-            if self.tried.iter().all(|tried| !fits_memory(spec, &tried.outlook.forecast)) {
-                regions += 1 + regions / 4;
+            if !self.has_tried(|forecast| is_lean(forecast) && fits_memory(spec, forecast)) {
+                self.climb(ladder[lean..].iter().copied());
+            } else if lean < ladder.len()
+                && self.tried[self.best()].outlook.forecast.seconds > POLISHED_SECONDS_MIN
+            {
+                // Better walls often bring the next rung under the limit.
+                self.tried.insert(0, self.candidate(ladder[lean], true));
+            }
+        } else if first.boundary_share > BOUNDARY_SHARE_SMALL
+            && first.forecast.seconds > 50.0 * costs::PLANNING_SECONDS * f64::from(most)
+        {
+            // Fewer regions are less even, but may be faster for having fewer walls.
+            for &regions in ladder.iter().rev().take(3).filter(|&&regions| regions >= spec.workers) {
                 self.attempt(regions);
             }
         }
+        if !self.has_tried(|forecast| fits_memory(spec, forecast)) {
+            self.climb(std::iter::successors(Some(most), |regions| Some(regions + 1 + regions / 4)));
+        }
+    }
+
+    fn has_tried(&self, test: impl Fn(&Forecast) -> bool) -> bool {
+        self.tried.iter().any(|tried| test(&tried.outlook.forecast))
+    }
+
+    /// Tries a few counts in turn until one fits memory. Uneven regions can overflow although their mean fits.
+    fn climb(&mut self, counts: impl Iterator<Item = u32>) -> Option<u32> {
+        let spec = self.spec;
+        counts.take(6).find(|&regions| fits_memory(spec, &self.attempt(regions).forecast))
     }
 
     /// Tries enough rungs to find the last that is `low` and the first that is not.
@@ -179,34 +196,47 @@ impl Planner<'_> {
     fn attempt(&mut self, regions: u32) -> &Outlook {
         let known = self.tried.iter().position(|tried| tried.asked == regions);
         let at = known.unwrap_or_else(|| {
-            self.tried.push(self.candidate(regions));
+            self.tried.push(self.candidate(regions, false));
             self.tried.len() - 1
         });
         &self.tried[at].outlook
     }
 
-    /// Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
-    /// So they keep to the limit even when the count of regions is fixed, unless the blob is most of the data.
-    fn candidate(&self, regions: u32) -> Candidate {
+    fn candidate(&self, regions: u32, polish: bool) -> Candidate {
         let spec = self.spec;
-        let make = |tiles_max| {
-            let taper_for = (spec.regions.is_none() && spec.workers > 1 && regions > spec.workers)
-                .then_some(spec.workers);
-            let region_points = FILL * region_points_max(spec, regions);
-            let mut draft = draft(self.terrain, &Request { regions, region_points, tiles_max, taper_for });
+        let make = |request: Request| {
+            let mut draft = draft(self.terrain, &request);
             if spec.regions.is_some() {
                 draft.plan.regions = regions;
             }
             Candidate { asked: regions, outlook: forecast(spec, self.terrain, &draft), plan: draft.plan }
         };
-        let first = make(spec.regions.unwrap_or(spec.workers));
-        let (excess, tiling) = (first.outlook.forecast.replication - self.aim, first.outlook.tiling);
-        let tiles = first.plan.tile_groups().map(|group| group.len() as u32).max().unwrap_or(1);
-        if excess <= 0.0 || tiling <= excess || spec.regions.is_some() && tiling > 0.4 * f64::from(tiles - 1)
-        {
-            return first;
+        let is_tapered = spec.regions.is_none() && spec.workers > 1 && regions > spec.workers;
+        let mut request = Request {
+            regions,
+            region_points: (self.terrain.points() / f64::from(regions) / FILL)
+                .clamp(easy_room(spec), room(spec)),
+            tiles_max: spec.regions.unwrap_or(spec.workers),
+            taper_for: is_tapered.then_some(spec.workers),
+            polish,
+        };
+        let mut made = make(request);
+        // Only now is it known how much memory each point's visits and loans add.
+        if !fits_memory(spec, &made.outlook.forecast) {
+            let fitting = task_memory(spec) / made.outlook.forecast.task_memory_bytes as f64;
+            request.region_points = request.region_points.min(FILL * fitting * made.outlook.peak_points);
+            made = make(request);
         }
-        make(1 + (0.98 * f64::from(tiles - 1) * (1.0 - excess / tiling)) as u32)
+        // Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
+        // So they keep to the limit even when the count of regions is fixed, unless the blob is most of the data.
+        let (excess, tiling) = (made.outlook.forecast.replication - self.aim, made.outlook.tiling);
+        let others =
+            f64::from(made.plan.tile_groups().map(|group| group.len() as u32 - 1).max().unwrap_or(0));
+        if 0.0 < excess && excess < tiling && (spec.regions.is_none() || tiling < 0.4 * others) {
+            made =
+                make(Request { tiles_max: 1 + (0.98 * others * (1.0 - excess / tiling)) as u32, ..request });
+        }
+        made
     }
 
     fn best(&self) -> usize {
@@ -226,7 +256,7 @@ impl Planner<'_> {
 }
 
 fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
-    forecast.task_memory_bytes as f64 <= task_memory(spec, forecast.regions)
+    forecast.task_memory_bytes as f64 <= task_memory(spec)
 }
 
 fn fits_disk(spec: &JobSpec, forecast: &Forecast) -> bool {
@@ -253,7 +283,7 @@ fn warning(spec: &JobSpec, chosen: &Forecast, limit: f64) -> Option<String> {
         problems.push(format!(
             "the largest task may need {:.2} GiB of memory, but has {:.2}; use more regions or more memory",
             gib(chosen.task_memory_bytes as f64),
-            gib(task_memory(spec, chosen.regions))
+            gib(task_memory(spec))
         ));
     }
     if !fits_disk(spec, chosen) {

@@ -49,6 +49,11 @@ pub struct Terrain {
 type Profile = Vec<(f64, f64)>;
 
 impl Terrain {
+    /// The points that reach a region: all but the surplus of repeats.
+    pub fn points(&self) -> f64 {
+        self.sites.iter().map(|site| site.points).sum()
+    }
+
     pub fn new(spec: &JobSpec, survey: Survey, hits: &[Vec<f64>]) -> Self {
         let sample = &survey.sample;
         let mut firsts: HashMap<u64, (u32, f64)> = HashMap::with_capacity(sample.len());

@@ -72,7 +72,7 @@ fn sorted_input_in_uneven_shards_is_split_evenly() {
     let edges = [0, 1, 1, 50, 3000, 300_000, 390_000, 399_999, 400_000];
     let spec = JobSpec { regions: Some(12), ..job(&points, 4) };
     let shard = |at: u32| points.select(&(edges[at as usize]..edges[at as usize + 1]).collect::<Vec<_>>());
-    let planned = support::run_round_zero(&spec, &shard);
+    let planned = support::run_round_zero(&spec, support::Source::Shards(&shard));
     assert!(fullest_over_mean(&planned.plan, &points) < 1.25);
     assert!((2.4..3.6).contains(&planned.summary.intrinsic_dimension), "{:?}", planned.summary);
 }
@@ -100,6 +100,25 @@ fn tight_jitter_is_split_at_its_own_scale() {
         let plain = self::points(200_000, |_, dice| cloud(4, dice));
         assert!(visits(&plan, &points) < 1.5 * visits(&plan_of(&plain, 20, 20).plan, &plain));
     }
+}
+
+#[test]
+fn jitter_too_fine_for_the_survey_is_not_mistaken_for_noise() {
+    let points = points(400_000, |row, dice| match row % 10 {
+        0 => in_cluster(0, 3, 1e-4, dice),
+        _ => in_cluster(1 + row % 97, 3, 0.2, dice),
+    });
+    assert_eq!(plan_of(&points, 20, 200).plan.tile_group(0), 0..1);
+}
+
+#[test]
+fn a_cluster_that_one_worker_can_finish_stays_whole() {
+    let points =
+        points(600_000, |row, dice| in_cluster(if row % 14 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
+    let planned = plan_job(&job(&points, 8), &points);
+    let seconds = &planned.summary.region_seconds;
+    assert!(seconds.len() > 24 && seconds[0] > 4.0 * seconds[seconds.len() - 1], "{seconds:?}");
+    assert_eq!(visits(&planned.plan, &points), 0.0);
 }
 
 #[test]

@@ -34,9 +34,7 @@ pub trait Files: Sync {
 
     /// One in [`crate::GLIMPSE_STRIDE`] of the shard's points, each as likely as any other, and always the same ones.
     fn glimpse(&self) -> Result<Points> {
-        let mut points = self.shard()?;
-        crate::lead_with_glimpse(&mut points);
-        Ok(points.select(&Vec::from_iter(0..crate::glimpse_rows(points.len()) as u32)))
+        self.shard().map(crate::glimpse_of)
     }
 
     /// Every batch filed under `key` in this task's inputs of `kind`, ordered by writer and then as written.

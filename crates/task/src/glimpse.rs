@@ -9,6 +9,11 @@ pub fn glimpse_rows(rows: usize) -> usize {
     rows.div_ceil(GLIMPSE_STRIDE)
 }
 
+pub fn glimpse_of(mut shard: Points) -> Points {
+    lead_with_glimpse(&mut shard);
+    shard.select(&Vec::from_iter(0..glimpse_rows(shard.len()) as u32))
+}
+
 /// Swaps to the front one row at random from each of [`glimpse_rows`] equal runs, whatever order the rows were in.
 pub fn lead_with_glimpse(points: &mut Points) {
     let (rows, dim) = (points.len(), points.dim);

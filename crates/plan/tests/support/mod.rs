@@ -11,20 +11,37 @@ use std::sync::Mutex;
 use arrow_array::RecordBatch;
 use kestrel_plan::Plan;
 use kestrel_search::Points;
-use kestrel_task::{Files, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, TaskId, Width};
+use kestrel_task::{
+    Files, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, TaskId, Width, glimpse_of,
+};
 use rayon::prelude::*;
 
 pub type Shelf = BTreeMap<(Kind, u32), Vec<(u32, RecordBatch)>>;
 
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Shards(&'a (dyn Fn(u32) -> Points + Sync)),
+    /// For a job too large to hold, of which round 0 reads only this much.
+    Glimpses(&'a (dyn Fn(u32) -> Points + Sync)),
+}
+
 struct Task<'a> {
     id: TaskId,
     shelf: &'a Mutex<Shelf>,
-    shard: &'a (dyn Fn(u32) -> Points + Sync),
+    source: Source<'a>,
 }
 
 impl Files for Task<'_> {
     fn shard(&self) -> Result<Points> {
-        Ok((self.shard)(self.id.index))
+        let Source::Shards(shard) = self.source else { panic!("the job is too small for glimpses alone") };
+        Ok(shard(self.id.index))
+    }
+
+    fn glimpse(&self) -> Result<Points> {
+        match self.source {
+            Source::Shards(shard) => Ok(glimpse_of(shard(self.id.index))),
+            Source::Glimpses(glimpse) => Ok(glimpse(self.id.index)),
+        }
     }
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
@@ -68,9 +85,9 @@ pub struct Planned {
     pub seconds: Vec<(Stage, f64)>,
 }
 
-pub fn run_round_zero(spec: &JobSpec, shard: &(dyn Fn(u32) -> Points + Sync)) -> Planned {
+pub fn run_round_zero(spec: &JobSpec, source: Source) -> Planned {
     let shelf = Mutex::new(Shelf::new());
-    let task = |stage, index| Task { id: TaskId { stage, index }, shelf: &shelf, shard };
+    let task = |stage, index| Task { id: TaskId { stage, index }, shelf: &shelf, source };
     let (mut summary, mut seconds) = (None, Vec::new());
     for &stage in Stage::ALL.iter().filter(|stage| stage.spec().round == 0) {
         let has = |kind, index| shelf.lock().unwrap().contains_key(&(kind, index));
@@ -110,7 +127,10 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
 /// Plans these points, cut into `spec.shards` equal shards.
 pub fn plan_job(spec: &JobSpec, points: &Points) -> Planned {
     let edge = |shard: u32| (points.len() as u64 * u64::from(shard) / u64::from(spec.shards)) as u32;
-    run_round_zero(spec, &|shard| points.select(&(edge(shard)..edge(shard + 1)).collect::<Vec<_>>()))
+    run_round_zero(
+        spec,
+        Source::Shards(&|shard| points.select(&Vec::from_iter(edge(shard)..edge(shard + 1)))),
+    )
 }
 
 pub fn plan_of(points: &Points, k: usize, regions: u32) -> Planned {
