@@ -86,7 +86,7 @@ def parser() -> argparse.ArgumentParser:
     sub = command(campaign, "seeded runs on simulated hosts")
     sub.add_argument("--seeds", type=seed_ranges, help="such as 1-200 or 7,19; default: fresh ones")
     sub.add_argument("--minutes", type=float, help="start no run after this long; default: 5 for fresh seeds")
-    sub.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
+    sub.add_argument("--parallel", type=int, default=max(1, len(os.sched_getaffinity(0)) * 3 // 4))
     sub.add_argument("--out", type=absolute, default="target/faults")
     sub.add_argument("--keep", action="store_true", help="keep the folders of runs that pass, too")
 

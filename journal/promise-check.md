@@ -1,0 +1,35 @@
+# Designing the promise check
+
+[docs/promises.md](../docs/promises.md) says what the check does. This is why, and what went wrong on the way.
+
+**Real disks, not a product switch.** Killing a process loses no unsynced write, so it says nothing of "fsynced". Each
+host therefore has ext4 on a loop device, and power loss is the ioctl that filesystem tests use to shut one down without
+a flush. In a trial it lost an unsynced file and an unsynced rename, and kept the synced file. Making a disk takes 7 ms. The
+same device gives empty, old and full disks for nothing, and treats etcd as it does the store. With `fsync` turned into
+a no-op in all of Kestrel's processes, two runs of two failed. One weakness: ext4 has one journal, so etcd's syncs also
+save a directory entry that the store forgot to sync. Only the fourth host, which runs no etcd, would show that.
+
+**Small jobs and failpoints, not large jobs and luck.** A job large enough to be hit by a random fault is too large to compare
+whole with brute force a thousand times. So jobs are tiny, and a fault catches a process at a failpoint first. The price
+is that nothing here depends on size.
+
+**Scripted faults find what random ones do not.** About 200 runs of random faults found one bug. The `amnesia` script needs three
+hosts to fail in one order, with a write in between; it was written from one sentence of `docs/operations.md`, and lost an
+acknowledged batch in its first run. The ambush and the deposed coordinator are scripts for the same reason: a second copy that
+trails its acknowledgement by a millisecond is never caught by chance.
+
+**No model checker.** Batches and jobs each change state once or twice, so a history can be judged by comparing times, in
+a page of rules that name the two commands that disagree. A search for a linearization would prove no more and explain less.
+
+## Wrong guesses
+
+- *libfaketime will do for clocks.* Debian's 0.9.10, told to leave monotonic time alone, makes Python's `time.sleep` fail with
+  `EINVAL`, and no cluster started. `clock.c` moves only the time of day.
+- *A hang is Kestrel's.* The first was ours (seed 7 at c66f548): one fault held a commit at its failpoint while it waited for a host
+  that a second fault had, which waited for that commit. A hold now ends after 5 s, and the fault is not counted in its phase.
+- *Overlapping faults can start on a timer.* They queued behind one another, and 50 of 200 struck with nothing held.
+  With the gap timed from the previous blow it was 64 of 781.
+- *Removing the lease check plants a bug.* It did not: three deposed coordinators of three were still stopped, and the logs of two
+  show the commit refused. A successor rewrites the job's record, and the commit checks that as well. The patch removes both.
+- *Lost data will be reported as lost.* With the early acknowledgement planted, all four runs failed, but only as a cluster that never
+  recovered. The checker now also reads which files `status` says that no node has.
