@@ -2,7 +2,7 @@
 
 **The problem.** A job reads its input two or three times (to sample, to probe, to route), and a shard may be
 any slice of a row group, since one file may be a single group of fifty million rows. A general Parquet reader
-decodes two levels for every float, and to skip rows of a list column it must decompress every page on the way.
+decodes two levels for every float, and without a page index it skips rows by decompressing every page on the way.
 
 **The design.** Valid input has no nulls and one dimension, so row `r` starts at entry `r × dim`.
 

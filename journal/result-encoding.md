@@ -4,7 +4,7 @@
 twice. For 50M points that is 25 GB, the largest I/O of the job. The search costs about 3 µs a point, so a
 writer that takes 1 µs is a quarter of the job. The file must stay ordinary Parquet.
 
-**What was measured.** One region of `cards` at 4M (1,018,358 rows in the index's order, ids that look
+**What was measured.** One region of `cards` at 4M (1,018,358 rows in the order of a plain k-d tree, ids that look
 random), written to memory by one thread, best of five, on a shared Xeon. The comparison is
 `crates/tables/examples/result_encoding.rs` at b87a180. Our times include the row digest; the library's do not.
 
