@@ -3,12 +3,12 @@
 use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED, copies};
-use crate::layout::{Matrix, arrange};
+use crate::layout::{Arranged, Matrix, arrange};
 use crate::query::{Batch, Search, batch_rows};
 use crate::simd::{Simd, with_simd};
 use crate::{Kernel, Lists, Points};
 
-/// Polled before each batch of queries goes to another cell; once it returns true the search gives up.
+/// Polled between one cell and the next; once it returns true the work is given up.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// The points of one region, fewer than 2³¹, arranged for exact search.
@@ -28,14 +28,22 @@ impl Index {
     /// Reorders the points so that near ones lie together. The order is a pure function of the input,
     /// with exact repeats (`-0.0 == 0.0`) adjacent and in ascending order of id.
     pub fn build(points: Points) -> Self {
-        Self::build_with(points, Kernel::chosen())
+        Self::build_with(points, Kernel::chosen(), &|| false).expect("never cancelled")
     }
 
-    /// As [`Index::build`], with the kernel for building and searching given.
-    pub fn build_with(points: Points, kernel: Kernel) -> Self {
+    /// As [`Index::build`], with the kernel for building and searching given. `None` if cancelled.
+    pub fn build_with(points: Points, kernel: Kernel, cancelled: Cancelled) -> Option<Self> {
         assert!(points.len() < REPEATED as usize, "a region holds fewer than 2^31 points");
-        let (points, cells) = with_simd!(kernel, simd => reorder(simd, &points));
-        Self { points, cells, kernel }
+        let rank = |row: u32| points.ids[row as usize];
+        let arranged = with_simd!(kernel, simd => arrange(simd, matrix(&points), rank, cancelled))?;
+        let points = with_simd!(kernel, simd => reorder(simd, &points, &arranged));
+        let mut end = 0;
+        let cell = |cell: Arranged| {
+            let start = end;
+            end += cell.rows.len() as u32;
+            Cell::new(cell.frame, start..end, cell.has_repeats)
+        };
+        Some(Self { points, cells: arranged.into_iter().map(cell).collect(), kernel })
     }
 
     /// The points in index order, repeats included.
@@ -93,7 +101,7 @@ impl Index {
     ) -> Option<Lists> {
         assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
         let queries = Matrix { dim: self.points.dim, coords: queries };
-        let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from));
+        let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
         let batches = arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.search(batches, queries.len(), k, cancelled)
@@ -114,18 +122,21 @@ fn matrix(points: &Points) -> Matrix<'_> {
     Matrix { dim: points.dim, coords: &points.coords }
 }
 
-fn reorder<S: Simd>(simd: S, points: &Points) -> (Points, Vec<Cell>) {
-    const CHUNK: usize = 4096;
-    let arranged = arrange(simd, matrix(points), |row| points.ids[row as usize]);
-    let (mut cells, mut rows) = (Vec::new(), Vec::with_capacity(points.len()));
-    for cell in arranged {
-        let start = rows.len() as u32;
-        rows.extend(cell.rows);
-        cells.push(Cell::new(cell.frame, start..rows.len() as u32, cell.has_repeats));
+fn reorder<S: Simd>(simd: S, points: &Points, arranged: &[Arranged]) -> Points {
+    let (mut ids, mut coords) = (vec![0; points.len()], vec![0.0; points.coords.len()]);
+    let (mut free_ids, mut free_coords) = (&mut ids[..], &mut coords[..]);
+    let mut runs = Vec::new();
+    for rows in arranged.iter().flat_map(|cell| cell.rows.chunks(4096)) {
+        runs.push((
+            rows,
+            free_ids.split_off_mut(..rows.len()),
+            free_coords.split_off_mut(..rows.len() * points.dim),
+        ));
     }
-    let mut coords = vec![0.0; points.coords.len()];
-    let chunks = coords.par_chunks_mut(CHUNK * points.dim).zip(rows.par_chunks(CHUNK));
-    chunks.for_each(|(coords, rows)| matrix(points).copy_rows(simd, rows, coords));
-    let ids = rows.par_iter().with_min_len(CHUNK).map(|&row| points.ids[row as usize]).collect();
-    (Points { dim: points.dim, ids, coords }, cells)
+    runs.into_par_iter().for_each(|(rows, ids, coords)| {
+        let (ids, coords) = ids.zip(coords).expect("the cells hold each row once");
+        ids.iter_mut().zip(rows).for_each(|(id, &row)| *id = points.ids[row as usize]);
+        matrix(points).copy_rows(simd, rows, coords);
+    });
+    Points { dim: points.dim, ids, coords }
 }

@@ -2,6 +2,8 @@
 
 use std::sync::{Mutex, MutexGuard};
 
+use crate::simd::specialised;
+
 /// Row `q` occupies `[q * k .. q * k + lengths[q]]`, ascending by (squared distance, id).
 ///
 /// `positions` index [`Index::points`](crate::Index::points), and `squared` holds the contract's
@@ -71,7 +73,10 @@ impl<'a, 'b> RowWriter<'a, 'b> {
         let lock = || (number, self.stripes[number].lock().expect("no writer panics"));
         let stripe = &mut self.held.get_or_insert_with(lock).1;
         stripe.lengths[row] = length as u32;
-        stripe.positions[row * self.k..][..length].copy_from_slice(&positions[..length]);
-        stripe.squared[row * self.k..][..length].copy_from_slice(&squared[..length]);
+        // For the tuned k, copies of a known size need no call.
+        specialised!(length in [20], {
+            stripe.positions[row * self.k..][..length].copy_from_slice(&positions[..length]);
+            stripe.squared[row * self.k..][..length].copy_from_slice(&squared[..length]);
+        })
     }
 }

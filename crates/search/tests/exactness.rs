@@ -42,7 +42,7 @@ fn assert_rows(index: &Index, lists: &Lists, expected: &[Row], context: &dyn std
 fn indexes(points: &Points) -> Vec<(Kernel, Index)> {
     let build = |(number, kernel): (usize, Kernel)| {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1 + 2 * number).build().unwrap();
-        (kernel, pool.install(|| Index::build_with(points.clone(), kernel)))
+        (kernel, pool.install(|| Index::build_with(points.clone(), kernel, &|| false).unwrap()))
     };
     let indexes: Vec<_> = Kernel::available().into_iter().enumerate().map(build).collect();
     for (kernel, index) in &indexes {
@@ -163,6 +163,20 @@ fn a_neighbour_exactly_on_the_limit_is_found() {
 }
 
 #[test]
+fn a_query_whose_offset_from_the_centre_overflows_still_finds_its_neighbour() {
+    let (points, query) = (Points { dim: 1, ids: vec![0, 1], coords: vec![-2.7e38, 0.3e38] }, [2.4e38]);
+    let expected = [brute_force(&points, &query, None, f64::INFINITY, 1)];
+    for (kernel, index) in indexes(&points) {
+        assert_rows(
+            &index,
+            &index.neighbours_of(&query, &[expected[0][0].0], 1, &|| false).unwrap(),
+            &expected,
+            &kernel,
+        );
+    }
+}
+
+#[test]
 fn repeats_are_adjacent_and_in_order_of_id() {
     let original = Shape::Lattice.points(&mut Random(1), 60_000, 7);
     let points = Index::build(original.clone()).into_points();
@@ -207,9 +221,10 @@ fn a_restored_index_answers_alike_and_a_wrong_skeleton_is_refused() {
 }
 
 #[test]
-fn a_search_stops_when_cancelled() {
+fn work_stops_when_cancelled() {
     let index = Index::build(Shape::Noise.points(&mut Random(3), 50_000, 8));
     let polls = AtomicUsize::new(0);
     assert!(index.self_neighbours(5, None, &|| polls.fetch_add(1, Ordering::Relaxed) >= 3).is_none());
     assert!(index.neighbours_of(&[0.0; 8], &[f64::INFINITY], 5, &|| true).is_none());
+    assert!(Index::build_with(index.into_points(), Kernel::chosen(), &|| true).is_none());
 }

@@ -19,6 +19,7 @@ use rayon::prelude::*;
 
 pub(crate) use frame::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
 
+use crate::Cancelled;
 use crate::simd::{LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use repeats::Repeats;
 
@@ -80,9 +81,15 @@ pub(crate) struct Arranged {
 }
 
 /// Orders all rows, cell by cell. Exact repeats are adjacent, in ascending order of `rank`.
-pub(crate) fn arrange<S: Simd>(simd: S, matrix: Matrix, rank: impl Fn(u32) -> u64 + Sync) -> Vec<Arranged> {
+/// `None` if cancelled.
+pub(crate) fn arrange<S: Simd>(
+    simd: S,
+    matrix: Matrix,
+    rank: impl Fn(u32) -> u64 + Sync,
+    cancelled: Cancelled,
+) -> Option<Vec<Arranged>> {
     let (distinct, repeats) = Repeats::find(matrix, rank);
-    arrange_distinct(simd, matrix, &repeats, distinct, 0)
+    arrange_distinct(simd, matrix, &repeats, distinct, 0, cancelled)
 }
 
 fn arrange_distinct<S: Simd>(
@@ -91,8 +98,11 @@ fn arrange_distinct<S: Simd>(
     repeats: &Repeats,
     rows: Vec<u32>,
     depth: usize,
-) -> Vec<Arranged> {
-    let parts = if rows.is_empty() {
+    cancelled: Cancelled,
+) -> Option<Vec<Arranged>> {
+    let parts = if cancelled() {
+        return None;
+    } else if rows.is_empty() {
         Vec::new()
     } else if let Some(parts) = partition::cut(simd, matrix, &rows, depth) {
         parts
@@ -100,14 +110,15 @@ fn arrange_distinct<S: Simd>(
         match vectorised!(simd, arrange_cell(simd, matrix, &rows)) {
             Ok((frame, distinct)) => {
                 let rows = repeats.expand(&distinct);
-                return vec![Arranged { frame, has_repeats: rows.len() > distinct.len(), rows }];
+                return Some(vec![Arranged { frame, has_repeats: rows.len() > distinct.len(), rows }]);
             }
             Err(parts) => parts,
         }
     };
     drop(rows);
-    let parts = parts.into_par_iter().with_max_len(1);
-    parts.flat_map_iter(|part| arrange_distinct(simd, matrix, repeats, part, depth + 1)).collect()
+    let arrange = |part| arrange_distinct(simd, matrix, repeats, part, depth + 1, cancelled);
+    let cells: Option<Vec<_>> = parts.into_par_iter().with_max_len(1).map(arrange).collect();
+    Some(cells?.into_iter().flatten().collect())
 }
 
 /// The frame and order of a cell, or the parts into which it should be cut instead.

@@ -4,6 +4,9 @@ use rayon::prelude::*;
 
 use super::{Matrix, scramble};
 
+/// Hashes are sorted bucket by bucket, which keeps every thread busy and within its cache.
+const BUCKETS: usize = 128;
+
 /// The rows whose vectors are equal (`-0.0 == 0.0`) to another row's.
 pub(super) struct Repeats {
     /// For each row, 0 unless it is the first of a pile: then one more than the pile's number.
@@ -15,18 +18,22 @@ impl Repeats {
     /// One row for each distinct vector, ascending, and the piles, each in ascending order of `rank`.
     pub fn find(matrix: Matrix, rank: impl Fn(u32) -> u64 + Sync) -> (Vec<u32>, Self) {
         const COPY: u32 = u32::MAX;
-        let rows = || (0..matrix.len() as u32).into_par_iter().with_min_len(4096);
-        let mut keys: Vec<u64> =
-            rows().map(|row| hash(matrix.row(row)) & !0xFFFF_FFFF | u64::from(row)).collect();
-        keys.par_sort_unstable();
-        let runs = keys.par_chunk_by(|a, b| a >> 32 == b >> 32).filter(|run| run.len() > 1);
-        let piles: Vec<_> = runs.flat_map_iter(|run| piles_among(matrix, run, &rank)).collect();
+        let pieces = deal(matrix);
+        let piles_in = |bucket: usize| {
+            let mut keys = pieces.iter().map(|piece| &piece[bucket][..]).collect::<Vec<_>>().concat();
+            keys.sort_unstable();
+            let runs = keys.chunk_by(|a, b| a >> 32 == b >> 32).filter(|run| run.len() > 1);
+            runs.flat_map(|run| piles_among(matrix, run, &rank)).collect::<Vec<_>>()
+        };
+        let piles: Vec<_> = (0..BUCKETS).into_par_iter().flat_map_iter(piles_in).collect();
+        drop(pieces);
         let mut pile_of = vec![0; matrix.len()];
         for (number, pile) in piles.iter().enumerate() {
             pile.iter().for_each(|&row| pile_of[row as usize] = COPY);
             pile_of[pile[0] as usize] = number as u32 + 1;
         }
-        (rows().filter(|&row| pile_of[row as usize] != COPY).collect(), Self { pile_of, piles })
+        let rows = (0..matrix.len() as u32).into_par_iter().with_min_len(4096);
+        (rows.filter(|&row| pile_of[row as usize] != COPY).collect(), Self { pile_of, piles })
     }
 
     /// The given distinct rows, each followed by its copies.
@@ -40,6 +47,22 @@ impl Repeats {
         }
         rows
     }
+}
+
+/// For each run of rows and each bucket of hashes, keys of 32 more bits of hash over a row.
+fn deal(matrix: Matrix) -> Vec<Vec<Vec<u64>>> {
+    const RUN: usize = 1 << 15;
+    let deal_run = |run: usize| {
+        let rows = run * RUN..matrix.len().min((run + 1) * RUN);
+        let mut buckets: Vec<_> =
+            (0..BUCKETS).map(|_| Vec::with_capacity(rows.len() / BUCKETS * 5 / 4)).collect();
+        for row in rows {
+            let hash = hash(matrix.row(row as u32));
+            buckets[(hash >> 24) as usize % BUCKETS].push(hash & !0xFFFF_FFFF | row as u64);
+        }
+        buckets
+    };
+    (0..matrix.len().div_ceil(RUN)).into_par_iter().map(deal_run).collect()
 }
 
 fn hash(vector: &[f32]) -> u64 {

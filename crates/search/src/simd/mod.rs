@@ -285,10 +285,9 @@ pub trait Simd: Copy + Send + Sync {
     /// `sums` plus the dot product of each two words. Arbitrary where that overflows.
     #[inline(always)]
     fn dot_pairs(self, sums: Ints, a: Ints, b: Ints) -> Ints {
-        let products = zip(a, b, |a, b| {
-            let (a, b) = (halves(a), halves(b));
-            (a[0] * b[0]).wrapping_add(a[1] * b[1])
-        });
+        let [a, b]: [[i16; 2 * LANES]; 2] = bytemuck::cast([a.0, b.0]);
+        let each: [i32; 2 * LANES] = from_fn(|half| i32::from(a[half]) * i32::from(b[half]));
+        let products = Lanes(from_fn(|lane| each[2 * lane].wrapping_add(each[2 * lane + 1])));
         self.add_ints(sums, products)
     }
 
