@@ -17,8 +17,6 @@ pub const PLANNING_SECONDS: f64 = 0.7e-3;
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
 pub const LOAN_SHARE: f64 = 0.82;
-/// One rough distance, and asking for its point.
-pub const DISTANCE_BYTES: f64 = 0.45;
 /// Each id, in the check for repeated ids.
 pub const ID_BYTES: f64 = 8.0;
 
@@ -28,6 +26,12 @@ pub fn point_bytes(spec: &JobSpec) -> f64 {
 
 pub fn sketch_bytes(spec: &JobSpec) -> f64 {
     1.5 + 0.7 * spec.dim as f64
+}
+
+/// The rough distances that answer these visits, and the requests that follow. The more that one visit finds,
+/// the smaller the steps between them.
+pub fn distance_bytes(visits: f64, distances: f64) -> f64 {
+    0.2 * visits + 0.125 * distances + 0.65 * (visits * distances).sqrt()
 }
 
 pub fn row_bytes(spec: &JobSpec) -> f64 {
@@ -46,17 +50,23 @@ pub fn task_bytes(spec: &JobSpec, points: f64, visits: f64, borrowed: f64) -> f6
 
 /// Reading, assigning and packing one point.
 pub fn route_seconds(spec: &JobSpec) -> f64 {
-    5e-9 * point_bytes(spec)
+    0.5e-6 * width(spec)
 }
 
 /// Unpacking and indexing one point, and ranking and storing its list.
 pub fn home_seconds(spec: &JobSpec) -> f64 {
-    8e-9 * point_bytes(spec) + 5e-9 * row_bytes(spec)
+    let k = spec.list_length() as f64;
+    0.8e-6 * width(spec) + k * (40e-9 + 0.1e-9 * k)
+}
+
+/// The cost of handling a vector, against one of 24 dimensions.
+fn width(spec: &JobSpec) -> f64 {
+    (spec.dim + 16) as f64 / 40.0
 }
 
 /// One point's search, given the number of points within [`SEARCHED_RADII`] of it.
 pub fn search_seconds(spec: &JobSpec, crowd: f64) -> f64 {
-    point_bytes(spec) / 104.0 * (0.5e-6 + 3e-8 * crowd.sqrt() + 1e-10 * crowd)
+    width(spec) * (0.5e-6 + 3e-8 * crowd.sqrt() + 1e-10 * crowd)
 }
 
 /// One point's search in a blob of this many points, where nothing prunes.
@@ -68,7 +78,7 @@ pub fn blob_seconds(dim: usize, points: f64) -> f64 {
 pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
     // Being open at all costs another search. Most visits beyond the first only graze a corner.
     let open = visits / (visits + 0.7);
-    point_bytes(spec) / 104.0 * (1.1e-6 * visits + open * (0.5e-6 + 1e-7 * crowd.sqrt()))
+    width(spec) * (1e-6 * visits + open * 9e-8 * crowd.sqrt()) + open * home_seconds(spec)
 }
 
 /// The barriers, fetches and syncs of a job, however small.

@@ -57,7 +57,7 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
     let scored = if spec.scores.is_some() { loans + tiled.min(moved * spec.k as f64) } else { 0.0 };
     let written = (moved + costs::LOAN_SHARE * loans) * packed
         + visits * costs::sketch_bytes(spec)
-        + total(|load| load.distances) * costs::DISTANCE_BYTES
+        + costs::distance_bytes(visits, total(|load| load.distances))
         + count * costs::ID_BYTES
         + sections * costs::SECTION_BYTES
         + scored * costs::SCORING_BYTES;

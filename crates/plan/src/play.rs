@@ -76,26 +76,29 @@ fn play_one(
 }
 
 /// A probe's made-up neighbours at full scale, and their ranks.
-/// Its neighbours in the sample give the directions, both ways, and its radius and dimension the distances.
+/// Its neighbours in the sample give the directions, to it and then to each other, and its radius and dimension the distances.
 fn surround(spec: &JobSpec, terrain: &Terrain, at: usize) -> (Points, Vec<f64>) {
     let (sample, probe, k) = (&terrain.survey.sample, &terrain.probes[at], spec.list_length() as f64);
     let (centre, neighbours) = (sample.vector(at), &terrain.survey.neighbours[at]);
-    let count = 2 * neighbours.len();
+    let count = ((RANKS_MADE * k) as usize).clamp(2 * neighbours.len(), 10 * neighbours.len());
     let step = (RANKS_MADE * k / count as f64).max(1.0);
     let (mut around, mut ranks) = (Points::with_capacity(spec.dim, count), Vec::with_capacity(count));
     for index in 0..count {
-        let toward = sample.vector(neighbours[index / 2] as usize);
-        let length = squared_distance(centre, toward).sqrt();
-        // A stride coprime to the count keeps a direction and its mirror from having like ranks.
-        let rank = step * ((index * 29 % count) as f64 + 0.5);
+        let neighbour = |index: usize| sample.vector(neighbours[index % neighbours.len()] as usize);
+        let (from, to) = match index / neighbours.len() {
+            0 => (centre, neighbour(index)),
+            1 => (neighbour(index), centre),
+            lap => (neighbour(index + lap), neighbour(index)),
+        };
+        let length = squared_distance(from, to).sqrt();
+        // A prime stride keeps a direction and its mirror from having like ranks.
+        let rank = step * ((index * 269 % count) as f64 + 0.5);
         if length > 0.0 {
-            let distance = probe.radius * pow(rank / k, 1.0 / probe.dimension);
-            let stretch = if index % 2 == 0 { distance / length } else { -distance / length };
-            let moved =
-                |(&from, &to): (&f32, &f32)| f64::from(from) + stretch * (f64::from(to) - f64::from(from));
-            around
-                .coords
-                .extend(centre.iter().zip(toward).map(|pair| (moved(pair) as f32).clamp(f32::MIN, f32::MAX)));
+            let stretch = probe.radius * pow(rank / k, 1.0 / probe.dimension) / length;
+            let moved = |axis: usize| {
+                f64::from(centre[axis]) + stretch * (f64::from(to[axis]) - f64::from(from[axis]))
+            };
+            around.coords.extend((0..spec.dim).map(|axis| (moved(axis) as f32).clamp(f32::MIN, f32::MAX)));
             around.ids.push(0);
             ranks.push(rank);
         }

@@ -152,8 +152,11 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
     // Each of the four observations nearest that rank gives an estimate.
     let first =
         logs.partition_point(|near| near.1 < log(rank)).saturating_sub(2).min(logs.len().saturating_sub(4));
-    let estimates: Vec<f64> =
+    let mut estimates: Vec<f64> =
         logs[first..].iter().take(4).map(|near| near.0 + slope * (log(rank) - near.1)).collect();
+    // One that is far beyond the first lies across a gap, and says nothing of this side.
+    let most = estimates[0] + 1.0;
+    estimates.retain(|&estimate| estimate <= most);
     exp(estimates.iter().sum::<f64>() / estimates.len() as f64)
 }
 
