@@ -1,5 +1,6 @@
 """Which faults strike, whom and when. The seed fixes all of it."""
 
+import os
 from dataclasses import dataclass
 from random import Random
 
@@ -86,11 +87,13 @@ class Schedule:
 def draw(seed: int, lease_seconds: float) -> Schedule:
     """Even seeds let the cluster recover after each fault. Odd seeds pile faults on one another."""
     rng = Random(f"{seed} faults")
-    one_at_a_time = seed % 2 == 0
+    only = os.environ.get("ONLY_FAULT")  # to hunt a bug that needs many tries
+    one_at_a_time = seed % 2 == 0 and only != "amnesia"
     faults = []
     for _ in range(5 if one_at_a_time else 8):
         # Amnesia is several faults, and so is a blow during a repair, which takes an earlier loss.
         action = rng.choice([name for name in (*TARGETS, *SCRIPTS) if name != "amnesia" or not one_at_a_time])
+        action = only or action
         phases = [phase for phase in PHASES if phase != "repair" or not one_at_a_time]
         phase = SCRIPTS.get(action) or rng.choice([*phases, "ingest", "commit"])
         outlasts = "pause" in action or "partition" in action or action in ("cut link", "clock jump")
