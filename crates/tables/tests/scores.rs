@@ -58,10 +58,15 @@ fn scores_that_do_not_fit_are_refused() {
 }
 
 #[test]
-fn last_distances_come_back_from_memory_and_from_disk() {
+fn lists_come_back_from_memory_and_from_disk() {
     let files = [StoredRows::in_memory(rows(false).into()), StoredRows::on_disk(on_disk(&rows(true)))];
-    let expected: Vec<f32> = numbers(GROUPS[0] * K).chunks(K).map(|list| list[K - 1]).collect();
-    for file in files {
-        assert_eq!(file.unwrap().last_distances(0, K).unwrap(), expected);
+    for file in files.map(Result::unwrap) {
+        for (group, count) in GROUPS.into_iter().enumerate() {
+            let last: Vec<f32> = numbers(count * K).chunks(K).map(|list| list[K - 1]).collect();
+            assert_eq!(file.last_distances(group, K).unwrap(), last);
+            let neighbours = file.neighbours(group).unwrap();
+            let ids = neighbours.slots.iter().map(|&slot| neighbours.dictionary[slot as usize]);
+            assert!(ids.eq((0..count * K).map(|at| (at % count) as u64)));
+        }
     }
 }
