@@ -23,9 +23,11 @@ fn pool(threads: usize) -> Result<rayon::ThreadPool, Failure> {
 impl Index {
     #[new]
     fn new(py: Python<'_>, points: &Input, threads: usize) -> PyResult<Self> {
-        interruptible(py, |_| {
+        interruptible(py, |cancelled| {
             let points = points.0.read(0..points.0.rows())?;
-            Ok(Self(pool(threads)?.install(|| kestrel_search::Index::build(points))))
+            let stop = || cancelled.load(Ordering::Relaxed);
+            let build = || kestrel_search::Index::build_with(points, Kernel::chosen(), &stop);
+            Ok(Self(pool(threads)?.install(build).ok_or(TaskError::Cancelled)?))
         })
     }
 

@@ -1,7 +1,7 @@
 //! Round 1, second half: a region searches itself, stores what is settled, and asks about the rest.
 
 use kestrel_plan::Plan;
-use kestrel_search::{Index, Points};
+use kestrel_search::{Index, Kernel, Points};
 use kestrel_task::columns::{U8, joined, list, malformed, spread};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
@@ -28,7 +28,7 @@ pub fn home(context: Context) -> Result<Facts> {
     }
     let wanted = still_open(context, points.len())?;
 
-    let index = Index::build(points);
+    let index = context.search(|stop| Index::build_with(points, Kernel::chosen(), stop))?;
     let lists = context.search(|stop| index.self_neighbours(spec.list_length(), wanted.as_deref(), stop))?;
     let (skeleton, points) = (index.skeleton(), index.into_points());
     let mut lists = Neighbourhoods { lists, ids: points.ids.clone() };

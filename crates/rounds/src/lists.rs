@@ -1,6 +1,6 @@
 //! Neighbour lists in the making.
 
-use kestrel_search::{Index, Lists, Points};
+use kestrel_search::{Index, Kernel, Lists, Points};
 use kestrel_task::Result;
 use rayon::prelude::*;
 
@@ -58,7 +58,8 @@ impl Neighbourhoods {
         if foreign.is_empty() {
             return Ok(&[]);
         }
-        let (k, index, known) = (self.lists.k, Index::build(foreign), self.ids.len());
+        let index = context.search(|stop| Index::build_with(foreign, Kernel::chosen(), stop))?;
+        let (k, known) = (self.lists.k, self.ids.len());
         let mut slots = vec![UNUSED; index.points().len()];
         for rows in rows.chunks(queries_at_once(k, points.dim)) {
             let limits: Vec<f64> = rows.iter().map(|&row| limits[row as usize]).collect();
