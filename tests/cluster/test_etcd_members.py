@@ -152,11 +152,13 @@ def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
 def test_the_last_of_three_goes_on_alone_when_told_to(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
-    wait_for_mark(cluster, "host2", etcd.put("test", "kept"))
-    crash(cluster, "host0", "host1")
-    for host in ("host0", "host1"):
+    # The leader, since it remembers how much the lost disks held.
+    *lost, last = (member["host"] for member in sorted(cluster.status()["etcd"], key=lambda m: m["leader"]))
+    wait_for_mark(cluster, last, etcd.put("test", "kept"))
+    crash(cluster, *lost)
+    for host in lost:
         shutil.rmtree(cluster.dir / host)
-    (cluster.dir / "host2/etcd/go-on-alone").touch()
+    (cluster.dir / last / "etcd/go-on-alone").touch()
     cluster.up()
     assert held_by_each_member(cluster) == ["kept"] * 3
 

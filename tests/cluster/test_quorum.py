@@ -66,4 +66,4 @@ def test_the_last_voter_refills_one_that_was_wiped_while_the_third_was_rejoining
 def test_one_of_three_refills_the_others_only_when_told_to():
     marks = {"a": disk(5, running=True), "b": Mark(), "c": Mark()}
     assert not starters(marks)
-    assert starters({**marks, "a": marks["a"]._replace(alone=True)})["b"] is Start.REFILL
+    assert starters({**marks, "a": marks["a"]._replace(alone=True)}) == {"a": Start.RESUME, "b": Start.REFILL}

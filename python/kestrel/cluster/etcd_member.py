@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 NO_QUORUM_SECONDS = 5
 #: How long a seat is left for the member that vacated it, or for a learner that is silent.
 VACANCY_SECONDS = 5
+#: A new member asks its peers for their versions with no time limit, and so can hang.
+JOIN_SECONDS_MAX = 60
 SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
 SERVER_FLAGS = (
     "--logger=zap",
@@ -130,7 +132,9 @@ class EtcdMember:
         recorded as committed, acknowledged ones among them."""
         last = max((host for host in marks if marks[host].has_data), key=lambda host: marks[host].revision)
         seated = seats_known_to(self._site, self._config.hosts[last])
-        if sum(not seat.learner for seat in seated) <= 2 or marks[last].alone:
+        has_every_write = sum(not seat.learner for seat in seated) <= 2 or marks[last].alone
+        # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
+        if has_every_write and not self._follows_a_leader(last):
             self._empty_the_disk()
             self._start("refill", [seat.host for seat in seated], "--initial-cluster-state=existing")
 
@@ -214,6 +218,8 @@ class EtcdMember:
                 if self._update_mark():
                     pause = 0.4
                 elif not self.marks.own().has_data:
+                    if not self.marks.served and time.monotonic() - started > JOIN_SECONDS_MAX:
+                        process.kill()
                     self._seek_promotion()
         if not self._stop.is_set():
             log.warning("etcd has stopped; see %s", self._site.log_path("etcd"))

@@ -72,7 +72,9 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
     if len(holders) == 1 < majority and _is_last_disk(holders[0], marks, hosts, furthest):
         if me == holders[0]:
             return Start.RESUME
-        return Start.REFILL if marks[holders[0]].running else Start.WAIT
+        # One at a time: two that start empty together each wait for the other to answer, for ever.
+        first_empty = min(host for host in voters if host in marks and host != holders[0])
+        return Start.REFILL if marks[holders[0]].running and me == first_empty else Start.WAIT
 
     best = marks[holders[0]].revision
     if best < furthest.revision or any(host not in marks for host in voters):
