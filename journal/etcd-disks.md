@@ -31,9 +31,14 @@ from every member.
 
 ## With no quorum to ask
 
-After a power cut there is nobody to commit that entry. The hosts compare marks, and only a majority that includes the
-furthest mark starts; Raft then elects a member with the longest log. `test_quorum.py` tries every order of three marks, and
-`test_etcd_members.py` stages the case above on real members.
+After a power cut there is nobody to commit that entry. The hosts compare where their Raft logs end, and only a majority that includes the furthest starts; Raft then elects that
+member, or one with the same log. `test_quorum.py` tries every order of three logs, and `test_etcd_members.py` stages the
+case above on real members.
+
+**A wrong guess.** We first compared the marks, which trail their disks by up to half a second, and thought that only an image
+younger than that could pass for current. But after an idle spell all three marks are equal. In 2 of 24 staged runs the one good
+holder was killed before it had noted the write, all three started together, and the other two outvoted it (seed 437 lost a
+batch). No note can be exact, so `etcd_log.py` reads the last term and index from etcd's own write-ahead files.
 
 **A wrong trade.** At first, if a voter did not answer within 5 s, the other two went on without it, so that a power cut
 and one dead machine would not need a person. We knew that this could lose a write, and judged that it took too many
@@ -43,5 +48,4 @@ since it may have been cut off. So now, without the third, only disks that a liv
 may form a majority. Otherwise they wait until the third host answers, even with an empty disk, or until an operator
 vouches for them.
 
-**What is left.** Marks trail their disks by up to half a second, so an image that is younger than that can pass for current,
-which matters only if the third member lags as well and all three stop. And two bad disks out of three can lose a write.
+**What is left.** Two bad disks out of three can lose a write. And we now depend on the framing of etcd's log, tested on 3.4 alone.

@@ -7,6 +7,7 @@ import signal
 import pytest
 from kestrel.cluster import etcd_marks, web
 from kestrel.cluster.etcd import connect, connect_to
+from kestrel.cluster.etcd_log import last_position
 from kestrel.cluster.etcd_seats import seats
 from kestrel.cluster.processes import Site
 from kestrel.cluster.quorum import Mark
@@ -78,9 +79,13 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     crash(cluster, "host1")
     etcd.put("test", "old")
     restore = copy_of_disk(cluster, "host0")
-    wait_for_mark(cluster, "host2", etcd.put("test", "acknowledged"))
+    etcd.put("test", "acknowledged")
     crash(cluster, "host0", "host2")
     restore()
+    ends = [last_position(cluster.dir / host / "etcd/data/member/wal") for host in cluster.config.hosts]
+    assert (0, 0) < ends[1] < ends[0] < ends[2]
+    for host in ("host0", "host2"):  # As when nothing was noted since the last idle spell.
+        shutil.copy(cluster.dir / "host1/etcd/mark.json", cluster.dir / host / "etcd")
     early = [cluster.popen("host", "--name", host) for host in ("host0", "host1")]
     for keeper in early:
         verdict = next(line for line in keeper.stderr if "etcd_member" in line)
@@ -89,7 +94,7 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
         keeper.terminate()
         keeper.communicate()
     cluster.up()
-    assert etcd.get("test").value == "acknowledged"
+    assert held_by_each_member(cluster) == ["acknowledged"] * 3
 
 
 def test_two_that_restart_go_on_without_the_third_when_an_operator_vouches(start_cluster):

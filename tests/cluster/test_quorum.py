@@ -24,13 +24,17 @@ def test_a_cluster_is_founded_only_when_every_founder_says_it_is_empty():
 
 
 def test_any_majority_that_can_form_includes_the_newest_disk():
-    for revisions in itertools.product([1, 2, 3], repeat=3):
+    for indexes in itertools.product([1, 2, 3], repeat=3):
         for running in [None, *HOSTS]:
-            marks = {host: disk(r, host == running) for host, r in zip(HOSTS, revisions, strict=True)}
+            # The noted revisions trail the logs, and here tell nothing.
+            marks = {
+                h: disk(1, h == running)._replace(position=(2, r))
+                for h, r in zip(HOSTS, indexes, strict=True)
+            }
             voting = set(starters(marks)) | ({running} - {None})
             assert len(voting) >= 2
             for pair in itertools.combinations(voting, 2):
-                assert max(marks[host].revision for host in pair) == max(revisions), (marks, pair)
+                assert max(marks[host].position[1] for host in pair) == max(indexes), (marks, pair)
 
 
 def test_two_go_on_without_the_third_only_if_neither_disk_can_be_old():

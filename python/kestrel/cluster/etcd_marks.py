@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Host, write_durably
+from kestrel.cluster.etcd_log import last_position
 from kestrel.cluster.processes import Site
 from kestrel.cluster.quorum import Mark
 from kestrel.errors import KestrelError
@@ -48,6 +49,12 @@ class Marks:
             revision, tuple(voters), has_data, running, self.served, trusted, alone, dict(self._shown)
         )
 
+    def exact(self) -> Mark:
+        return self.own()._replace(position=last_position(self.folder / "data" / "member" / "wal"))
+
+    def answer(self, body: bytes) -> str:
+        return json.dumps(self.exact() if body == b"exact" else self.own())
+
     def _is_ordered(self, order: str) -> bool:
         try:
             return abs(time.time() - (self.folder / order).stat().st_mtime) < ORDER_SECONDS
@@ -63,19 +70,20 @@ class Marks:
     def declare_unfit(self) -> None:
         self._unfit_until = time.monotonic() + UNFIT_SECONDS
 
-    def gather(self) -> dict[str, Mark]:
+    def gather(self, exact: bool = False) -> dict[str, Mark]:
         """Those of the control hosts that answer, and this one's."""
         others = [host for host in self._site.config.control_hosts if host.name != self._me]
         with ThreadPoolExecutor(len(others) + 1) as pool:
-            replies = zip(others, pool.map(self._ask, others), strict=True)
+            replies = zip(others, pool.map(lambda host: self._ask(host, exact), others), strict=True)
             marks = {host.name: mark for host, mark in replies if mark is not None}
         for host, mark in marks.items():
             self._shown[host] = max(self._shown.get(host, 0), mark.revision)
-        return marks | {self._me: self.own()}
+        return marks | {self._me: self.exact() if exact else self.own()}
 
-    def _ask(self, host: Host) -> Mark | None:
+    def _ask(self, host: Host, exact: bool) -> Mark | None:
         try:
-            revision, voters, *rest = json.loads(web.fetch(self._site.config, (host.ip, host.port), PATH))
+            reply = web.fetch(self._site.config, (host.ip, host.port), PATH, "exact" if exact else "")
         except KestrelError:
             return None
-        return Mark(revision, tuple(voters), *rest)
+        mark = Mark(*json.loads(reply))
+        return mark._replace(voters=tuple(mark.voters), position=tuple(mark.position))

@@ -103,12 +103,12 @@ class EtcdMember:
                 self._others.get("identity")
                 seated = seats(self._config, self._others)
             except Unavailable:
-                marks = self.marks.gather()
+                pass
             else:
                 self._since.pop("no quorum", None)
                 self._join(seated, marks)
                 return
-        self._start_without_quorum(marks)
+        self._start_without_quorum(self.marks.gather(exact=True))
 
     def _lasted(self, condition: object, seconds: float) -> bool:
         return time.monotonic() - self._since.setdefault(condition, time.monotonic()) >= seconds

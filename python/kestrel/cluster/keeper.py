@@ -9,7 +9,6 @@ from __future__ import annotations
 import collections
 import contextlib
 import itertools
-import json
 import logging
 import os
 import shutil
@@ -105,7 +104,7 @@ class Keeper:
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
             member = None if settings.etcd_endpoints else EtcdMember(site, stop)
             if member:
-                routes[etcd_marks.PATH] = lambda _: json.dumps(member.marks.own())
+                routes[etcd_marks.PATH] = member.marks.answer
             web.serve(site, "keeper", (site.host.ip, site.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)

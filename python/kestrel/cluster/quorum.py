@@ -1,10 +1,10 @@
 """Which members of etcd may start on their own disks when there is no quorum to ask.
 
 Raft assumes that a disk never forgets, and nothing on a disk shows that it was restored from last week. An
-old member and a lagging one could elect a leader that lacks acknowledged writes. So each host keeps a
-*mark* beside its data, and the first majority to start always includes the furthest mark. The others
-join once it has a leader. While a voter does not answer, nobody knows the furthest mark, and only a
-majority of trusted disks may go on.
+old member and a lagging one could elect a leader that lacks acknowledged writes. So the hosts compare
+*marks*, and the first majority to start always includes the furthest log. The others join once it has a
+leader. While a voter does not answer, nobody knows whose log is furthest, and only a majority of trusted
+disks may go on.
 """
 
 from __future__ import annotations
@@ -18,7 +18,7 @@ VOTERS = 3
 
 
 class Mark(NamedTuple):
-    #: A revision that this disk has reached, and the hosts that voted at that time.
+    #: A revision that this disk had reached a moment ago, and the hosts that voted at that time.
     revision: int = 0
     voters: tuple[str, ...] = ()
     has_data: bool = False
@@ -31,6 +31,8 @@ class Mark(NamedTuple):
     alone: bool = False
     #: The furthest revision that it has seen in the mark of each other host.
     shown: Mapping[str, int] = MappingProxyType({})
+    #: The term and index at which its log ends, exactly. Read only on request, as that takes time.
+    position: tuple[int, int] = (0, 0)
 
 
 class Start(Enum):
@@ -66,7 +68,7 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
 
     voters, majority = furthest.voters, len(furthest.voters) // 2 + 1
     holders = [host for host in voters if host in marks and marks[host].has_data]
-    holders.sort(key=lambda host: (-marks[host].revision, host))
+    holders.sort(key=lambda host: (marks[host].position, host), reverse=True)
     if me not in voters or not holders:
         return Start.WAIT
     if len(holders) == 1 < majority and _is_last_disk(holders[0], marks, hosts, furthest):
@@ -76,13 +78,14 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
         first_empty = min(host for host in voters if host in marks and host != holders[0])
         return Start.REFILL if marks[holders[0]].running and me == first_empty else Start.WAIT
 
-    best = marks[holders[0]].revision
+    best = max(marks[host].revision for host in holders)
     if best < furthest.revision or any(host not in marks for host in voters):
         trusted = [host for host in holders if marks[host].trusted]
         return Start.RESUME if me in trusted and len(trusted) >= majority else Start.WAIT
     if len(holders) < majority:
         return Start.WAIT
-    first = {host for host in holders if marks[host].running or marks[host].revision == best}
+    end = marks[holders[0]].position
+    first = {host for host in holders if marks[host].running or marks[host].position == end}
     for host in holders:
         if len(first) < majority:
             first.add(host)
