@@ -8,7 +8,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
-
 from kestrel import cards
 
 PATIENCE_SECONDS = 90
