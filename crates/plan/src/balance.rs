@@ -233,7 +233,7 @@ impl Cloud<'_> {
             wires[at / parts].push((at % parts, conductance, f64::from(load)));
             wires[at % parts].push((at / parts, conductance, f64::from(load)));
         }
-        let mut shifts = vec![0.0; parts];
+        let mut shifts = vec![0.0f64; parts];
         for _ in 0..40 {
             for (part, wires) in wires.iter().enumerate().filter(|(_, wires)| !wires.is_empty()) {
                 let (mut pull, mut conductance, mut nearby) = (0.0, 0.0, 0.0);
@@ -246,7 +246,10 @@ impl Cloud<'_> {
                     (pull - surplus[part].clamp(-0.3 * nearby, 0.3 * nearby)) / (LEAK * conductance);
             }
         }
-        shifts.into_iter().map(|shift| (shift as f32).clamp(-1e6, 1e6)).collect()
+        shifts
+            .into_iter()
+            .map(|shift| if shift.is_nan() { 0.0 } else { shift.clamp(-1e6, 1e6) as f32 })
+            .collect()
     }
 }
 

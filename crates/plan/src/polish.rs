@@ -66,8 +66,8 @@ pub fn polish(cloud: &Cloud, radii: &[f32], targets: &[f64], pivots: &mut [f32],
                 gradient.pivots[part / LANES * dim + axis].0[part % LANES] - on_bias * hinge[axis]
             };
             let mut on_pivot: Vec<f32> = (0..dim).map(on_axis).collect();
-            for other in 0..parts {
-                let pull = stretch(part, other) / (spans[part][other] * spans[part][other]);
+            for (other, span) in spans[part].iter().enumerate() {
+                let pull = stretch(part, other) / (span * span);
                 on_pivot
                     .iter_mut()
                     .zip(pivot(part))

@@ -165,3 +165,19 @@ fn a_negative_radius_skips_its_row_and_an_infinite_one_visits_everything() {
         (0..8).filter(|&region| region != home).map(|region| (2, region)).collect();
     assert_eq!(visits.iter().map(|visit| (visit.row, visit.region)).collect::<Vec<_>>(), expected);
 }
+
+#[test]
+fn hostile_data_large_enough_for_a_reserve_has_a_finite_forecast() {
+    for (shape, scale) in
+        [(Shape::AnyBits, 1.0), (Shape::MixedScales, 1.0), (Shape::Lattice, 1e-44), (Shape::Cloud, 3e38)]
+    {
+        let points = generate(&Data { shape, dim: 3, count: 1_500_000, offset: 0.0, scale, seed: 2 });
+        let planned = plan_of(&points, 3, 12);
+        assert!(planned.files.keys().any(|file| file.0 == kestrel_task::Kind::Hits));
+        assert!(
+            (planned.summary.chosen.replication + planned.summary.chosen.seconds).is_finite(),
+            "{shape:?}"
+        );
+        check_visits(&planned.plan, &points.select(&Vec::from_iter(0..300))).unwrap();
+    }
+}

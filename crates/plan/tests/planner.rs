@@ -2,10 +2,12 @@
 
 mod support;
 
+use std::process::Command;
+
 use kestrel_plan::Plan;
-use kestrel_search::{Index, Points};
+use kestrel_search::{Index, Kernel, Points};
 use kestrel_task::JobSpec;
-use support::{Dice, cluster_job, plan_job, plan_of};
+use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
 const DIM: usize = 24;
 
@@ -72,7 +74,7 @@ fn sorted_input_in_uneven_shards_is_split_evenly() {
     let edges = [0, 1, 1, 50, 3000, 300_000, 390_000, 399_999, 400_000];
     let spec = JobSpec { regions: Some(12), ..job(&points, 4) };
     let shard = |at: u32| points.select(&(edges[at as usize]..edges[at as usize + 1]).collect::<Vec<_>>());
-    let planned = support::run_round_zero(&spec, support::Source::Shards(&shard));
+    let planned = support::run_round_zero(&spec, Source::Shards(&shard));
     assert!(fullest_over_mean(&planned.plan, &points) < 1.25);
     assert!((2.4..3.6).contains(&planned.summary.intrinsic_dimension), "{:?}", planned.summary);
 }
@@ -227,4 +229,31 @@ fn threads_change_no_file() {
         pool.install(|| plan_job(&job(&points, 8), &points).files)
     };
     assert!(files(1) == files(5));
+}
+
+/// A process chooses its kernel once, so the test runs itself again for each.
+#[test]
+fn every_kernel_gives_the_same_plan_cells_and_visits() {
+    if std::env::var("PRINT_DIGEST").is_ok() {
+        let points =
+            points(150_000, |row, dice| in_cluster(if row % 2 == 0 { 0 } else { row % 31 }, 7, 0.3, dice));
+        // Said to be larger than it is, so that its walls are polished.
+        let spec = JobSpec { points: 50_000_000, regions: Some(8), ..job(&points, 1) };
+        let glimpse = |shard: u32| points.select(&Vec::from_iter((shard..150_000).step_by(7)));
+        let Planned { plan, summary, .. } =
+            support::run_round_zero(&JobSpec { shards: 7, ..spec }, Source::Glimpses(&glimpse));
+        let bits = (summary, plan.assign(&points), plan.visits(0, &points, &vec![0.05; points.len()]));
+        return println!("digest {}", xxhash_rust::xxh3::xxh3_64(format!("{bits:?}").as_bytes()));
+    }
+    let digest = |kernel: Kernel| {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command
+            .args(["every_kernel", "--nocapture"])
+            .env("PRINT_DIGEST", "1")
+            .env("KESTREL_KERNEL", kernel.name());
+        let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        output.split_once("digest ").expect("it printed one").1.lines().next().map(str::to_owned)
+    };
+    let digests: Vec<_> = Kernel::available().into_iter().map(digest).collect();
+    assert!(digests.iter().all(|digest| *digest == digests[0]), "{digests:?}");
 }
