@@ -39,6 +39,7 @@ case above on real members.
 younger than that could pass for current. But after an idle spell all three marks are equal. In 2 of 24 staged runs the one good
 holder was killed before it had noted the write, all three started together, and the other two outvoted it (seed 437 lost a
 batch). No note can be exact, so `etcd_log.py` reads the last term and index from etcd's own write-ahead files.
+The same fault was then staged 64 times, and lost nothing.
 
 **A wrong trade.** At first, if a voter did not answer within 5 s, the other two went on without it, so that a power cut
 and one dead machine would not need a person. We knew that this could lose a write, and judged that it took too many
