@@ -8,6 +8,7 @@ verified. The last line of the output is the median time, in seconds.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import re
@@ -17,7 +18,10 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from pathlib import Path
+
+KESTREL = Path(sys.executable).with_name("kestrel")
 
 
 class Cluster:
@@ -39,6 +43,17 @@ class Cluster:
 
     def status(self) -> dict:
         return json.loads(self.call("status", "--json"))
+
+
+@contextlib.contextmanager
+def fresh_cluster(work: Path, nodes: int, kestrel: Path = KESTREL) -> Iterator[Cluster]:
+    cluster = Cluster(kestrel, work.absolute() / "cluster")
+    try:
+        cluster.call("up", cluster.folder, "--nodes", nodes, "--cores", 1, "--memory", "4GiB")
+        yield cluster
+    finally:
+        cluster.call("down", cluster.folder)
+        shutil.rmtree(cluster.folder, ignore_errors=True)
 
 
 def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen) -> str | None:
@@ -114,7 +129,7 @@ def parse_options() -> argparse.Namespace:
     add("--repeats", type=int, default=3)
     add("--job-option", action="append", default=[], help="such as --job-option=--regions=64")
     add("--verifier", help="another checker, run as: VERIFIER DATA_DIR RESULT_DIR")
-    add("--kestrel", type=Path, default=Path(sys.executable).with_name("kestrel"), help="the build to time")
+    add("--kestrel", type=Path, default=KESTREL, help="the build to time")
     return parser.parse_args()
 
 
@@ -126,21 +141,18 @@ def main() -> None:
         make = ["-m", "kestrel.cards", str(options.points), made, f"--seed={options.seed}"]
         subprocess.run([sys.executable, *make], check=True)
         options.data = made
-    cluster = Cluster(options.kestrel, options.work.absolute() / "cluster")
     times = []
     try:
-        cluster.call("up", cluster.folder, "--nodes", options.nodes, "--cores", 1, "--memory", "4GiB")
-        started = time.monotonic()
-        cluster.call("ingest", "points", options.data)
-        print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)
-        for repeat in range(options.repeats):
-            settle(cluster)
-            times.append(time_job(cluster, f"run-{repeat}", options))
-            cluster.call("delete", f"run-{repeat}")
+        with fresh_cluster(options.work, options.nodes, options.kestrel) as cluster:
+            started = time.monotonic()
+            cluster.call("ingest", "points", options.data)
+            print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)
+            for repeat in range(options.repeats):
+                settle(cluster)
+                times.append(time_job(cluster, f"run-{repeat}", options))
+                cluster.call("delete", f"run-{repeat}")
     finally:
-        cluster.call("down", cluster.folder)
-        for folder in (cluster.folder, made):
-            shutil.rmtree(folder, ignore_errors=True)
+        shutil.rmtree(made, ignore_errors=True)
     print(f"{statistics.median(times):.2f}")
 
 

@@ -12,7 +12,9 @@ NODES = 5
 
 @pytest.fixture(scope="module")
 def shared_cluster(start_module_cluster, module_failpoints, points):
-    cluster = start_module_cluster(NODES, env=module_failpoints.env, repair_after_seconds=1)
+    cluster = start_module_cluster(
+        NODES, env=module_failpoints.env, repair_after_seconds=1, lease_seconds=3600
+    )
     for file in points.files:
         cluster.kestrel("ingest", "cards", file)
     return cluster
@@ -104,6 +106,18 @@ def test_a_coordinator_killed_in_round_three_is_replaced(cluster, failpoints, po
     assert job_status(cluster, "midway")["round"] == 3
     failpoints.release()
     assert finish(cluster, client, points, "midway", tmp_path)["coordinator"] != old
+
+
+def test_a_silent_coordinator_is_replaced_before_its_lease_ends(cluster, failpoints, points, tmp_path):
+    failpoints.arm("commit.before")
+    client = start_job(cluster, points, "silent")
+    pid = failpoints.wait("commit.before")
+    old, group = node_of(cluster, pid), os.getpgid(pid)
+    os.killpg(group, signal.SIGSTOP)
+    try:
+        assert finish(cluster, client, points, "silent", tmp_path)["coordinator"] != old
+    finally:
+        os.killpg(group, signal.SIGCONT)
 
 
 def test_a_stale_coordinator_cannot_commit(cluster, failpoints, points, tmp_path):

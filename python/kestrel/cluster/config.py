@@ -86,7 +86,8 @@ class Settings:
     #: Whether a host starts a node again when it dies.
     restart_nodes: bool = True
     #: A node that is silent for this long counts as dead.
-    lease_seconds: int = 3
+    #: It must outlast the seconds for which a disk that is writing results can stall etcd.
+    lease_seconds: int = 10
     #: An etcd member that is silent for this long is replaced on another host.
     etcd_replace_seconds: int = 60
     #: A job in which nothing can run for this long fails.

@@ -52,9 +52,8 @@ def parse_settings(assignments: list[str]) -> dict:
     return settings
 
 
-def _settings(nodes: int, given: dict) -> Settings:
-    # Renewals are most of etcd's load, so a large cluster makes them less often.
-    return Settings(id=os.urandom(16).hex(), **{"lease_seconds": 3 if nodes <= 128 else 8} | given)
+def _settings(given: dict) -> Settings:
+    return Settings(id=os.urandom(16).hex(), **given)
 
 
 def _write(config: Config) -> Config:
@@ -91,7 +90,7 @@ def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dic
         for index in range(nodes_per_host):
             node, node_port = f"{name}-{index}", first + HOST_PORTS + NODE_PORTS * index
             nodes[node] = Node(node, name, address, node_port, data / node, size.cores, size.memory)
-    return _write(Config(path, _settings(len(nodes), settings), hosts, nodes))
+    return _write(Config(path, _settings(settings), hosts, nodes))
 
 
 def for_this_machine(
@@ -110,7 +109,7 @@ def for_this_machine(
         name, node_port = f"node{index}", port + HOST_PORTS * host_count + NODE_PORTS * index
         host = f"host{index % host_count}"
         nodes[name] = Node(name, host, "127.0.0.1", node_port, folder / name, size.cores, size.memory)
-    local = _settings(node_count, {"ray_tls": False, "restart_nodes": False} | settings)
+    local = _settings({"ray_tls": False, "restart_nodes": False} | settings)
     return _write(Config(path, local, hosts, nodes))
 
 

@@ -18,6 +18,7 @@ from kestrel.jobs import records
 from kestrel.jobs.execution import Execution
 from kestrel.jobs.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.jobs.roster import Roster
+from kestrel.jobs.standby import stand_by
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +32,15 @@ def serve(context: Context) -> None:
         context.stop.wait()
         return
     candidate = {"node": context.node.name, "pid": os.getpid()}
-    if leadership := campaign(context.session, COORDINATOR, candidate, context.stop):
+    elected = threading.Event()
+    # One for each control host is enough.
+    if context.node == context.config.nodes_on(context.node.host)[0]:
+        threading.Thread(target=stand_by, args=(context, elected), name="standby", daemon=True).start()
+    try:
+        leadership = campaign(context.session, COORDINATOR, candidate, context.stop)
+    finally:
+        elected.set()
+    if leadership:
         log.info("%s is the coordinator", context.node.name)
         try:
             _Coordinator(context, leadership).serve()
