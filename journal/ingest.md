@@ -51,7 +51,9 @@ carries each byte once. Up to 12 shards are in flight, for a peak of 1.5 GB.
 `bench/ingest.py WORK INPUT` alternates an ingest of 20M points on 8 nodes with writing and fsyncing as many bytes
 in plain files. At a load of 180 it took 6.1 to 7.4 s against 2.4 to 3.0 s: 0.40 of the disk's speed, short of
 cores (the client needs 11 CPU seconds and the nodes 10). Copying each shard into a Python `bytes` under the GIL
-was a suspect; removing that moved the share from 0.36, which is within the noise.
+was a suspect; removing that moved the share from 0.36, which is within the noise. Two later sets, at
+loads of 240 to 460 with about 5 cores to be had, gave 0.27 and 0.33 (ingests of 5.6 to 45 s). The aim of half
+is therefore **not shown**: it needs a run on a quiet machine.
 
 ## Upkeep
 
