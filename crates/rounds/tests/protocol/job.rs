@@ -1,0 +1,177 @@
+//! A whole job in memory, one task after another, that keeps every file.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Mutex;
+
+use arrow_array::RecordBatch;
+use kestrel_search::Points;
+use kestrel_task::{
+    Facts, FileId, Files, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId, Width,
+};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct File {
+    pub batches: Vec<(u32, RecordBatch)>,
+    pub parquet: Vec<u8>,
+}
+
+pub type Disk = BTreeMap<FileId, File>;
+
+struct Attempt<'a> {
+    task: TaskId,
+    job: &'a Job,
+    outputs: Mutex<Disk>,
+    unwanted: &'a [Kind],
+}
+
+impl Attempt<'_> {
+    fn own(&self, kind: Kind) -> FileId {
+        FileId { kind, index: self.task.index }
+    }
+}
+
+impl Files for Attempt<'_> {
+    fn shard(&self) -> Result<Points> {
+        Ok(self.job.shards[self.task.index as usize].clone())
+    }
+
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        let inputs = self.task.stage.spec().inputs;
+        let is_private = inputs.contains(&Input::Own(kind)) || inputs.contains(&Input::Earlier(kind));
+        let files = self.job.files(kind).filter(|(id, _)| !is_private || id.index == self.task.index);
+        let sections = files.flat_map(|(id, file)| {
+            let batches = file.batches.iter().filter(|(filed, _)| *filed == key);
+            batches.map(|(_, batch)| Section { from: id.index, batch: batch.clone() })
+        });
+        Ok(sections.collect())
+    }
+
+    fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {
+        Ok(self.job.disk.get(&self.own(kind)).map(|file| RowsFile::InMemory(file.parquet.clone().into())))
+    }
+
+    fn wants(&self, kind: Kind) -> bool {
+        !self.unwanted.contains(&kind)
+    }
+
+    fn write(&self, kind: Kind, batches: Vec<(u32, RecordBatch)>) -> Result<()> {
+        assert!(batches.is_sorted_by_key(|batch| batch.0), "the keys of {kind:?} do not ascend");
+        if !batches.is_empty() {
+            self.outputs.lock().unwrap().insert(self.own(kind), File { batches, parquet: Vec::new() });
+        }
+        Ok(())
+    }
+
+    fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {
+        Ok(Box::new(Rows(&self.outputs, self.own(kind))))
+    }
+
+    fn cancelled(&self) -> bool {
+        false
+    }
+}
+
+struct Rows<'a>(&'a Mutex<Disk>, FileId);
+
+impl Write for Rows<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.lock().unwrap().entry(self.1).or_default().parquet.write(bytes)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
+
+/// A job on one ample worker. [`Job::run`] fills in what follows from the shards.
+pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
+    JobSpec {
+        k,
+        dim: 0,
+        points: 0,
+        shards: 0,
+        regions,
+        max_replication: None,
+        deadline_seconds: None,
+        scores: None,
+        workers: 1,
+        worker_threads: 1,
+        worker_memory_bytes: 1 << 32,
+        worker_disk_bytes: None,
+        explain: false,
+    }
+}
+
+/// Deals the points out in turn.
+pub fn deal(points: &Points, shards: u32) -> Vec<Points> {
+    let rows = |shard| Vec::from_iter((shard..points.len() as u32).step_by(shards as usize));
+    (0..shards).map(|shard| points.select(&rows(shard))).collect()
+}
+
+pub struct Job {
+    shards: Vec<Points>,
+    spec: JobSpec,
+    pub disk: Disk,
+    pub facts: BTreeMap<TaskId, Facts>,
+}
+
+impl Job {
+    pub fn run(shards: Vec<Points>, spec: JobSpec) -> Self {
+        let job = Self::run_through(Stage::Scores, shards, spec);
+        assert_eq!(job.facts.values().map(|facts| facts.rows).sum::<u64>(), job.spec.points);
+        job
+    }
+
+    pub fn run_through(last: Stage, shards: Vec<Points>, spec: JobSpec) -> Self {
+        let points = shards.iter().map(|shard| shard.len() as u64).sum();
+        let spec = JobSpec { dim: shards[0].dim, points, shards: shards.len() as u32, ..spec };
+        let mut job = Self { shards, spec, disk: Disk::new(), facts: BTreeMap::new() };
+        for &stage in Stage::ALL.iter().filter(|&&stage| stage <= last) {
+            for task in (0..job.width(stage)).map(|index| TaskId { stage, index }) {
+                if stage.spec().idle_without.is_none_or(|kind| job.has_input(task, kind)) {
+                    let (facts, outputs) = job.attempt(task, &[]);
+                    job.disk.extend(outputs);
+                    job.facts.insert(task, facts);
+                }
+            }
+        }
+        job
+    }
+
+    fn width(&self, stage: Stage) -> u32 {
+        match stage.spec().width {
+            Width::Fixed(count) => count,
+            Width::Shards => self.spec.shards,
+            Width::IdBuckets => self.spec.id_buckets(),
+            Width::Regions => {
+                self.facts.values().find_map(|facts| facts.plan.as_ref()).unwrap().chosen.regions
+            }
+        }
+    }
+
+    fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {
+        self.disk.range(FileId { kind, index: 0 }..FileId { kind, index: u32::MAX })
+    }
+
+    fn has_input(&self, TaskId { stage, index }: TaskId, kind: Kind) -> bool {
+        if stage.spec().inputs.contains(&Input::Mail(kind)) {
+            self.files(kind).any(|(_, file)| file.batches.iter().any(|batch| batch.0 == index))
+        } else {
+            self.disk.contains_key(&FileId { kind, index })
+        }
+    }
+
+    pub fn attempt(&self, task: TaskId, unwanted: &[Kind]) -> (Facts, Disk) {
+        let files = Attempt { task, job: self, outputs: Mutex::default(), unwanted };
+        (kestrel_rounds::run(task, &self.spec, &files).unwrap(), files.outputs.into_inner().unwrap())
+    }
+
+    pub fn digest(&self) -> [u64; 2] {
+        [0, 1].map(|lane| self.facts.values().fold(0u64, |sum, facts| sum.wrapping_add(facts.digest[lane])))
+    }
+
+    pub fn total(&self, stage: Stage, count: impl Fn(&Facts) -> u64) -> u64 {
+        self.facts.iter().filter(|(task, _)| task.stage == stage).map(|(_, facts)| count(facts)).sum()
+    }
+}

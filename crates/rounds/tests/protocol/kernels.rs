@@ -1,0 +1,71 @@
+//! In a fleet of mixed machines any task may be redone on another instruction set, and must write the same bytes.
+
+use std::collections::BTreeSet;
+use std::process::{Command, Stdio};
+
+use kestrel_search::Kernel;
+use kestrel_task::{JobSpec, Scoring, Stage};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::job::{File, Job, deal, spec};
+use crate::shapes::{Random, SHAPES, Shape};
+
+fn fingerprint(file: &File) -> u64 {
+    let mut hash = Xxh3::new();
+    hash.update(&file.parquet);
+    for (key, batch) in &file.batches {
+        hash.update(&key.to_le_bytes());
+        for values in batch.columns().iter().map(|lists| lists.to_data().child_data()[0].clone()) {
+            hash.update(&values.len().to_le_bytes());
+            hash.update(values.buffers()[0].as_slice());
+        }
+    }
+    hash.digest()
+}
+
+/// A process chooses its kernel once, so the test below runs this in one for each.
+#[test]
+#[ignore = "only prints"]
+fn print_fingerprints() {
+    let fixed = SHAPES.into_iter().zip([70, 24, 3, 5, 2, 9, 17, 24, 4, 33, 24]);
+    let fixed = fixed.map(|(shape, dim)| (shape, dim, 3000, Some(9), Stage::Scores));
+    let chosen = [
+        (Shape::Sheets, 24, 200_000, None, Stage::Scores),
+        (Shape::Noise, 24, 20_000, None, Stage::Scores),
+        // Only so many points get a reserve.
+        (Shape::Knots, 12, 1_300_000, None, Stage::Route),
+    ];
+    let mut kinds = BTreeSet::new();
+    for (shape, dim, rows, regions, last) in fixed.chain(chosen) {
+        let spec = JobSpec { workers: 4, scores: Some(Scoring::Robust), ..spec(7, regions) };
+        let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
+        job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
+        job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));
+        kinds.extend(job.disk.keys().map(|id| id.kind));
+    }
+    for kind in Stage::ALL.iter().flat_map(|stage| stage.spec().outputs) {
+        assert!(kinds.contains(kind), "no job here writes {kind:?}");
+    }
+}
+
+#[test]
+fn every_kernel_writes_the_same_files_of_every_kind() {
+    let start = |(threads, kernel): (u32, Kernel)| {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--ignored", "--nocapture", "print_fingerprints"]).stdout(Stdio::piped());
+        command.env("KESTREL_KERNEL", kernel.name()).env("RAYON_NUM_THREADS", threads.to_string());
+        (kernel, command.spawn().unwrap())
+    };
+    let mut first = None;
+    for (kernel, child) in (1..).zip(Kernel::available()).map(start).collect::<Vec<_>>() {
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success(), "the jobs failed with {kernel:?}");
+        let text = String::from_utf8(output.stdout).unwrap();
+        let lines: Vec<_> =
+            text.lines().filter_map(|line| Some(line.split_once("= ")?.1.to_owned())).collect();
+        let first = first.get_or_insert_with(|| lines.clone());
+        assert!(lines.len() > 1000);
+        lines.iter().zip(&*first).for_each(|(line, expected)| assert_eq!(line, expected, "with {kernel:?}"));
+        assert_eq!(lines.len(), first.len());
+    }
+}

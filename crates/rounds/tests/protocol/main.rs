@@ -1,0 +1,64 @@
+//! What the cluster relies on and a comparison of final answers cannot show: that a redone task writes the
+//! same bytes, and that what tasks send stays bounded beside a bot.
+
+mod clusters;
+mod job;
+mod kernels;
+#[path = "../../../search/tests/shapes/mod.rs"]
+mod shapes;
+
+use kestrel_search::Points;
+use kestrel_task::{FileId, Kind, Stage};
+
+use job::{Job, deal, spec};
+
+const DIM: usize = 4;
+const SHARDS: u32 = 3;
+
+fn run(points: &Points, regions: u32) -> Job {
+    Job::run(deal(points, SHARDS), spec(5, Some(regions)))
+}
+
+/// 3,000 points in a unit cube, and a bot of the given width in its middle.
+fn cloud_with_bot(bot: usize, width: f32) -> Points {
+    let mut points = Points::with_capacity(DIM, 3000 + bot);
+    for row in 0..(3000 + bot) as u64 {
+        let width = if row < 3000 { 1.0 } else { width };
+        let vector: [f32; DIM] = std::array::from_fn(|axis| {
+            let random = xxhash_rust::xxh3::xxh3_64_with_seed(&row.to_le_bytes(), axis as u64);
+            ((random >> 40) as f32 / (1 << 24) as f32 - 0.5) * width
+        });
+        points.push(row.wrapping_mul(0x9E37_79B9_7F4A_7C15), &vector);
+    }
+    points
+}
+
+#[test]
+fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
+    let job = run(&cloud_with_bot(3000, 1e-4), 6);
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::FinishRows];
+    for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
+        let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
+        for &kind in task.stage.spec().outputs.iter().filter(|kind| !unwanted.contains(kind)) {
+            let file = FileId { kind, index: task.index };
+            assert!(outputs.get(&file) == job.disk.get(&file), "{file} differs without {unwanted:?}");
+        }
+    }
+}
+
+#[test]
+fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
+    let points = cloud_with_bot(60_000, 1e-4);
+    let (whole, job) = (run(&points, 1), run(&points, 12));
+    assert_eq!(job.digest(), whole.digest());
+    assert!(job.total(Stage::Tighten, |facts| facts.copies) > 0, "no sketch was too crowded");
+    assert!(job.total(Stage::Reach, |facts| facts.copies) < 60_000);
+}
+
+#[test]
+fn a_pile_of_repeats_stays_where_it_lies() {
+    let job = run(&cloud_with_bot(60_000, 0.0), 4);
+    assert_eq!(job.total(Stage::Route, |facts| facts.copies), 3000 + u64::from(SHARDS) * 6);
+    assert_eq!(job.total(Stage::Repeats, |facts| facts.rows), 60_000 - u64::from(SHARDS) * 6);
+}
