@@ -27,6 +27,14 @@ def test_a_transaction_takes_one_branch(etcd):
     assert [(e.key, e.value, e.created) for e in second.reads[0]] == [("t/key", {"n": 1}, first.revision)]
 
 
+def test_a_request_that_is_too_large_is_refused_for_good(etcd):
+    """Taken for an unanswered one, it would be sent again for ever."""
+    etcd.put("t/large", "x" * (7 << 20))
+    for excess in (1, 1 << 20):  # etcd refuses the first, and gRPC the second.
+        with pytest.raises(Rejected):
+            etcd.txn(then=[Put("t/large", "x" * ((8 << 20) + excess))])
+
+
 def test_a_deposed_leader_cannot_write(etcd):
     with Session(etcd, 60) as old, Session(etcd, 60) as new:
         deposed = campaign(old, "t/leader", "old", threading.Event())

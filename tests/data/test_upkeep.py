@@ -6,6 +6,7 @@ import pytest
 from kestrel.cluster import membership
 from kestrel.data import health, keys
 from kestrel.data.copies import CopyList, Overtaken
+from kestrel.data.manifest import Manifest
 
 
 @pytest.fixture
@@ -149,7 +150,10 @@ def test_a_drained_node_holds_nothing_and_is_given_nothing(rig):
     digest = rig.client.run("cards", "before", k=3, regions=4).report["digest"]
     rig.kestrel("drain", "node2")
     assert all(len(set(nodes) - {"node2"}) >= 2 for nodes in rig.listed().values())
-    assert rig.client.run("cards", "after", k=3, regions=4).report["digest"] == digest
+    after = rig.client.run("cards", "after", k=3, regions=12)
+    assert after.report["digest"] == digest
+    as_committed = Manifest.decode(rig.etcd.get(keys.manifest(after.record.folder)).value)
+    assert not any("node2" in file.nodes for file in as_committed.files)
     rig.client.ingest("cards", rig.points(8000, 8000))
     rig.until(lambda: rig.is_settled() and not rig.on_disk("node2"))
 

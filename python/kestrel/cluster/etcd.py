@@ -21,6 +21,10 @@ from kestrel.cluster.errors import Denied, Rejected, Unavailable, Unknown
 log = logging.getLogger(__name__)
 
 PATIENCE_SECONDS = 10.0
+#: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
+OWN_REQUEST_BYTES_MAX = 8 << 20
+#: etcd's default, which is all that can be assumed of one that the user brings.
+OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
 
 
 class Entry(NamedTuple):
@@ -214,6 +218,10 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS) -> Etcd:
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
     return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience)
+
+
+def request_bytes_max(config: Config) -> int:
+    return OUTSIDE_REQUEST_BYTES_MAX if config.settings.etcd_endpoints else OWN_REQUEST_BYTES_MAX
 
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float) -> Etcd:

@@ -18,7 +18,7 @@ import time
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
-from kestrel.cluster.etcd import connect_to
+from kestrel.cluster.etcd import OWN_REQUEST_BYTES_MAX, connect_to
 from kestrel.cluster.etcd_marks import Marks
 from kestrel.cluster.etcd_seats import Seat, peer_url, seats, seats_known_to
 from kestrel.cluster.processes import Process, Site, as_flags
@@ -46,8 +46,7 @@ SERVER_FLAGS = (
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=10m",
     f"--quota-backend-bytes={8 << 30}",
-    # A commit carries its manifest, at about 48 bytes a file. The default stops near 30,000 files.
-    f"--max-request-bytes={8 << 20}",
+    f"--max-request-bytes={OWN_REQUEST_BYTES_MAX}",
     "--snapshot-count=10000",
 )
 

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
+from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.jobs.roster import Post, Roster
@@ -27,10 +28,17 @@ _CHORE_SECONDS = 600.0
 _RECEIPT_PREFIX = "receipt-"
 
 
-class Driver:
-    """Drives one schedule, on the thread that iterates over `steps`. `excused` nodes get no tasks."""
+class Excused(NamedTuple):
+    """The nodes that are to get no tasks, and those that are to get no files. All may still be read."""
 
-    def __init__(self, roster: Roster, setup: dict, seconds_before: float, excused: set[str]) -> None:
+    tasks: set[str]
+    files: set[str]
+
+
+class Driver:
+    """Drives one schedule, on the thread that iterates over `steps`."""
+
+    def __init__(self, roster: Roster, setup: dict, seconds_before: float, excused: Excused) -> None:
         self._roster, self._folder, self._excused = roster, setup["folder"], excused
         self._store = roster.store.impatient(timeout=_CHORE_SECONDS)
         self._zero = time.monotonic() - seconds_before
@@ -100,9 +108,10 @@ class Driver:
                     {"crashed": {"attempt": each, "reason": "its worker was lost"}} for each in orphans
                 ]
             if old.get(name) != post:
-                member, works = post.member, post.actor is not None and name not in self._excused
+                member, works = post.member, post.actor is not None and name not in self._excused.tasks
                 place = {"name": name, "host": member.host, "address": member.endpoint}
-                events.append({"up": {**place, "incarnation": member.incarnation, "works": works}})
+                duties = {"works": works, "stores": name not in self._excused.files}
+                events.append({"up": {**place, "incarnation": member.incarnation, **duties}})
         return [json.dumps(event) for event in events]
 
     def _run(self, node: str, attempt: int, assignment: str) -> None:

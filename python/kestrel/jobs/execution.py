@@ -12,13 +12,14 @@ from dataclasses import replace
 
 from kestrel import _native
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError
 from kestrel.jobs import records
-from kestrel.jobs.driver import Driver
-from kestrel.jobs.progress import Publisher, outline
+from kestrel.jobs.commit import commit_writes
+from kestrel.jobs.driver import Driver, Excused
+from kestrel.jobs.progress import Publisher
 from kestrel.jobs.records import Job
 from kestrel.jobs.roster import Roster
 
@@ -34,11 +35,6 @@ _ATTEMPTS_PER_TURN = 10**7
 _RELOCATE_SECONDS = 2.0
 #: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
 _MUSTER_SECONDS = 5.0
-#: The report is part of the commit, and an etcd transaction holds 1.5 MB.
-_SPANS_MAX = 25_000
-_FAULTS_MAX = 1_000
-#: What the job's record leaves out of the report.
-_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches")
 
 
 class Execution:
@@ -85,14 +81,14 @@ class Execution:
     def _guards(self, job: Job) -> list[Clause]:
         return [self._leadership.guard, job.is_unchanged]
 
-    def _excused(self) -> set[str]:
-        """The nodes that are to get no tasks."""
+    def _excused(self) -> Excused:
         is_large = len(self._context.config.nodes) >= _NODES_FOR_A_WHOLE_CORE
-        return catalog.draining(self._etcd) | ({self._context.node.name} if is_large else set())
+        draining = catalog.draining(self._etcd)
+        return Excused(tasks=draining | ({self._context.node.name} if is_large else set()), files=draining)
 
-    def _spec(self, snapshot: Snapshot, options: dict, excused: set[str]) -> dict:
+    def _spec(self, snapshot: Snapshot, options: dict, excused: Excused) -> dict:
         config, here = self._context.config, self._context.node
-        members = [post.member for name, post in self._roster.posts().items() if name not in excused]
+        members = [post.member for name, post in self._roster.posts().items() if name not in excused.tasks]
         nodes = members or [here]
         return {
             **options,
@@ -150,8 +146,6 @@ class Execution:
             for f in driver.ending["files"]
         ]
         report = json.loads(driver.schedule.report(driver.now()))
-        report["timeline"] = _longest(report["timeline"])
-        del report["faults"][_FAULTS_MAX:]
         report |= {
             "job": job.id,
             "dataset": job.dataset,
@@ -159,9 +153,7 @@ class Execution:
             "coordinator": self._context.node.name,
         }
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
-        summary = {name: value for name, value in report.items() if name not in _DETAILS}
-        writes = [job.put(state=records.COMMITTED, summary=summary | {"plan": outline(report["plan"])})]
-        writes += catalog.commit_result(result, files, report)
+        writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
         _native.failpoint("commit.before")
         outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder), writes)
         _native.failpoint("commit.after")
@@ -174,10 +166,7 @@ class Execution:
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
         """The job's spec and plan, or None if `is_over` first."""
-        snapshot, excused = (
-            catalog.snapshot(self._etcd, request.value["dataset"]),
-            self._excused(),
-        )
+        snapshot, excused = catalog.snapshot(self._etcd, request.value["dataset"]), self._excused()
         spec = self._spec(snapshot, request.value["options"], excused) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
@@ -195,14 +184,6 @@ class Execution:
     def answer(self, request: Entry, answer: dict) -> None:
         put = Put(request.key, request.value | answer, request.lease)
         self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
-
-
-def _longest(timeline: list[dict]) -> list[dict]:
-    if len(timeline) > _SPANS_MAX:
-        timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:_SPANS_MAX]
-    return [
-        span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline
-    ]
 
 
 def _explain(failure: dict, snapshot: Snapshot) -> str:

@@ -39,8 +39,10 @@ pub struct Member {
     pub address: String,
     /// Changes whenever the node restarts, and so may have lost what it had not synced.
     pub incarnation: u64,
-    /// Whether it has a worker that may be given tasks. Its store is used either way.
+    /// Whether it has a worker that may be given tasks.
     pub works: bool,
+    /// Whether it may be given files, which a draining node may not. What it has is read either way.
+    pub stores: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -39,6 +39,7 @@ pub struct Node {
     incarnation: u64,
     pub is_up: bool,
     works: bool,
+    stores: bool,
     /// It could not store a file. What it has already can still be read.
     pub sick: Penalty,
     /// Its worker died.
@@ -102,7 +103,7 @@ impl Nodes {
         let node = &mut self[id];
         let has_restarted = !node.address.is_empty() && node.incarnation != member.incarnation;
         (node.host, node.address, node.incarnation) = (host, member.address, member.incarnation);
-        (node.is_up, node.works) = (true, member.works);
+        (node.is_up, node.works, node.stores) = (true, member.works, member.stores);
         has_restarted
     }
 
@@ -169,7 +170,7 @@ impl Nodes {
     }
 
     pub fn can_store(&self, id: NodeId) -> bool {
-        self.is_readable(id) && !self[id].is_cut_off && !self[id].sick.holds(self.now)
+        self.is_readable(id) && self[id].stores && !self[id].is_cut_off && !self[id].sick.holds(self.now)
     }
 
     pub fn can_work(&self, id: NodeId) -> bool {

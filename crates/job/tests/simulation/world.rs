@@ -228,8 +228,14 @@ impl<'a> World<'a> {
                 *heard_at = self.now;
                 if seen.replace(machine.incarnation) != Some(machine.incarnation) {
                     let (host, incarnation) = (format!("h{}", machine.host), machine.incarnation);
-                    let member =
-                        Member { name: name(node), host, address: name(node), incarnation, works: true };
+                    let member = Member {
+                        name: name(node),
+                        host,
+                        address: name(node),
+                        incarnation,
+                        works: true,
+                        stores: true,
+                    };
                     self.events.push(Event::Up(member));
                 }
             } else if self.now - *heard_at > if machine.is_dead { 0.1 } else { DETECT_SECONDS } {

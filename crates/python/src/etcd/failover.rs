@@ -46,7 +46,10 @@ impl From<Error> for Fault {
             Code::InvalidArgument | Code::NotFound | Code::FailedPrecondition | Code::OutOfRange => {
                 Self::Rejected(message)
             }
-            Code::ResourceExhausted if message.contains("space") => Self::Rejected(message),
+            // A full database, or a request over the limit. The code also stands for "too many requests".
+            Code::ResourceExhausted if message.contains("space") || message.contains("larger than max") => {
+                Self::Rejected(message)
+            }
             _ if format!("{status:?}").contains("Certificate") => Self::Denied(message),
             _ => Self::Unknown(message),
         }

@@ -1,0 +1,39 @@
+"""The writes of a job's commit, which must fit in one request to etcd."""
+
+from __future__ import annotations
+
+from kestrel.cluster.etcd import Clause
+from kestrel.data import catalog
+from kestrel.data.manifest import DurableFile, Result
+from kestrel.jobs.progress import outline
+from kestrel.jobs.records import COMMITTED, Job
+
+_SPANS_MAX = 25_000
+_FAULTS_MAX = 1_000
+#: For keys, comparisons and framing.
+_SPARE_BYTES = 16 << 10
+#: What the job's record leaves out of the report.
+_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches")
+
+
+def commit_writes(
+    job: Job, result: Result, files: list[DurableFile], report: dict, request_bytes_max: int
+) -> list[Clause]:
+    """The timeline gives up as many of its shortest spans as it must, since nothing depends on it."""
+    summary = {name: value for name, value in report.items() if name not in _DETAILS}
+    record = job.put(state=COMMITTED, summary=summary | {"plan": outline(report["plan"])})
+    spans = min(len(report["timeline"]), _SPANS_MAX)
+    while True:
+        details = {"timeline": _longest(report["timeline"], spans), "faults": report["faults"][:_FAULTS_MAX]}
+        writes = [record, *catalog.commit_result(result, files, report | details)]
+        if not spans or sum(len(write.text) for write in writes) + _SPARE_BYTES <= request_bytes_max:
+            return writes
+        spans //= 2
+
+
+def _longest(timeline: list[dict], count: int) -> list[dict]:
+    if len(timeline) > count:
+        timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:count]
+    return [
+        span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline
+    ]
