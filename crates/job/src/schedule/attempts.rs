@@ -156,9 +156,13 @@ impl Schedule {
     }
 
     /// If many nodes seem slow, the cause is something that they share, and avoiding them would not help.
+    pub(super) fn slow_nodes_max(&self) -> usize {
+        1 + self.nodes.ids().len() / 5
+    }
+
     fn mark_slow(&mut self, node: NodeId) {
         let slow_count = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).count();
-        if !self.nodes.is_slow(node) && slow_count <= self.nodes.ids().len() / 5 {
+        if !self.nodes.is_slow(node) && slow_count < self.slow_nodes_max() {
             self.nodes[node].slow.strike(self.now, 15.0);
             self.note_fault(node, "is slow".to_owned());
             self.give_up_on(node, false);

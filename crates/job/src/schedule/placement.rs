@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
 
 use super::attempts::Attempt;
 use super::lineage::{File, is_leaf, kind_of};
@@ -62,6 +62,7 @@ impl Schedule {
             !room.willing[node as usize]
                 && self.state_holders(attempt.task).is_empty()
                 && self.nodes[node].speed.is_starved()
+                && self.can_afford_restarts(attempt.task.stage)
         };
         for attempt in
             self.attempts.values().filter(|attempt| attempt.cancelled.is_none() && !is_hopeless(attempt))
@@ -89,6 +90,18 @@ impl Schedule {
                 self.race(need, &mut room);
             }
         }
+    }
+
+    /// Whether replication would stay under the limit if every node that may be thought slow had a region
+    /// started again. If not, a starved task keeps its chance until it is late.
+    fn can_afford_restarts(&self, stage: Stage) -> bool {
+        let spec = &self.setup.spec;
+        let limit =
+            spec.max_replication.filter(|_| spec.regions.is_none() && stage.spec().width == Width::Regions);
+        limit.zip(self.plan()).is_none_or(|(limit, plan)| {
+            let share = self.slow_nodes_max() as f64 / f64::from(plan.chosen.regions);
+            plan.chosen.replication * (1.0 + share) < limit
+        })
     }
 
     /// Gives up the state of a slow node whose pinned tasks would hold up the job for longer than

@@ -130,6 +130,21 @@ fn a_slow_sick_or_half_connected_node_is_worked_around() {
 }
 
 #[test]
+fn a_brief_slowdown_restarts_a_region_only_if_the_limit_on_replication_leaves_room() {
+    let homes_run = |limit| {
+        let mut model = Model::new(0, 12, 96, 8);
+        (model.spec.max_replication, model.hardness) = (Some(limit), 20.0);
+        let calm = World::new(&model, 1, 0).run(&[]).unwrap();
+        let home = calm.timeline.iter().find(|span| span.task.stage == Stage::Home).unwrap();
+        let (start, node) = (home.start + 4.0, home.node[1..].parse().unwrap());
+        let fault = Fault { trouble: Trouble::Slow, node, start, end: start + 5.0 };
+        let report = World::new(&model, 1, 0).run(&[fault]).unwrap();
+        report.timeline.iter().filter(|span| span.task.stage == Stage::Home).count()
+    };
+    assert_eq!([homes_run(2.0), homes_run(1.1)], [9, 8]);
+}
+
+#[test]
 fn nodes_that_waited_for_a_silent_peer_are_not_taken_for_slow() {
     let model = Model::new(0, 8, 24, 96);
     for (trouble, end) in [(Trouble::Pause, 0.9), (Trouble::Destroy, f64::INFINITY)] {

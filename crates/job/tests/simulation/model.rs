@@ -41,6 +41,8 @@ pub struct Model {
     seed: u64,
     pub spec: JobSpec,
     pub regions: u32,
+    /// How many times longer than usual each region takes.
+    pub hardness: f64,
     /// Every file of an undisturbed run.
     pub truth: BTreeMap<FileId, Output>,
 }
@@ -53,7 +55,7 @@ impl Model {
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
         let spec = serde_json::from_value(spec).unwrap();
-        let mut model = Model { seed, spec, regions, truth: BTreeMap::new() };
+        let mut model = Model { seed, spec, regions, hardness: 1.0, truth: BTreeMap::new() };
         (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
         Stage::ALL.iter().for_each(|stage| model.run_stage(*stage));
         model
@@ -168,7 +170,7 @@ impl Model {
     }
 
     fn region_seconds(&self, index: u32) -> f64 {
-        Dice(hash((self.seed, index))).between(1.4, 1.8)
+        self.hardness * Dice(hash((self.seed, index))).between(1.4, 1.8)
     }
 
     /// On a core of its own, in about the proportions of a real job.
