@@ -21,3 +21,15 @@ Each was first shown by its test. None gave a wrong answer.
 
 Looked for and not found: a file of any kind that differs between the AVX-512, AVX2 and portable kernels, and a
 cluster's plan that changes an answer (`crates/rounds/tests/protocol`).
+
+## In the scheduler
+
+These cost time, never an answer. [scheduling.md](scheduling.md) and [recovery.md](recovery.md) have the figures. The
+tests are in `crates/job/tests/simulation`.
+
+| Bug | Found by | Cause | The test that holds it |
+|---|---|---|---|
+| A node that no other could reach held a job in round 0 for 33 s. | The simulation. | Each complaint expired before a second host could repeat it. | `a_slow_sick_or_half_connected_node_is_worked_around` |
+| A node slowed from round two on made the job 1.5 times as long. | The simulation. | Tasks stayed pinned to its state, however long their queue. | The same. |
+| One frozen node caused three nodes' regions to be redone. | Freezing a real node in round three. | Nodes that had waited for it were taken for slow. | `nodes_that_waited_for_a_silent_peer_are_not_taken_for_slow` |
+| Healthy workers and coordinators were restarted. | The benchmark, 2 runs of 6. | Most likely a stall of etcd's disk that outlasted the lease. | None: it was checked by hand, with `strace`. |

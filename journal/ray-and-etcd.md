@@ -63,7 +63,7 @@ worker cannot join the group; it watches the node's pid instead, and dies with i
 The coordinator is a thread of a worker. A process of its own would have to import and join Ray after each
 takeover, or idle on every candidate.
 
-A lease cannot be much shorter than 3 s without false deaths. But a *refused* connection proves a death however busy
+A lease of 3 s gave false deaths under load, so it is 10 s ([recovery.md](recovery.md)). But a *refused* connection proves a death however busy
 the machines are, so each node knocks on the next every 0.2 s and revokes the lease of one that refuses.
 
 ## A collapse at 256 nodes
