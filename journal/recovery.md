@@ -37,7 +37,7 @@ commit came 0.02, 0.35 and 1.3 s after the last task.
 Two of the six baseline comparisons lost their coordinator with no fault injected, near the end of the job, when
 the disk was flushing most. Their logs were not kept. Our explanation is that etcd, on the same disk, stalled for longer
 than the 3 s lease. To test it we held the etcd leader's `fdatasync` for 4.5 s with `strace`: a worker lost its lease
-in 2 runs of 3 with a lease of 3 s, and in none of 3 with 10 s.
+in 3 runs of 6 with a lease of 3 s, and in none of 6 with 10 s.
 
 So leases now last 10 s, and nothing urgent waits for one. Pings find dead nodes, and a standby unseats a coordinator
 whose store is silent for about 2 s (`jobs/standby.py`). That is safe even when wrong, since the commit is fenced by the
