@@ -4,7 +4,7 @@
 while they fit a quarter of `--memory`, and go to a store's folder after that. They are counted at their stored
 size either way. This entry is about what that costs beside the search.
 
-All figures are for `cards` at 4M, k = 20, on a shared 32-core Xeon VM that was busy with other work. Wall times
+All figures are for `cards` at 4M, k = 20, on a loaded 32-core Xeon VM. Wall times
 were taken at real-time priority. The search kept getting faster, so compare figures only within a table.
 
 ## Fresh memory is the largest cost that is not search

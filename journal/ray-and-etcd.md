@@ -14,7 +14,7 @@ threads and megabytes they add.
 
 ## What they cost
 
-`python bench/supervision.py DIR --nodes 32`, on one machine of 32 cores that others kept at a load of
+`python bench/supervision.py DIR --nodes 32`, on one loaded machine of 32 cores, at a load average of
 about 100. Times are three runs each, and err on the slow side.
 
 | Each | How many | Threads | Private MiB | Idle, % of a core |

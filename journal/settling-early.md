@@ -11,7 +11,7 @@ These were compared by arithmetic. Only the last was built.
 | Design | After a loss in round three | Result I/O |
 |---|---|---|
 | Keep all lists until round four; redo a lost region on one node | the whole search of that region | at the end |
-| The same, with the redo split over many nodes by query cell | each helper fetches and indexes the whole region, which is replication | at the end |
+| The same, with the redo split over many nodes by query cell | each of those nodes fetches and indexes the whole region, which is replication | at the end |
 | Store every region's lists twice after round one | nothing | 240 more bytes a point, twice; replication over 3 |
 | **Store a row as soon as its ball touches no other region** | the index, and a search for the open points alone | beside the search |
 
@@ -22,7 +22,7 @@ any region being split.
 
 **What it demands.** Rows from the first attempt and open points from the second must be exact complements. So every
 task is deterministic to the byte, on any processor and any number of threads, and the scheduler fails the job if a
-redone file has another checksum. `crates/rounds/tests/protocol.rs` holds that.
+redone file has another checksum. `crates/rounds/tests/protocol/main.rs` holds that.
 
 **What it costs.** Scores are known only after all lists are, so they cannot be in the same files when those are
 written. They are committed as small files of their own, and readers splice the two.

@@ -10,14 +10,14 @@ from kestrel import _native
 from kestrel.cluster import metrics, web
 from kestrel.cluster.config import Config, allow_many_connections, write_durably
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
+from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Get, Put, Session, connect
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import Site, confine, log_to_stderr
 from kestrel.cluster.services import keep_running, stop_on_signals
 from kestrel.cluster.watchman import Watchman
 from kestrel.data import services as data
-from kestrel.errors import ConflictError
+from kestrel.errors import ConflictError, UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +60,7 @@ class NodeProcess:
             while not self._stop.is_set():
                 try:
                     self._stay()
-                except (Unavailable, Rejected, OSError) as error:
+                except (UnavailableError, Rejected, OSError) as error:
                     log.warning("cannot join yet: %s", error)
                     self._stop.wait(0.25)
         finally:

@@ -5,9 +5,10 @@ import threading
 
 import pytest
 from kestrel.cluster import etcd as store
-from kestrel.cluster.errors import Rejected, Unavailable
+from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Absent, Get, Mirror, Modified, Put, Session, campaign
 from kestrel.cluster.processes import Process
+from kestrel.errors import UnavailableError
 
 
 @pytest.fixture(scope="module")
@@ -71,7 +72,7 @@ def test_without_a_quorum_a_read_fails_rather_than_guesses(cluster, etcd):
     for member in members:
         member.signal(signal.SIGSTOP)
     try:
-        with pytest.raises(Unavailable):
+        with pytest.raises(UnavailableError):
             store.connect(cluster.config, patience=0).get("t/key")
     finally:
         for member in members:

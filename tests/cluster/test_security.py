@@ -15,9 +15,9 @@ import pytest
 from kestrel import _native
 from kestrel.cluster import etcd, gateway, web
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import Denied
 from kestrel.cluster.processes import Site
 from kestrel.cluster.secrets import Secrets
+from kestrel.errors import AccessDeniedError
 
 
 @pytest.fixture(scope="module")
@@ -104,10 +104,10 @@ def test_the_reader_reads_the_catalog_and_cannot_change_it(cluster):
         lambda: reader.delete("test"),
         lambda: etcd.Session(reader, 5),
     ):
-        with pytest.raises(Denied):
+        with pytest.raises(AccessDeniedError):
             write()
     host = config.hosts["host0"]
-    with pytest.raises(Denied):  # Not only by the client's good manners.
+    with pytest.raises(AccessDeniedError):  # Not only by the client's good manners.
         web.fetch(
             config, (host.address, host.port), gateway.PATH, json.dumps([[], [], [etcd.Put("test", 2)]])
         )

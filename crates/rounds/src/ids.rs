@@ -1,10 +1,10 @@
 //! The check that no id appears twice. Ids meet by hash, because equal ids need not have close vectors.
 
+use kestrel_task::columns::{U64, column, list, spread};
 use kestrel_task::{Facts, Kind, Result, TaskError};
 use rayon::prelude::*;
 
 use crate::Context;
-use kestrel_task::columns::{U64, column, list, spread};
 
 pub fn send(context: Context, ids: &[u64]) -> Result<()> {
     let count = context.spec.id_buckets() as usize;

@@ -7,13 +7,13 @@
 use std::collections::HashMap;
 
 use kestrel_search::Points;
+use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
 use kestrel_task::{Facts, Kind, PileFinding, Result};
 use rayon::prelude::*;
 
 use crate::Context;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::scores::write_scores;
-use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
 
 pub struct Pile {
     /// The row with the lowest id. That id names the pile in messages.

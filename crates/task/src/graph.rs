@@ -120,6 +120,13 @@ pub enum Input {
     Earlier(Kind),
 }
 
+impl Input {
+    pub const fn kind(self) -> Kind {
+        let (Self::Own(kind) | Self::Every(kind) | Self::Mail(kind) | Self::Earlier(kind)) = self;
+        kind
+    }
+}
+
 /// The only tasks that write mail of some kind to a reader, given an earlier kind of mail. The reader
 /// need then wait only for those, so that a slow or lost region holds up just its neighbours.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,11 +14,11 @@ import ray
 from kestrel import _native
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.context import Context
-from kestrel.cluster.errors import Rejected, Unavailable
+from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any
-from kestrel.errors import ConflictError
+from kestrel.errors import ConflictError, UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ class NodeWorker:
         try:
             return self._join(site, node, incarnation, epoch, actor_name)
         except Exception as error:
-            if not isinstance(error, ConflictError | Unavailable | Rejected):  # Then no retry will help.
+            if not isinstance(error, ConflictError | UnavailableError | Rejected):  # Then no retry will help.
                 site.record(f"{node.name}.worker", os.getpid(), failure=repr(error))
             raise
 

@@ -1,9 +1,6 @@
 """What can go wrong between a process and its cluster."""
 
-from kestrel.errors import AccessDeniedError, InputError, KestrelError, UnavailableError
-
-Unavailable = UnavailableError
-Denied = AccessDeniedError
+from kestrel.errors import InputError, KestrelError, UnavailableError
 
 
 class ConfigError(InputError):

@@ -16,7 +16,8 @@ from typing import Any, NamedTuple, Self
 
 from kestrel import _native
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import Denied, Rejected, Unavailable, Unknown
+from kestrel.cluster.errors import Rejected, Unknown
+from kestrel.errors import AccessDeniedError, UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -80,10 +81,6 @@ def Unchanged(prefix: str, revision: int) -> Clause:
     return Clause("unchanged", prefix, True, number=revision)
 
 
-def Equals(key: str, value: Any) -> Clause:
-    return Clause("equals", key, text=_encode(value))
-
-
 def Put(key: str, value: Any, lease: int = 0) -> Clause:
     return Clause("put", key, text=_encode(value), number=lease)
 
@@ -92,9 +89,9 @@ def Delete(key: str, prefix: bool = False) -> Clause:
     return Clause("delete", key, prefix)
 
 
-def Get(key: str, prefix: bool = False, *, keys_only: bool = False, since: int = 0) -> Clause:
-    """`since` leaves out the keys last written before that revision. With `keys_only`, values are None."""
-    return Clause("keys" if keys_only else "get", key, prefix, number=since)
+def Get(key: str, prefix: bool = False, *, keys_only: bool = False) -> Clause:
+    """With `keys_only`, values are None."""
+    return Clause("keys" if keys_only else "get", key, prefix)
 
 
 READ_VERBS = ("get", "keys")
@@ -104,7 +101,7 @@ _THROUGH_THE_LOG = Delete("barrier")
 
 
 class Etcd:
-    """A client that threads may share. It retries for `patience` seconds, then raises `Unavailable`."""
+    """A client that threads may share. It retries for `patience` seconds, then raises `UnavailableError`."""
 
     def __init__(self, client: Any, cluster_id: str, patience: float) -> None:
         self.client = client
@@ -190,13 +187,16 @@ class Etcd:
             except _native.EtcdError as error:
                 kind, reason = error.args
             if kind == "denied":
-                raise Denied(f"etcd refused the credential ({reason}): use this cluster's own secrets")
+                raise AccessDeniedError(
+                    f"etcd refused the credential ({reason}): use this cluster's own secrets"
+                )
             if kind == "rejected":
                 raise Rejected(f"etcd refused a request: {reason}")
             maybe_applied |= kind == "unknown"
             if time.monotonic() > deadline or (maybe_applied and not idempotent):
                 remedy = "check that the cluster is up, with most of its etcd members, and try again"
-                raise (Unknown if maybe_applied else Unavailable)(f"no answer from etcd ({reason}): {remedy}")
+                failure = Unknown if maybe_applied else UnavailableError
+                raise failure(f"no answer from etcd ({reason}): {remedy}")
             time.sleep(pause)
             pause = min(1.3 * pause, 0.3)
 
@@ -262,7 +262,7 @@ class Mirror:
         while not self._closed:
             try:
                 loaded = self._etcd.txn(then=[Get(self._prefix, prefix=True)], fast=True)
-            except (Unavailable, Denied, Rejected) as error:
+            except (UnavailableError, AccessDeniedError, Rejected) as error:
                 log.debug("cannot load %s: %s", self._prefix, error)
                 time.sleep(0.2)
                 continue
@@ -305,7 +305,7 @@ class Session:
 
     def close(self) -> None:
         self._lease.abandon()
-        with contextlib.suppress(Unavailable):  # It will expire by itself.
+        with contextlib.suppress(UnavailableError):  # It will expire by itself.
             self.etcd.revoke(self.id)
 
     def __enter__(self) -> Self:
@@ -343,7 +343,7 @@ def campaign(session: Session, key: str, value: Any, stop: threading.Event) -> L
             if not seen.reads[0]:
                 claim = [Put(key, value, session.id), Get(key)]
                 seen = etcd.txn([Absent(key)], claim, [Get(key)], idempotent=True)
-        except (Unavailable, Rejected):
+        except (UnavailableError, Rejected):
             stop.wait(0.1)
             continue
         (holder,) = seen.reads[0]

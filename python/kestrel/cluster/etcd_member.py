@@ -17,12 +17,13 @@ import threading
 import time
 
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import ConfigError, Rejected, Unavailable
+from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import OWN_REQUEST_BYTES_MAX, connect_to
 from kestrel.cluster.etcd_marks import Marks
 from kestrel.cluster.etcd_seats import Seat, peer_url, seats, seats_known_to
 from kestrel.cluster.processes import Process, Site, as_flags
 from kestrel.cluster.quorum import VOTERS, Mark, Start, decide, is_old
+from kestrel.errors import UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -80,7 +81,7 @@ class EtcdMember:
             if not self.marks.served:
                 own.get("identity")  # Through the log: it answers once it has caught up.
             voters = tuple(sorted(seat.host for seat in seats(self._config, own) if not seat.learner))
-        except Unavailable:
+        except UnavailableError:
             return False
         if (status := own.client.status(1.0)) and self._me in voters:
             self.marks.served = True
@@ -101,7 +102,7 @@ class EtcdMember:
                 # Through the log, so that success proves a quorum and the seats read next are current.
                 self._others.get("identity")
                 seated = seats(self._config, self._others)
-            except Unavailable:
+            except UnavailableError:
                 pass
             else:
                 self._since.pop("no quorum", None)
@@ -213,7 +214,7 @@ class EtcdMember:
         self._since.clear()
         started, pause = time.monotonic(), 0.05
         while not self._stop.is_set() and not process.wait(pause):
-            with contextlib.suppress(Unavailable, Rejected, OSError):
+            with contextlib.suppress(UnavailableError, Rejected, OSError):
                 if self._update_mark():
                     pause = 0.4
                 elif not self.marks.own().has_data:

@@ -11,8 +11,8 @@ import time
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import Denied, Unavailable
 from kestrel.cluster.etcd import READ_VERBS, Clause, Entry, Etcd, Outcome
+from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
 _REFUSAL = "this credential can only read: use the cluster's full secrets"
@@ -22,12 +22,12 @@ def answer(etcd: Etcd, body: bytes) -> str:
     """Runs a transaction that only reads, within this cluster's keys."""
     when, then, otherwise = ([Clause(*clause) for clause in part] for part in json.loads(body))
     if any(clause.verb not in READ_VERBS for clause in (*then, *otherwise)):
-        raise Denied(_REFUSAL)
+        raise AccessDeniedError(_REFUSAL)
     return json.dumps(etcd.txn(when, then, otherwise))
 
 
 class Gateway(Etcd):
-    """A client for which every write raises `Denied`. It cannot watch, so it polls."""
+    """A client for which every write raises `AccessDeniedError`. It cannot watch, so it polls."""
 
     def __init__(self, config: Config, patience: float) -> None:
         super().__init__(_NoClient(), config.settings.id, patience)
@@ -45,9 +45,11 @@ class Gateway(Etcd):
             host, *others = self._hosts
             try:
                 return web.fetch(self._config, (host.address, host.port), PATH, body, timeout=4)
-            except Unavailable as error:
+            except UnavailableError as error:
                 if time.monotonic() > deadline:
-                    raise Unavailable(f"no host answers ({error}): check that the cluster is up") from None
+                    raise UnavailableError(
+                        f"no host answers ({error}): check that the cluster is up"
+                    ) from None
             self._hosts = [*others, host]
             time.sleep(0.03)
 
@@ -62,4 +64,4 @@ class Gateway(Etcd):
 
 class _NoClient:
     def __getattr__(self, _: str):
-        raise Denied(_REFUSAL)
+        raise AccessDeniedError(_REFUSAL)

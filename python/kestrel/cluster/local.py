@@ -10,7 +10,7 @@ import time
 from collections.abc import Sequence
 
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
-from kestrel.cluster.errors import ConfigError, Unavailable
+from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect, connect_to
 from kestrel.cluster.etcd_member import find_binary
 from kestrel.cluster.etcd_seats import seats
@@ -19,7 +19,7 @@ from kestrel.cluster.layout import is_free
 from kestrel.cluster.membership import Member, members
 from kestrel.cluster.processes import Site
 from kestrel.cluster.quorum import VOTERS
-from kestrel.errors import KestrelError
+from kestrel.errors import KestrelError, UnavailableError
 
 
 def _sites(config: Config) -> dict[str, Site]:
@@ -86,14 +86,16 @@ def _wait_until_ready(config: Config, sites: dict[str, Site], nodes: list[str]) 
     while True:
         try:
             problem = _what_is_missing(config, etcd, sites, nodes)
-        except Unavailable:
+        except UnavailableError:
             problem = "etcd has no quorum"
         if not problem:
             return
         for name in nodes:
             _raise_if_failed(sites[config.nodes[name].host], name)
         if time.monotonic() > deadline:
-            raise Unavailable(f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs")
+            raise UnavailableError(
+                f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs"
+            )
         time.sleep(0.05 + len(nodes) / 1000)
 
 

@@ -12,9 +12,9 @@ from functools import cache
 from http.server import BaseHTTPRequestHandler
 
 from kestrel.cluster.config import Config
-from kestrel.cluster.errors import ConfigError, Denied, Unavailable
+from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import Site
-from kestrel.errors import KestrelError
+from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
 CONNECTIONS_MAX = 64
@@ -49,7 +49,7 @@ class _Handler(BaseHTTPRequestHandler):
             return 404, "no such page"
         try:
             return 200, self.server.routes[self.path](body)
-        except Denied as error:
+        except AccessDeniedError as error:
             return 403, str(error)
         except KestrelError as error:
             return 503, str(error)
@@ -114,11 +114,11 @@ def fetch(config: Config, address: tuple[str, int], path: str, body: str = "", t
         reply = connection.getresponse()
         text = reply.read().decode()
     except ssl.SSLCertVerificationError:
-        raise Denied(f"{place} has another cluster's certificate") from None
+        raise AccessDeniedError(f"{place} has another cluster's certificate") from None
     except (OSError, http.client.HTTPException) as error:
-        raise Unavailable(f"{place}: {error}") from None
+        raise UnavailableError(f"{place}: {error}") from None
     finally:
         connection.close()
     if reply.status != 200:
-        raise (Denied if reply.status in (401, 403) else Unavailable)(f"{place}: {text}")
+        raise (AccessDeniedError if reply.status in (401, 403) else UnavailableError)(f"{place}: {text}")
     return text

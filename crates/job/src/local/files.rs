@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
-use kestrel_task::{Class, FileId, Files, Kind, Result, RowsFile, Section, TaskError, TaskId};
+use kestrel_task::{Class, FileId, Files, Input, Kind, Result, RowsFile, Section, TaskError, TaskId};
 
-use super::{Job, kind_of, last_inputs};
+use super::{Job, last_inputs};
 use crate::protocol::{Read, Written};
 
 pub(super) struct TaskFiles<'a> {
@@ -40,7 +40,7 @@ impl Tab {
 impl<'a> TaskFiles<'a> {
     /// A task that is alone in its stage is the last to need the stage's mail, which may be the whole input.
     pub fn new(job: &'a Job, task: TaskId, is_alone: bool) -> Self {
-        let mail = last_inputs(task.stage).map(kind_of).filter(|kind| kind.class() == Class::Exchange);
+        let mail = last_inputs(task.stage).map(Input::kind).filter(|kind| kind.class() == Class::Exchange);
         let consumed = mail.filter(|_| is_alone).map(|kind| (kind, AtomicBool::new(false))).collect();
         Self { job, task, written: Tab::default(), read: Tab::default(), consumed }
     }

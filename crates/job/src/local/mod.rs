@@ -16,9 +16,7 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
-use kestrel_task::{
-    FileId, Input, JobSpec, Kind, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width,
-};
+use kestrel_task::{FileId, Input, JobSpec, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::Receipt;
@@ -155,7 +153,7 @@ impl Job<'_> {
         let mut receipts: Vec<Receipt> = receipts.into_inner().unwrap();
         receipts.sort_by_key(|receipt| receipt.task);
         self.check(&receipts)?;
-        last_inputs(stage).for_each(|input| self.shelf.discard(kind_of(input), ..));
+        last_inputs(stage).for_each(|input| self.shelf.discard(input.kind(), ..));
 
         // Tasks borrow each other's threads, so the stage's time is shared out by their lengths.
         let seconds: f64 = receipts.iter().map(|receipt| receipt.seconds).sum();
@@ -239,18 +237,8 @@ impl Job<'_> {
     }
 }
 
-fn kind_of(input: Input) -> Kind {
-    let (Input::Own(kind) | Input::Every(kind) | Input::Mail(kind) | Input::Earlier(kind)) = input;
-    kind
-}
-
 /// The inputs of `stage` that no later stage reads.
 fn last_inputs(stage: Stage) -> impl Iterator<Item = Input> {
     let later = move || Stage::ALL.iter().filter(move |&&other| other > stage).flat_map(|s| s.spec().inputs);
-    stage
-        .spec()
-        .inputs
-        .iter()
-        .copied()
-        .filter(move |&input| later().all(|&read| kind_of(read) != kind_of(input)))
+    stage.spec().inputs.iter().copied().filter(move |&input| later().all(|&read| read.kind() != input.kind()))
 }

@@ -66,7 +66,7 @@ impl Shelf {
 
     /// The files of `kind` that the stage table lets `task` read, in the order of their writers.
     pub fn inputs(&self, task: TaskId, kind: Kind) -> Vec<Arc<File>> {
-        let input = task.stage.spec().inputs.iter().find(|&&input| super::kind_of(input) == kind);
+        let input = task.stage.spec().inputs.iter().find(|&&input| input.kind() == kind);
         let input = input.unwrap_or_else(|| panic!("{task} may not read {kind:?}"));
         let mut files = self.files.lock().unwrap();
         let files = files.entry(kind).or_default();

@@ -42,13 +42,8 @@ pub fn kind_count() -> usize {
     kinds().map(|kind| kind as usize + 1).max().unwrap_or(0)
 }
 
-pub fn kind_of(input: Input) -> Kind {
-    let (Input::Own(kind) | Input::Every(kind) | Input::Mail(kind) | Input::Earlier(kind)) = input;
-    kind
-}
-
 pub fn readers(kind: Kind) -> impl Iterator<Item = Stage> {
-    let reads = move |input: &Input| kind_of(*input) == kind;
+    let reads = move |input: &Input| input.kind() == kind;
     Stage::ALL.iter().copied().filter(move |stage| stage.spec().inputs.iter().any(reads))
 }
 
@@ -171,7 +166,7 @@ impl Lineage {
             Input::Own(_) | Input::Earlier(_) => vec![index],
         };
         indexes.sort_unstable();
-        let ids = indexes.into_iter().map(|index| FileId { kind: kind_of(input), index });
+        let ids = indexes.into_iter().map(|index| FileId { kind: input.kind(), index });
         ids.filter_map(|id| Some((id, self.file(id)?))).collect()
     }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
 
 use super::attempts::Attempt;
-use super::lineage::{File, is_leaf, kind_of};
+use super::lineage::{File, is_leaf};
 use super::survey::{Need, Survey};
 use super::{Action, Schedule};
 use crate::protocol::{Assignment, NodeId, Shard, Source};
@@ -245,8 +245,8 @@ impl Schedule {
                     assert!(matches!(input, Input::Earlier(_)), "{} is not ready: {id} is lost", need.task);
                 }
             }
-            if kind_of(input) != Kind::Shard {
-                inputs.insert(kind_of(input), sources);
+            if input.kind() != Kind::Shard {
+                inputs.insert(input.kind(), sources);
             }
         }
         let named = self.nodes.ids().filter(|id| is_named[*id as usize]);

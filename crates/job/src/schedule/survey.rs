@@ -6,7 +6,7 @@
 
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
 
-use super::lineage::{File, Lineage, is_leaf, kind_count, kind_of, kinds};
+use super::lineage::{File, Lineage, is_leaf, kind_count, kinds};
 
 /// A task that must run, or run again.
 #[derive(Clone, Copy, Debug)]
@@ -118,7 +118,7 @@ impl Lineage {
         }
         if needs.iter().any(Option::is_some) {
             for &input in stage.spec().inputs {
-                self.wait_for(input, &mut needs, &mut lost[kind_of(input) as usize]);
+                self.wait_for(input, &mut needs, &mut lost[input.kind() as usize]);
             }
         }
         needs

@@ -52,13 +52,12 @@ fn entry(pair: &KeyValue) -> Entry {
     (text(pair.key()), text(pair.value()), pair.create_revision(), pair.mod_revision(), pair.lease())
 }
 
-fn comparison((verb, key, prefix, text, number): Clause) -> PyResult<Compare> {
+fn comparison((verb, key, prefix, _, number): Clause) -> PyResult<Compare> {
     let compare = match verb.as_str() {
         "created" => Compare::create_revision(key, CompareOp::Equal, number),
         "exists" => Compare::create_revision(key, CompareOp::Greater, 0),
         "modified" => Compare::mod_revision(key, CompareOp::Equal, number),
         "unchanged" => Compare::mod_revision(key, CompareOp::Less, number + 1),
-        "equals" => Compare::value(key, CompareOp::Equal, text),
         _ => return Err(PyValueError::new_err(format!("{verb} is not a comparison"))),
     };
     Ok(if prefix { compare.with_prefix() } else { compare })
@@ -69,8 +68,8 @@ fn operation((verb, key, prefix, text, number): Clause) -> PyResult<TxnOp> {
     Ok(match verb.as_str() {
         "put" => TxnOp::put(key, text, Some(PutOptions::new().with_lease(number))),
         "delete" => TxnOp::delete(key, prefix.then(|| DeleteOptions::new().with_prefix())),
-        "get" => TxnOp::get(key, Some(get.with_min_mod_revision(number))),
-        "keys" => TxnOp::get(key, Some(get.with_min_mod_revision(number).with_keys_only())),
+        "get" => TxnOp::get(key, Some(get)),
+        "keys" => TxnOp::get(key, Some(get.with_keys_only())),
         _ => return Err(PyValueError::new_err(format!("{verb} is not an operation"))),
     })
 }

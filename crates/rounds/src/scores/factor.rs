@@ -1,11 +1,11 @@
 //! The factor itself, and the piles of duplicates that would otherwise distort it.
 
+use kestrel_task::columns::{F32, U32, joined};
 use kestrel_task::{Facts, Kind, PileFinding, Result, Scoring, TaskError};
 use rayon::prelude::*;
 
 use super::{Group, ROWS, damaged, groups, open_rows};
 use crate::Context;
-use kestrel_task::columns::{F32, U32, joined};
 
 /// scikit-learn adds this to every spread, so that none is zero.
 const SPREAD_FLOOR: f64 = 1e-10;

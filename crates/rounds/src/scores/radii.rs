@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_task::columns::{F32, U32, U64, column, list, spread};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{Group, damaged, groups, open_rows};
 use crate::Context;
-use kestrel_task::columns::{F32, U32, U64, column, list, spread};
 
 pub fn radii(context: Context) -> Result<Facts> {
     let (k, files) = (context.spec.list_length(), open_rows(context)?);

@@ -1,12 +1,12 @@
 //! Finds the spread of each of a region's points, and tells the regions that got its radius.
 
+use kestrel_task::columns::{F32, U32, U64, joined, list, spread};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::{Group, damaged, groups, open_rows};
 use crate::Context;
-use kestrel_task::columns::{F32, U32, U64, joined, list, spread};
 
 pub fn spreads(context: Context) -> Result<Facts> {
     let (k, files) = (context.spec.list_length(), open_rows(context)?);

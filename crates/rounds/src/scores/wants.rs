@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_task::columns::{U64, column, list, spread};
 use kestrel_task::{Kind, Result, Section};
 use rustc_hash::FxHashSet;
 
 use crate::Context;
-use kestrel_task::columns::{U64, column, list, spread};
 
 /// Ids, by the region that they belong to.
 #[derive(Default)]

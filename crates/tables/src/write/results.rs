@@ -68,12 +68,6 @@ pub struct EncodedGroup {
     written: Written,
 }
 
-impl EncodedGroup {
-    pub fn bytes(&self) -> usize {
-        self.chunks.iter().map(|chunk| chunk.bytes.len()).sum()
-    }
-}
-
 /// The same rows always give the same bytes.
 pub fn encode_group(rows: Rows) -> EncodedGroup {
     assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
