@@ -39,7 +39,7 @@ shared cores, where false alarms kept a job from finishing; the limits now stret
 
 ## What it costs
 
-`taskset -c N cargo run --release -p kestrel-store --example throughput`, on a loaded 32-core Xeon VM
+`taskset -c N cargo run --release -p kestrel-store --example throughput`, on a 32-core Xeon VM
 under heavy load. Both ends run on the one core, so each figure is the sum of the two, TLS and kernel included.
 The range is over five runs, with a load average of 40 to 1,100.
 
