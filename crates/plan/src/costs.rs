@@ -1,4 +1,4 @@
-//! What things cost, in CPU seconds of one recent server core and in bytes. `journal/forecast.md` has the fits.
+//! What things cost, in CPU seconds of one recent server core and in bytes. `journal/forecast.md` says how well they hold.
 
 use kestrel_task::JobSpec;
 

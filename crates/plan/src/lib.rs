@@ -3,13 +3,15 @@
 //! ```text
 //! survey.rs    sample every shard; measure a few probes' neighbourhoods
 //! terrain.rs   from those, each sampled point's radius and cost at full scale
-//! draft.rs     cut space into regions of equal work: along gaps (gaps.rs), then evenly (balance.rs)
-//! forecast.rs  play the rounds for the probes
+//! grow.rs      cut space into a tree of cells: around knots (knot.rs), along gaps (gaps.rs),
+//!              and last of all evenly (balance.rs, polish.rs)
+//! draft.rs     pack the cells into regions (bundles.rs)
+//! forecast.rs  play the rounds for the probes (play.rs), and price that (costs.rs)
 //! planner.rs   choose among drafts
 //! ```
 //!
 //! All of that only estimates: a bad guess costs time or bytes, never a neighbour. Exactness rests on
-//! [`Plan::assign`] being a function of the vector, and on the bounds in `view.rs` and `wall.rs`.
+//! [`Plan::assign`] being a function of the vector, and on the bounds in `view.rs`, `wall.rs` and `knot.rs`.
 //! Everything gives the same bits on any processor, hence `libm` in place of the system's library.
 
 mod balance;

@@ -15,6 +15,7 @@ use crate::terrain::Terrain;
 const REGIONS_PER_WORKER: u32 = 3;
 /// A region smaller than this costs more in messages and tasks than it saves.
 const REGION_POINTS_MIN: u64 = 8192;
+/// The size at which one worker searches a region fastest.
 const SMALL_REGION_POINTS: u64 = 1 << 18;
 /// One worker takes small regions only if their boundaries add less than this share of the work.
 const SMALL_REGIONS_BOUNDARY_MAX: f64 = 0.03;
