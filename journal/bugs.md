@@ -18,6 +18,7 @@ Each was first shown by its test. None gave a wrong answer.
 |---|---|---|
 | **A very large job could never commit, nor fail**, on an etcd with the default request limit (`--etcd`). With 5,000 regions, 2,400 shards and scores, a synthetic commit is 1.2 MB of manifest and 0.8 MB of report. | Beyond 2 MiB it is gRPC that refuses, with a code that was taken for "no answer", so the coordinator would take the job up again for ever. That is now a refusal, and the timeline gives up spans until the commit fits. | `test_a_request_that_is_too_large_is_refused_for_good`, `test_the_largest_job_commits_within_either_limit_and_loses_only_spans` |
 | **A drained node was given second copies of results**, so switching it off just after a commit left them on one host until repair. | The schedule kept tasks from it, but not files. The test looked only after repair had moved them. | `test_a_drained_node_holds_nothing_and_is_given_nothing` |
+| **A dead folder could be opened again**, while a slow collector was about to delete it. | `submit` sent an unanswered transaction again. If the first had landed, and another client had deleted the job meanwhile, the second made a new job in the same folder. Each try now has a folder of its own. | `test_a_submission_that_is_sent_again_does_not_reopen_a_dead_folder` |
 
 Looked for and not found: a file of any kind that differs between the AVX-512, AVX2 and portable kernels, and a
 cluster's plan that changes an answer (`crates/rounds/tests/protocol`).

@@ -2,12 +2,16 @@
 
 import json
 import re
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import errors
+from kestrel import _native, errors
+from kestrel.cluster import etcd
+from kestrel.jobs import client, records
+from kestrel.options import JobOptions
 
 
 @pytest.fixture(scope="module")
@@ -153,3 +157,20 @@ def test_unknown_names_are_refused(cluster):
     refusal(cluster, errors.NotFoundError, "cancel", "never")
     refusal(cluster, errors.NotFoundError, "delete", "never")
     refusal(cluster, errors.InputError, "run", "cards", "--job=../up")
+
+
+def test_a_submission_that_is_sent_again_does_not_reopen_a_dead_folder(cluster):
+    """A node that has once found a folder dead may delete its files at any later time."""
+    other, submitter, dead = etcd.connect(cluster.config), etcd.connect(cluster.config), []
+
+    def txn(when, then, otherwise):
+        answer = other.client.txn(when, then, otherwise)
+        if when and not dead:
+            dead.append(records.find(other, "resent").folder)
+            client.delete(other, "resent")
+            raise _native.EtcdError("unknown", "the answer was lost")
+        return answer
+
+    submitter.client = SimpleNamespace(txn=txn)
+    assert client.submit(submitter, "resent", "cards", JobOptions()).folder != dead[0]
+    client.delete(other, "resent")

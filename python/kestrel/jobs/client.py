@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import asdict
 
 from kestrel import _native
+from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Delete, Etcd, Get, Mirror, Session
 from kestrel.data import catalog, datasets, keys
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
@@ -24,22 +25,30 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. A job that
     is queued, running or committed is returned as it is."""
     datasets.check_name("job", job_id)
-    folder = catalog.new_folder("job")
+    offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
     found, batches = etcd.txn(then=reads).reads
     while True:
         old = Job.decode(found[0]) if found else None
         if old:
             _check_same(old, dataset, options)
-            if old.is_active or old.state == records.COMMITTED or old.folder == folder:
+            if old.is_active or old.state == records.COMMITTED or old.folder in offered:
                 return old
         elif not batches:
             raise _empty(dataset)
-        revision = old.revision if old else 0
+        # No request is sent twice: the first may have landed, and its folder have died since.
+        folder, revision = catalog.new_folder("job"), old.revision if old else 0
+        offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = [job.put(), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
         writes += [] if old else catalog.pin(dataset, job_id)
-        outcome = etcd.txn([job.is_unchanged], writes + reads, reads, idempotent=True)
+        try:
+            outcome = etcd.txn([job.is_unchanged], writes + reads, reads)
+        except Unknown:
+            if time.monotonic() > deadline:
+                raise
+            found, batches = etcd.txn(then=reads).reads
+            continue
         found, batches = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
