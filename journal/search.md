@@ -22,7 +22,7 @@ Compare figures only within a row or a sentence. Sweeps searched an evenly sprea
 - **16-bit integers, not f32.** They take half the bytes and instructions. Their arithmetic is exact,
   so the whole error is the one rounding into the frame, which has a short proof (`layout/frame.rs`).
   At 8,000 steps to a cell's radius, 22 to 24 candidates reach the f64 ranking, where 21 are needed.
-- **A sieve on the leading axes first**, in bytes where the processor has VNNI and the reach is long
+- **A sieve on the leading axes first**, in bytes where the kernel multiplies them and the reach is long
   against their margin. It is chosen again for each batch and cell.
 - **No branch on a single comparison.** Each stage writes masks, and the next compresses them to a list.
 
@@ -49,9 +49,26 @@ For each query, shortly before `fda5297`:
 
 On `noise` the search compares 8.4 pairs a nanosecond, **55% of the 15.4 that bare byte dot products
 reach** on the same core (the example measures both). The rest is the four comparisons beside each 24
-products, box tests that prune nothing there, and list keeping. With AVX2 it reaches 1.9 of 2.0, though
-that limit is measured with only eight sums in flight and is probably a little low. AVX2 alone, at
-`ecda5dd`: cards 4.2, cards region 4.5, encoder 58, fashion 74, noise 526. Portable: cards 34.
+products, box tests that prune nothing there, and list keeping. AVX2 alone, at `ecda5dd`, before it had
+a byte sieve: cards 4.2, cards region 4.5, encoder 58, fashion 74, noise 526. With the sieve it compares
+2.5 pairs a nanosecond on `noise`, of 4.0. Portable: cards 34.
+
+## The whole command
+
+`bench/per_core.py`, at `344685e`, on a fresh seed and an otherwise idle AMD EPYC. Forcing AVX2 there
+changed little, so it most likely has no AVX-512, and this was **before AVX2 had its byte sieve**. The
+five datasets ran at once. Digests agreed between runs; these runs were not checked against brute force.
+
+| | best peer (one run) | `kestrel knn`, 1 thread, three runs | ratio to the median | aim | AVX2 forced, 2 to 4 threads |
+|---|---|---|---|---|---|
+| cards 4M | 80 | 4.81, 4.74, 4.15 | 17 | 25 | 5.5 |
+| botnoise 4M | 238 | 6.31, 6.05, 5.72 | 39 | 25 | 7.2 |
+| encoder 4M | 2,115 | 55.4, 54.7, 54.9 | 39 | 60 | 58 |
+| fashion 4M | 3,602 | 51.4, 50.3, 51.6 | 70 | 60 | 58 |
+| noise 1M | 4,312 | cut off at 280 | 9, from the last column | 20 | 486 |
+
+So on that processor `cards`, `encoder` and `noise` miss their aims. The cut-off also lost the runs on
+16 threads, so scaling has not been measured on an idle machine.
 
 ## What was tried
 
@@ -68,6 +85,7 @@ that limit is measured with only eight sums in flight and is probably a little l
 | Fetching the next leaf's leading words early | cards region 3.53 to 3.43 | kept |
 | Fetching all of it | 3.47 | no |
 | Appending finds and merging 16 at a time, not inserting each | 3.42 to 3.33 | kept |
+| A byte sieve for AVX2, with 16-bit sums and so only 52 to 63 levels each way | noise 552 to 399, encoder 55.6 to 52.5, cards region 5.46 to 5.33 | kept |
 | Gathering AVX2's four masks with packs | 2% | not worth its code |
 
 **Wrong guesses.**
@@ -86,8 +104,7 @@ saturating form, which cannot saturate here. `into_iter` on an array of vectors 
 unaligned and cost 3%.
 
 **Not built.** Using each pair in both directions would nearly halve `noise`. It would save at most an
-estimated 15% on `cards`, and threads would have to share reaches. A byte sieve for AVX2 needs 16-bit
-sums, and so another proof.
+estimated 15% on `cards`, and threads would have to share reaches.
 
 ## Hard data
 

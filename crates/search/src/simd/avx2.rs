@@ -49,6 +49,9 @@ macro_rules! methods {
 }
 
 impl Simd for Avx2 {
+    const MULTIPLIES_BYTES: bool = true;
+    const NARROW_SUMS: bool = true;
+
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
         unsafe { enter(work) }
@@ -82,6 +85,8 @@ impl Simd for Avx2 {
         halve_ints(a: Ints) -> Ints = _mm256_srai_epi32::<1>(a);
         make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm256_add_epi32(sums, _mm256_madd_epi16(a, b));
+        dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
+            _mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed));
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm256_sub_epi16(a, _mm256_min_epi16(_mm256_max_epi16(a, low), high));
     }
@@ -116,6 +121,21 @@ impl Simd for Avx2 {
             let [a, b]: [[__m256i; 2]; 2] = transmute([a, b]);
             let (low, high) = (_mm256_cmpgt_epi32(a[0], b[0]), _mm256_cmpgt_epi32(a[1], b[1]));
             !self.signs(_mm256_castsi256_ps(low), _mm256_castsi256_ps(high))
+        }
+    }
+
+    #[inline(always)]
+    fn coarsen_pairs(self, a: Ints, factor: i16, bound: i16) -> Ints {
+        unsafe {
+            let mut halves: [__m256i; 2] = transmute(a);
+            for half in &mut halves {
+                let scaled = _mm256_mulhrs_epi16(*half, _mm256_set1_epi16(factor));
+                *half = _mm256_min_epi16(
+                    _mm256_max_epi16(scaled, _mm256_set1_epi16(-bound)),
+                    _mm256_set1_epi16(bound),
+                );
+            }
+            transmute(halves)
         }
     }
 

@@ -93,9 +93,9 @@ impl Simd for Avx512 {
         // The saturating form, because LLVM splits the plain one into a multiply and an add.
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm512_dpwssds_epi32(sums, a, b);
         dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints = _mm512_dpbusd_epi32(sums, unsigned, signed);
-        coarsen_pairs(a: Ints, factor: i16) -> Ints = {
+        coarsen_pairs(a: Ints, factor: i16, bound: i16) -> Ints = {
             let scaled = _mm512_mulhrs_epi16(a, _mm512_set1_epi16(factor));
-            _mm512_min_epi16(_mm512_max_epi16(scaled, _mm512_set1_epi16(-127)), _mm512_set1_epi16(127))
+            _mm512_min_epi16(_mm512_max_epi16(scaled, _mm512_set1_epi16(i16::wrapping_neg(bound))), _mm512_set1_epi16(bound))
         };
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));

@@ -100,6 +100,9 @@ pub trait Simd: Copy + Send + Sync {
     const QUERIES: usize = 1;
     /// Whether [`Simd::dot_bytes`] is as fast as [`Simd::dot_pairs`].
     const MULTIPLIES_BYTES: bool = false;
+    /// Whether [`Simd::dot_bytes`] keeps each sum as two wrapping `i16`, which add up to it if both fit.
+    /// The signed bytes must then lie within ±63.
+    const NARROW_SUMS: bool = false;
 
     /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
     #[inline(never)]
@@ -304,10 +307,12 @@ pub trait Simd: Copy + Send + Sync {
         self.add_ints(sums, products)
     }
 
-    /// Each half times `factor / 2¹⁵`, rounded to the nearest and clamped to ±127. `factor` is positive.
+    /// Each half times `factor / 2¹⁵`, rounded to the nearest and clamped to `±bound`. `factor` is positive.
     #[inline(always)]
-    fn coarsen_pairs(self, a: Ints, factor: i16) -> Ints {
-        each_half(a, a, |a, _| ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15).clamp(-127, 127) as i16)
+    fn coarsen_pairs(self, a: Ints, factor: i16, bound: i16) -> Ints {
+        each_half(a, a, |a, _| {
+            ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15).clamp((-bound).into(), bound.into()) as i16
+        })
     }
 
     /// How far each half of `a` lies beyond the interval from `low` to `high`, with its sign.

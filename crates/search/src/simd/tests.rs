@@ -12,6 +12,13 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let mut compressed = [0; LANES];
     simd.compress(mask, x, &mut compressed);
     let words = simd.make_pairs(x, y);
+    let signed = Lanes(y.0.map(|y| i32::from_le_bytes(y.to_le_bytes().map(|byte| (byte as i8 % 64) as u8))));
+    let sums = simd.dot_bytes(simd.splat_int(0), words, signed);
+    let bytes = if S::NARROW_SUMS {
+        simd.dot_pairs(simd.splat_int(0), sums, simd.splat_int(pair(1, 1)))
+    } else {
+        sums
+    };
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
     let of_floats = [
         [simd.add(a, b), simd.sub(a, b), simd.mul(a, b), simd.min(a, b), simd.max(a, b)],
@@ -36,8 +43,8 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
             simd.min_ints(x, y),
             simd.max_ints(x, y),
             simd.count_below(z, x, y),
-            simd.dot_bytes(z, x, words),
-            simd.coarsen_pairs(words, (mask >> 6) as i16),
+            bytes,
+            simd.coarsen_pairs(words, (mask >> 6) as i16, 99),
         ],
     ];
     let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
