@@ -21,6 +21,8 @@ const SMALL_REGION_POINTS: u64 = 1 << 18;
 const SMALL_REGIONS_BOUNDARY_MAX: f64 = 0.03;
 /// Plans aim this far under the limit, which leaves room for the forecast's error and for a retry.
 const LIMIT_SHARE: f64 = 0.95;
+/// And no farther under it than this: with very few regions, nothing would cover the loss of one.
+const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
 /// Polishing takes up to two seconds, so only a job longer than this is worth it.
@@ -89,19 +91,12 @@ fn ladder(spec: &JobSpec, fewest: u32, most: u32) -> Vec<u32> {
 struct Planner<'a> {
     spec: &'a JobSpec,
     terrain: &'a Terrain,
-    /// What forecasts must stay under.
-    aim: f64,
     tried: Vec<Candidate>,
 }
 
 pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
     let limit = spec.max_replication.filter(|_| spec.regions.is_none()).unwrap_or(f64::INFINITY);
-    let mut planner = Planner {
-        spec,
-        terrain,
-        aim: LIMIT_SHARE * spec.max_replication.unwrap_or(f64::INFINITY),
-        tried: Vec::new(),
-    };
+    let mut planner = Planner { spec, terrain, tried: Vec::new() };
     if let Some(regions) = spec.regions {
         let seconds: f64 = terrain.sites.iter().map(|site| site.seconds).sum();
         planner.tried.push(planner.candidate(regions.max(1), seconds > 8.0 * POLISHED_SECONDS_MIN));
@@ -141,8 +136,8 @@ impl Planner<'_> {
         let spec = self.spec;
         let fewest = regions_for(self.terrain.points(), room(spec));
         let most = if spec.workers == 1 { fewest } else { regions_max(spec).max(fewest) };
-        let (ladder, aim) = (ladder(spec, fewest, most), self.aim);
-        let is_lean = |forecast: &Forecast| forecast.replication <= aim && fits_disk(spec, forecast);
+        let ladder = ladder(spec, fewest, most);
+        let is_lean = |forecast: &Forecast| excess(spec, forecast) <= 0.0 && fits_disk(spec, forecast);
         if spec.workers == 1 && regions_max(spec) > fewest {
             let Outlook { forecast, boundary_share, .. } = self.attempt(regions_max(spec));
             if *boundary_share < SMALL_REGIONS_BOUNDARY_MAX
@@ -230,7 +225,7 @@ impl Planner<'_> {
         }
         // Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
         // So they keep to the limit even when the count of regions is fixed, unless the blob is most of the data.
-        let (excess, tiling) = (made.outlook.forecast.replication - self.aim, made.outlook.tiling);
+        let (excess, tiling) = (excess(spec, &made.outlook.forecast), made.outlook.tiling);
         let others =
             f64::from(made.plan.tile_groups().map(|group| group.len() as u32 - 1).max().unwrap_or(0));
         if 0.0 < excess && excess < tiling && (spec.regions.is_none() || tiling < 0.4 * others) {
@@ -244,7 +239,7 @@ impl Planner<'_> {
         let rank = |at: usize| {
             let forecast = &self.tried[at].outlook.forecast;
             let (roomy, timely) = (fits_memory(self.spec, forecast), is_timely(self.spec, forecast));
-            let lean = forecast.replication <= self.aim;
+            let lean = excess(self.spec, forecast) <= 0.0;
             let measure = match (roomy, timely, lean) {
                 (false, ..) => forecast.task_memory_bytes as f64,
                 (true, true, false) => forecast.replication,
@@ -254,6 +249,15 @@ impl Planner<'_> {
         };
         (0..self.tried.len()).min_by_key(|&at| rank(at)).expect("a plan was tried")
     }
+}
+
+/// How far a forecast is above what it must stay under. A region that a cluster loses exchanges its share
+/// of the bytes again, so a plan with few regions needs more room.
+fn excess(spec: &JobSpec, forecast: &Forecast) -> f64 {
+    let regions = f64::from(forecast.regions);
+    let share = if spec.workers > 1 { 0.99 * regions / (regions + 1.0) } else { LIMIT_SHARE };
+    let limit = spec.max_replication.unwrap_or(f64::INFINITY);
+    forecast.replication - share.clamp(LIMIT_SHARE_MIN, LIMIT_SHARE) * limit
 }
 
 fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
