@@ -14,8 +14,8 @@ whole with brute force a thousand times. So jobs are tiny, and a fault catches a
 is that nothing here depends on size.
 
 **Scripted faults find what random ones do not.** About 200 runs of random faults found one bug. The `amnesia` script needs three
-hosts to fail in one order, with a write in between; it was written from one sentence of `docs/operations.md`, and lost an
-acknowledged batch in its first run. The ambush and the deposed coordinator are scripts for the same reason: a second copy that
+hosts to fail in one order, with a write in between. It was written from one sentence of `docs/operations.md`, lost an
+acknowledged batch in its first run, and found a second way to lose one after the fix. The ambush and the deposed coordinator are scripts for the same reason: a second copy that
 trails its acknowledgement by a millisecond is never caught by chance.
 
 **No model checker.** Batches and jobs each change state once or twice, so a history can be judged by comparing times, in
