@@ -26,6 +26,25 @@ and 1.9 s: each redo is shorter, but more points are open.
 **Not done.** The first link that remains is routing the dead node's shards again, about 0.45 s. Smaller shards would
 spread it over more nodes; we estimate 0.3 s, at the price of more and smaller sections on large clusters.
 
+## What each fault costs on 32 nodes
+
+`bench/fault_costs.py` at `11bac5f`: `cards` 50M, one run of each, all with one digest, the first verified. **The
+percentages that we wanted cannot be had from it.** Other tenants of the host held up its CPUs, and the undisturbed run,
+which came first, was the slowest. The jobs are also shorter than the minute that we meant to test.
+
+| Fault | Seconds | CPU redone | Straggler ratio | What the timeline shows |
+|---|---|---|---|---|
+| None | 35.9 | 1.1% | 1.13 | |
+| Killed in round three | 24.4 | 0.2% | 1.12 | Committed 1.5 s after the verdict. Spares made every region's redo needless. |
+| Frozen in round three | 27.7 | 0.0% | 1.19 | Committed 1.5 s after the verdict, likewise. |
+| A tenth of its speed, from mid-search | 27.6 | 1.8% | 1.43 | Its long task started again, and ended last. |
+| Coordinator's node killed in mid-search | 29.9 | 5.6% | 1.27 | The successor cancels all that is in flight. |
+| Ray's head killed in mid-search | 28.1 | not counted | 1.29 | Every worker restarts, and attempts that die with the coordinator leave no receipt. |
+
+In all five timelines the longest region took 8 to 11 CPU s, against 5.2 s in the baseline comparison, which had another
+seed and an earlier planner. Nodes began to fall idle 4 s or more before round one ended. That is now the largest gap in
+the job, and we have not found its cause.
+
 ## No task waits for fsync
 
 A task writes its results on two hosts and returns, and both sync in the background. Before the commit the coordinator
