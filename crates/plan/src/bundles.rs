@@ -76,8 +76,8 @@ pub fn taper(loads: &[f64], workers: u32) -> Vec<u32> {
     while let Some(&first) = waiting.first() {
         let mut room = (left / (1.5 * f64::from(workers))).clamp(TAPER_MIN, 1.0);
         waiting.retain(|&item| {
-            // Crumbs go anywhere, so that they never make a region by themselves.
-            let fits = item == first || loads[item] <= room || left - loads[item] < 0.3 * TAPER_MIN;
+            // The last crumbs go anywhere, so that they never make a region by themselves.
+            let fits = item == first || loads[item] <= room || left < 0.3 * TAPER_MIN;
             if fits {
                 (dealt[item], room, left) = (bin, room - loads[item], left - loads[item]);
             }
@@ -86,4 +86,15 @@ pub fn taper(loads: &[f64], workers: u32) -> Vec<u32> {
         bin += 1;
     }
     dealt
+}
+
+#[cfg(test)]
+mod tests {
+    use super::taper;
+
+    #[test]
+    fn the_last_bin_takes_crumbs_but_not_a_second_full_load() {
+        assert_eq!(taper(&[1.0; 4], 2), [0, 1, 2, 3]);
+        assert_eq!(taper(&[1.0, 1.0, 0.01], 32), [0, 1, 1]);
+    }
 }
