@@ -17,7 +17,7 @@ from pathlib import Path
 
 SCRATCH = Path("/run/k")  # short, for the sake of Unix sockets
 CLOCK_LIBRARY = SCRATCH / "clock.so"
-SUBNET = "10.77.0"
+SUBNET = "10.201.0"
 CLIENTS_ADDRESS = f"{SUBNET}.254"
 DISK_BYTES = 8 << 30  # sparse
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
