@@ -49,4 +49,11 @@ since it may have been cut off. So now, without the third, only disks that a liv
 may form a majority. Otherwise they wait until the third host answers, even with an empty disk, or until an operator
 vouches for them.
 
+**The marks again.** The others wait for a disk on which etcd will not start, if its mark is later than theirs. But each
+host takes its notes at its own moments, so a corrupt member could seem further than a healthy one with the same log, and
+the cluster never started. A later mark is now ignored if the two logs end at the very same entry. With one mark set back by
+hand, 4 of 4 cold starts hung before, and none of 16 after. We do not accept a broken log that ends *earlier*, since the
+damage may have cut it short. So if the power fails with an entry on its way between the two, and their marks differ as
+well, they still wait until an operator vouches for the good disks.
+
 **What is left.** Two bad disks out of three can lose a write. And we now depend on the framing of etcd's log, tested on 3.4 alone.

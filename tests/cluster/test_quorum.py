@@ -49,6 +49,18 @@ def test_two_wait_for_a_further_disk_that_will_not_start():
     assert not starters({"a": disk(5), "b": disk(5), "c": disk(9)._replace(has_data=False)})
 
 
+def test_a_disk_that_will_not_start_is_not_further_if_another_has_the_same_log():
+    def beside_a_broken_disk_that_ends_at(position):
+        broken = disk(9)._replace(has_data=False, position=position)
+        whole, lagging = disk(8)._replace(position=(2, 20)), disk(5)._replace(position=(2, 12))
+        return starters({"a": whole, "b": lagging, "c": broken})
+
+    assert beside_a_broken_disk_that_ends_at((2, 20)) == dict.fromkeys("ab", Start.RESUME)
+    # Further on, or cut short by the damage.
+    for position in [(2, 21), (3, 20), (2, 19), (2, 12), (0, 0)]:
+        assert not beside_a_broken_disk_that_ends_at(position)
+
+
 def test_a_replaced_member_does_not_count():
     now = ["b", "c", "d"]
     marks = {"a": disk(5), "b": disk(9, voters=now), "c": disk(9, voters=now), "d": disk(9, voters=now)}

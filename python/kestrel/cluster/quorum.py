@@ -59,6 +59,16 @@ def _is_last_disk(host: str, marks: dict[str, Mark], hosts: list[str], furthest:
     return len(furthest.voters) == 2 and len(marks) == len(hosts) and not (has_rival or is_old(host, marks))
 
 
+def _may_lack_writes(holders: list[str], marks: dict[str, Mark]) -> bool:
+    """Whether a disk that cannot start has noted a later revision than any that can, furthest log first.
+
+    Each host takes its notes at its own moments, so that means nothing if the two logs end at the same entry:
+    they are then the same log. To end earlier is not enough, since a damaged log may have been cut short.
+    """
+    best, end = max(marks[host].revision for host in holders), marks[holders[0]].position
+    return any(mark.revision > best and (mark.position != end or end == (0, 0)) for mark in marks.values())
+
+
 def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
     """`marks` come from those of the control `hosts` that answered, this one included."""
     furthest = max(marks.values(), key=lambda mark: (mark.revision, mark.has_data, -len(mark.voters)))
@@ -78,8 +88,7 @@ def decide(me: str, marks: dict[str, Mark], hosts: list[str]) -> Start:
         first_empty = min(host for host in voters if host in marks and host != holders[0])
         return Start.REFILL if marks[holders[0]].running and me == first_empty else Start.WAIT
 
-    best = max(marks[host].revision for host in holders)
-    if best < furthest.revision or any(host not in marks for host in voters):
+    if _may_lack_writes(holders, marks) or any(host not in marks for host in voters):
         trusted = [host for host in holders if marks[host].trusted]
         return Start.RESUME if me in trusted and len(trusted) >= majority else Start.WAIT
     if len(holders) < majority:
