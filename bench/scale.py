@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Many nodes, or many points, on one machine: a calm job, then one that loses a whole host in round three.
 
-    .venv/bin/python bench/scale.py WORK_DIR INPUT --nodes 400 --hosts 40
+    .venv/bin/python bench/scale.py WORK_DIR INPUT --nodes 400 --hosts 40 --lean
 
 Both are verified, and must have one digest. The cluster's folder is left behind, for its logs.
 """
@@ -100,7 +100,6 @@ def measure(cluster: Cluster, job_id: str, disk_before: int, input_bytes: int) -
             print(
                 f"  {name if name in control else 'coordinator'} {cpu - before[name]:.1f} CPU s {megabytes} MiB"
             )
-    timed(cluster, "verify", job_id)
     return report["digest"]
 
 
@@ -111,7 +110,11 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=400, help="of one core and 4 GiB each")
     parser.add_argument("--hosts", type=int, default=40, help="more than five")
     parser.add_argument("--export", type=Path, metavar="DIR", help="time the read-out too")
+    parser.add_argument(
+        "--lean", action="store_true", help="to save memory, verify in the client and restart between jobs"
+    )
     options = parser.parse_args()
+    verify = ["verify", "--here"] if options.lean else ["verify"]
     options.work.mkdir(parents=True)
     cluster = Cluster(KESTREL, options.work.absolute() / "cluster")
     sizes = (
@@ -123,9 +126,15 @@ def main() -> None:
         timed(cluster, "up", cluster.folder, *layout)
         timed(cluster, "ingest", "points", options.input)
         calm = measure(cluster, "calm", *sizes)
+        timed(cluster, *verify, "calm")
         cluster.call("delete", "calm")
+        while any(cluster.folder.glob("*/files/job-*")):
+            time.sleep(0.5)
+        if options.lean:
+            cluster.call("down", cluster.folder)
         if measure(cluster, "stormy", *sizes) != calm:
             sys.exit("the digests differ")
+        timed(cluster, *verify, "stormy")
         if options.export:
             timed(cluster, "export", "stormy", options.export)
         print("same digest", flush=True)
