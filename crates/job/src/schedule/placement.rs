@@ -25,6 +25,8 @@ const CANCEL_SECONDS: f64 = 1.0;
 /// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
 /// second slot may be behind the longest task of the stage.
 const REDO_PATIENCE_SECONDS: f64 = 0.1;
+/// A task is long if it is this many times the size of the largest that is waiting.
+const LONG_TASK: f64 = 1.3;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -177,10 +179,29 @@ impl Schedule {
                 false
             });
             open.retain(|node| is_open(room, *node));
+            if level > 0 && !is_redo {
+                self.spare_the_longest(&mut open, &movable, willing_count);
+            }
             for need in movable.drain(..spare.min(open.len())) {
                 self.start(need, open.pop().expect("as many nodes as tasks"), false, room);
             }
         }
+    }
+
+    /// Takes out of `open` the nodes with an unusually long task, for which another would exceed their share of
+    /// the stage's remaining work. The longest region is the last to have its input, so a second task beside
+    /// it would take the core first, and the whole stage would wait for the two of them.
+    fn spare_the_longest(&self, open: &mut Vec<NodeId>, waiting: &[&Need], node_count: usize) {
+        let Some(next) = waiting.first().map(|need| need.task) else { return };
+        let mut weights = vec![0.0; self.nodes.ids().len()];
+        for attempt in self.attempts.values().filter(|attempt| attempt.task.stage == next.stage) {
+            weights[attempt.node as usize] += self.pace.weight(attempt.task);
+        }
+        let to_come: f64 = waiting.iter().map(|need| self.pace.weight(need.task)).sum();
+        let share = (weights.iter().sum::<f64>() + to_come) / node_count as f64;
+        let next = self.pace.weight(next);
+        let is_long = |weight: f64| weight > LONG_TASK * next && weight + next > share;
+        open.retain(|node| !is_long(weights[*node as usize]));
     }
 
     /// Starts another attempt at a late task, if a node has nothing better to do.
