@@ -42,8 +42,8 @@ which came first, was the slowest. The jobs are also shorter than the minute tha
 | Ray's head killed in mid-search | 28.1 | not counted | 1.29 | Every worker restarts, and attempts that die with the coordinator leave no receipt. |
 
 In all five timelines the longest region took 8 to 11 CPU s, against 5.2 s in the baseline comparison, which had another
-seed and an earlier planner. Nodes began to fall idle 4 s or more before round one ended. That is now the largest gap in
-the job, and we have not found its cause.
+seed and an earlier planner. Nodes began to fall idle 4 s or more before round one ended. The likely cause, a second task
+queued behind a very large region, is in [regions.md](regions.md). The planner now allows for it; these runs came before that.
 
 ## No task waits for fsync
 

@@ -62,7 +62,7 @@ need some 25 billion. Loans are the floor: even a bound with no slack at all wou
 
 We began with three equal regions for each worker. But the cost of a point is forecast to only about 20%, and errors
 add up on a worker; and cutting a heavy merchant to size opens its points, for which three more rounds then wait.
-Now a cluster stays whole if it is under 0.8 of one worker's work, and the last regions shrink to a quarter, to fill in.
+So we left a cluster whole if it was under 0.8 of one worker's work, and shrank the last regions to a quarter, to fill in.
 
 `cards` 50M on 32 workers, each region's search timed alone, then dealt longest forecast first (a simulated schedule):
 
@@ -70,6 +70,28 @@ Now a cluster stays whole if it is under 0.8 of one worker's work, and the last 
 |---|---|---|---|---|
 | Equal (`--regions 96`) | 96 | 1.13 | 0.043 | 31 |
 | Whole clusters, tapered | 163 | 1.03 | 0.013 | 8 |
+
+**That simulation was wrong: it gave each worker one task at a time.** The scheduler hands out a second as the first starts,
+so a worker with a cluster of 0.8 also owes a full region, a third of its share. Real runs showed nodes idle for 4 s
+([recovery.md](recovery.md)). Now the cluster *and one more region* must fit in 0.8, which with three regions each is a cap of 0.47.
+
+The same timings on two seeds, dealt to two slots. Each point is also charged 1.5 µs for unpacking and storing, an estimate;
+the figures in brackets are without it. Single runs on a busy machine, and **still a simulated schedule**:
+
+| Cap | Seed | Regions | Longest region ÷ mean worker | Busiest ÷ mean | Visits a point | Regions with over 1,000 visits |
+|---|---|---|---|---|---|---|
+| 0.8 | 5532 | 163 | 0.81 | 1.23 (1.22) | 0.033 | 11 |
+| 0.8 | as above | 163 | 0.94 | 1.20 (1.30) | 0.013 | 8 |
+| 0.5 | 5532 | 169 | 0.73 | 1.21 (1.25) | 0.046 | 23 |
+| 0.5 | as above | 170 | 0.59 | 1.04 (1.11) | 0.036 | 19 |
+| **0.47** | 5532 | 169 | 0.49 | 1.06 (1.04) | 0.053 | 26 |
+| **0.47** | as above | 170 | 0.52 | 1.04 (1.09) | 0.039 | 19 |
+| 0.4 | 5532 | 171 | 0.51 | 1.04 (1.17) | 0.053 | 28 |
+| 0.4 | as above | 171 | 0.51 | 1.04 (1.06) | 0.041 | 25 |
+
+The longest search fell from 4.4 and 5.8 CPU s to 2.9 and 3.1, and the largest region from 1.7M points to 0.8M. The price is
+more open points, so a lost node is likelier to hold some; we have not measured that on a cluster. One region can still cost
+1.5 times its forecast, relative to the rest, as the 0.5 row shows. Not tried: keeping the large clusters, and queueing nothing behind them.
 
 ## What it costs
 

@@ -16,6 +16,8 @@ use crate::terrain::Terrain;
 
 /// Of one worker's work. The rest allows for the error in a cluster's forecast cost.
 const WORKER_SHARE_MAX: f64 = 0.8;
+/// A worker is handed its second region as it starts its first, and must finish both.
+const QUEUED_LOAD: f64 = 1.0;
 const PARTS_MAX: usize = 512;
 const DEPTH_MAX: usize = 64;
 /// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
@@ -72,7 +74,8 @@ impl Grower<'_> {
     /// regions to fill in at the end, it is better left whole if one worker can finish it in time.
     fn may_stay_whole(&self, load: f64, points: f64) -> bool {
         let Request { regions, region_points, taper_for, .. } = *self.request;
-        let in_time = |workers| load <= WORKER_SHARE_MAX * f64::from(regions) / f64::from(workers);
+        let in_time =
+            |workers| load + QUEUED_LOAD <= WORKER_SHARE_MAX * f64::from(regions) / f64::from(workers);
         load <= LOAD_MAX || points <= region_points && taper_for.is_some_and(in_time)
     }
 

@@ -116,11 +116,20 @@ fn jitter_too_fine_for_the_survey_is_not_mistaken_for_noise() {
 #[test]
 fn a_cluster_that_one_worker_can_finish_stays_whole() {
     let points =
-        points(600_000, |row, dice| in_cluster(if row % 14 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
+        points(600_000, |row, dice| in_cluster(if row % 23 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
     let planned = plan_job(&job(&points, 8), &points);
     let seconds = &planned.summary.region_seconds;
-    assert!(seconds.len() > 24 && seconds[0] > 4.0 * seconds[seconds.len() - 1], "{seconds:?}");
+    assert!(seconds.len() > 24 && seconds.iter().any(|&small| seconds[0] > 4.0 * small), "{seconds:?}");
     assert_eq!(visits(&planned.plan, &points), 0.0);
+}
+
+#[test]
+fn a_cluster_that_leaves_its_worker_no_time_for_a_second_region_is_cut() {
+    let points =
+        points(600_000, |row, dice| in_cluster(if row % 14 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
+    let seconds = plan_job(&job(&points, 8), &points).summary.region_seconds;
+    let share = seconds.iter().sum::<f32>() / 8.0;
+    assert!(seconds.iter().all(|&region| region < 0.5 * share), "{seconds:?}");
 }
 
 #[test]
