@@ -12,7 +12,6 @@ its lists stay in memory. Kestrel is timed from submit to commit, with two copie
 import os
 import statistics
 import time
-from itertools import product
 from pathlib import Path
 
 import kestrel
@@ -27,7 +26,7 @@ from trial import parser_for, trial
 
 K = 20
 #: Queries and indexed points in each matrix product. The first pair is Faiss's default.
-BLOCKS = [(4096, 1024), *product((64, 256, 1024), (256, 1024, 4096))]
+BLOCKS = [(4096, 1024), (1024, 256), (256, 1024), (256, 4096), (64, 4096)]
 TUNING_QUERIES = 1024
 COMPARED_ROWS = 1000
 
@@ -36,6 +35,7 @@ def load_on_worker(_config, _node, points: Path) -> None:
     import faiss
 
     faiss.omp_set_num_threads(1)
+    faiss.cvar.distance_compute_blas_threshold = 1  # Or the few queries of the tuning take a far slower path.
     vectors = np.load(points, mmap_mode="r")
     # On the module, since nothing else lasts from one visit to the next.
     faiss.held_index = faiss.IndexFlatL2(vectors.shape[1])

@@ -1,0 +1,68 @@
+# Figures on 32 nodes
+
+Hard data, a huge bot, a second night, and Faiss. [bench/README.md](../bench/README.md) has the commands.
+
+**Read the times with care.** All runs were on one Intel Xeon machine of 32 virtual CPUs and 125 GB, as 32 nodes of one
+core and 4 GiB, with the cluster's folder on tmpfs, so no fsync cost anything. Other work shared the machine throughout.
+*Load* is the one-minute load average as the job began, which includes up to 32 of the benchmark's own. Each figure is
+**one run**, and all runs that gave a report are shown. Replication, memory and CPU time travel better than wall time;
+[baseline.md](baseline.md) has times from an idle machine. Every run passed `kestrel verify`, and the runs of one dataset
+share a digest. The datasets are the ones used during development, so the forecasts are not a blind test.
+
+## Default options, and no limit
+
+`bench/hard_data.py`. The aims: replication under 2 by default, a forecast within 15%, and a straggler ratio of at most
+1.3 on `cards`, on `botnoise`, and on `encoder` with no limit.
+
+| Data | Limit | Regions | Replication | Forecast | Seconds | CPU s | Straggler | Largest worker | Load | Commit |
+|---|---|---|---|---|---|---|---|---|---|---|
+| cards 50M | 2 | 164 | **0.94** | 0.90 | 24.3 | 263 | 1.11 | 0.84 GiB | 88 | `fb82650` |
+| botnoise 50M | 2 | 176 | **1.47** | 1.46 | 43.2 | 680 | 1.10 | 1.05 GiB | 54 | `fb82650` |
+| encoder 20M | 2 | 10 | **1.84** | 1.78 | 158 | 1,116 | 4.00 | 1.80 GiB | 65 | `42bda36` |
+| encoder 20M | none | 63 | 3.06 | 2.99 | 62.6 | 1,037 | **1.46, a miss** | 1.37 GiB | 38 | `42bda36` |
+| fashion 20M | 2 | 25 | **1.88** | 1.86 | 145 | 1,791 | 2.07 | 1.16 GiB | 38 | `42bda36` |
+| fashion 20M | none | 95 | 4.47 * | 2.95 | 144 * | 1,664 | 1.41 | 1.12 GiB | 35, then 90 | `42bda36` |
+
+\* A node was taken for dead in round four; see the next section. `cards` and `botnoise` were not run without the limit, as
+the planner's first choice is already under it.
+
+- **The limit makes `encoder` 2.5 times as slow**, because 10 regions leave 22 nodes idle.
+- **The miss on `encoder` has a known cause.** The planner treated the last of its bundles as a crumb, whatever its size, so
+  one region was double (forecast at 24.9 s, the others at 9 to 14), and was the longest task of `home`, `support` and
+  `finish`. Fixed in `fb82650`, but not measured again here. Even by CPU time the busiest node had 1.30 times the mean.
+- **On connected data the bottleneck is `support`**: 40 to 50% of all CPU time, as much as `home` or more. Its tasks stay with their
+  region's index, and their cost is forecast poorly: on `fashion`, nodes with one region each used from 34 to 115 CPU s.
+
+## An overloaded machine breaks the limit
+
+The first runs had a load of 124 to 254, and the cluster got about a quarter of the cores. No fault was injected.
+
+| Data | Limit | Regions | Replication | Forecast | Seconds | Straggler | What happened | Commit |
+|---|---|---|---|---|---|---|---|---|
+| encoder 20M | 2 | 12 | **2.12** | 1.90 | 277 | 2.83 | Three starved `home` tasks were started again. | `0587b1d` |
+| encoder 20M | none | 63 | 5.30 | 2.99 | 190 | 1.51 | Three nodes were taken for dead, and four given up as slow. | `0587b1d` |
+| fashion 20M | 2 | 25 | **2.35** | 1.86 | 273 | 1.98 | One was taken for dead, and one given up. | `3a5cb75` |
+
+We expected load to spoil only the times. But replication counts retries, and a plan at 1.9 has no room for them.
+
+1. With 12 regions, each restart of `home` costs 0.07. In two of those three the first attempt won anyway. Since `ab95950` a
+   starved region starts again early only if the limit leaves room; a task that is late is still raced.
+2. **A real or supposed loss of a node still takes such a job over the limit.** We chose to finish.
+3. On connected data, scratch passes 9 times the input, so routed points are deleted once they have been read. Losing any
+   node after that means routing *every* shard again, which adds 0.85. Routing only the lost regions' points would avoid
+   most of it, and is not built. Late in a job a store that is silent for 0.4 s counts as lost, which is probably what a
+   starved node was; we did not keep the logs that would prove it.
+
+## A bot of 36M points among 50M
+
+`bench/big_bot.py` replaces 72% of `cards`. The aim is at most 1.5 times the time of `cards`. One cluster, `fb82650`:
+
+| Data | Seconds | CPU s | Against `cards`, by CPU | Replication | Forecast | Straggler | Largest worker | Load |
+|---|---|---|---|---|---|---|---|---|
+| cards | 24.3 | 263 | | 0.94 | 0.90 | 1.11 | 0.84 GiB | 88 |
+| Jitter of 0.001 in 4 dimensions | 21.4 | 332 | 1.26 | 0.92 | 0.84 | 1.08 | 0.98 GiB | 63 |
+| One vector | 8.7 | 103 | 0.39 | 0.33 | 0.31 | 1.10 | 0.88 GiB | 53 |
+
+The load fell between those runs, which flatters the bots' wall times; the ratio of CPU times is the one to trust. Jitter
+costs more because regions cut through it: rounds two to four take 112 CPU s, against 14 on `cards`. Earlier, at `3a5cb75`
+and a load of 133 to 149, jitter took 62.7 s (346 CPU s, replication 1.02) and the one vector 27.7 s (110 CPU s, 0.34).
