@@ -66,3 +66,35 @@ We expected load to spoil only the times. But replication counts retries, and a 
 The load fell between those runs, which flatters the bots' wall times; the ratio of CPU times is the one to trust. Jitter
 costs more because regions cut through it: rounds two to four take 112 CPU s, against 14 on `cards`. Earlier, at `3a5cb75`
 and a load of 133 to 149, jitter took 62.7 s (346 CPU s, replication 1.02) and the one vector 27.7 s (110 CPU s, 0.34).
+
+## A second night
+
+`bench/second_night.py`, at `fb82650`: 15 batches of `cards`, 46.9M points. Then one batch is dropped and another added,
+while the first result stays stored.
+
+| | Seconds | CPU s | Regions | Replication | Straggler | Load |
+|---|---|---|---|---|---|---|
+| First night | 14.8 | 282 | 161 | 0.94 | 1.23 | 29 |
+| Second night | 15.4 | 253 | 161 | 0.92 | 1.36 | 28 |
+
+The second took 4% longer and 10% less CPU time. One pair on a shared machine cannot tell that from no difference, so
+"no slower" is likely but not shown. Its straggler ratio is over the aim of 1.3. A job takes nothing from the one
+before, so there is no reason for it to be faster either.
+
+## Faiss on the same cluster
+
+`bench/faiss_flat.py`, at `fb82650` with Faiss 1.16.1, on `cards` 750,000 of a fresh seed, at a load of 34 to 54. Faiss ran
+inside the cluster's own 32 Ray workers. Each held the whole index and took a share of the queries. Loading was free, and
+the lists stayed in memory. The best of five block sizes was used, 13% faster than the default.
+
+| | Seconds | CPU s | Right, of 1,000 lists |
+|---|---|---|---|
+| Faiss, `IndexFlatL2` | 59.8 | 1,609 | 958 |
+| Kestrel, submit to commit | 1.72 | 8 | all |
+
+That is 35 times by the clock and about 200 by CPU time, at a size where most of Kestrel's time is fixed cost. Faiss's
+cost grows as the square, so 50M points would take it about 60 hours (an estimate), if each node could hold the 4.8 GB index.
+Its wrong lists are presumably the bot's, whose distances are ties or too small for its float32 formula.
+
+Our first attempt would have slandered it: with fewer than 128,000 numbers in a batch of queries, this version skips its
+matrix product, and the tuning ran at least three times as slowly. The script now forces the fast path.
