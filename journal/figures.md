@@ -17,6 +17,7 @@ share a digest. The datasets are the ones used during development, so the foreca
 | Data | Limit | Regions | Replication | Forecast | Seconds | CPU s | Straggler | Largest worker | Load | Commit |
 |---|---|---|---|---|---|---|---|---|---|---|
 | cards 50M | 2 | 164 | **0.94** | 0.90 | 24.3 | 263 | 1.11 | 0.84 GiB | 88 | `fb82650` |
+| cards 50M, again | 2 | 164 | **0.91** | 0.90 | 16.2 | 284 | 1.21 | 0.95 GiB | 29 | `fb82650` |
 | botnoise 50M | 2 | 176 | **1.47** | 1.46 | 43.2 | 680 | 1.10 | 1.05 GiB | 54 | `fb82650` |
 | encoder 20M | 2 | 10 | **1.84** | 1.78 | 158 | 1,116 | 4.00 | 1.80 GiB | 65 | `42bda36` |
 | encoder 20M | none | 63 | 3.06 | 2.99 | 62.6 | 1,037 | **1.46, a miss** | 1.37 GiB | 38 | `42bda36` |
@@ -63,7 +64,8 @@ We expected load to spoil only the times. But replication counts retries, and a 
 | Jitter of 0.001 in 4 dimensions | 21.4 | 332 | 1.26 | 0.92 | 0.84 | 1.08 | 0.98 GiB | 63 |
 | One vector | 8.7 | 103 | 0.39 | 0.33 | 0.31 | 1.10 | 0.88 GiB | 53 |
 
-The load fell between those runs, which flatters the bots' wall times; the ratio of CPU times is the one to trust. Jitter
+The load fell between those runs, which flatters the bots' wall times; the ratio of CPU times is the one to trust. Against
+the later, quieter run of `cards` (16.2 s), jitter's wall time is 1.33 times. Jitter
 costs more because regions cut through it: rounds two to four take 112 CPU s, against 14 on `cards`. Earlier, at `3a5cb75`
 and a load of 133 to 149, jitter took 62.7 s (346 CPU s, replication 1.02) and the one vector 27.7 s (110 CPU s, 0.34).
 
