@@ -39,7 +39,7 @@ about 100. Times are three runs each, and err on the slow side.
 
 With etcd's data in memory, a write takes 1.7 ms, a read through the Raft log 1.3 ms, and a plain read 1.1 ms, so
 every read that backs a promise can afford the log. With 256 nodes on 64 hosts of the same machine, `up` took 34 s;
-idle, each etcd member used 18% of a core and 92 MB, and the head 3.6% and 86 MB. Nothing larger was run here.
+idle, each etcd member used 18% of a core and 92 MB, and the head 3.6% and 86 MB. For 400 nodes at work, see [scale.md](scale.md).
 
 ## Ray without `ray start`
 
