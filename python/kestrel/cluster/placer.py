@@ -7,6 +7,7 @@ import os
 import sys
 import threading
 import time
+from collections import Counter
 from typing import NamedTuple
 
 import ray
@@ -23,8 +24,9 @@ from kestrel.cluster.processes import Site, log_to_stderr
 
 log = logging.getLogger("kestrel.cluster.placer")
 
-#: An actor that has not joined by then is given up.
-START_SECONDS_MAX = 120
+#: An actor that has not joined by then is given up: Ray can lose one whose host has only just come back.
+#: Each node's next try gets as long again, so that a start that is merely slow ends up with time enough.
+START_SECONDS = 30
 RETRY_SECONDS = 0.5
 
 
@@ -57,6 +59,8 @@ class Placer:
         self._starting: dict[str, _Starting] = {}
         #: When each node whose last actor failed may be given another.
         self._retry_at: dict[str, float] = {}
+        #: How many of each node's actors in a row have been too slow to join.
+        self._overdue: Counter[str] = Counter()
 
     def run(self) -> None:
         while True:
@@ -80,6 +84,9 @@ class Placer:
         joined = actor.join.remote(member.config, member.name, member.incarnation, self._epoch, name)
         return _Starting(member.incarnation, actor, joined, time.monotonic())
 
+    def _patience(self, name: str) -> float:
+        return START_SECONDS * (1 + self._overdue[name]) * self._config.oversubscription
+
     def _review(self, members: dict[str, Member]) -> None:
         """Forgets the actors that have joined, and ends those that have failed to."""
         for name, start in list(self._starting.items()):
@@ -94,8 +101,9 @@ class Placer:
                     self._retry_at[name] = time.monotonic() + RETRY_SECONDS
                 else:
                     if self._membership.revision >= revision and members is self._membership.members():
-                        del self._starting[name]
-            elif time.monotonic() - start.since > START_SECONDS_MAX:
+                        del self._starting[name], self._overdue[name]
+            elif time.monotonic() - start.since > self._patience(name):
+                self._overdue[name] += 1
                 problem = "it is taking too long"
             if problem:
                 log.warning("giving up a new worker for %s: %s", name, problem)
