@@ -36,3 +36,9 @@ tests are in `crates/job/tests/simulation`.
 | A node slowed from round two on made the job 1.5 times as long. | The simulation. | Tasks stayed pinned to its state, however long their queue. | The same. |
 | One frozen node caused three nodes' regions to be redone. | Freezing a real node in round three. | Nodes that had waited for it were taken for slow. | `nodes_that_waited_for_a_silent_peer_are_not_taken_for_slow` |
 | Healthy workers and coordinators were restarted. | The benchmark, 2 runs of 6. | Most likely a stall of etcd's disk that outlasted the lease. | None: it was checked by hand, with `strace`. |
+
+## Found by the last promise check
+
+| Bug | Found by | Cause | The test that holds it |
+|---|---|---|---|
+| A host that came back within seconds had no workers for two minutes. No data or job was lost. | Seed 33, at `7b7d40d`, in 1 run of 117. | Its new actors never started, most likely because Ray sent them to the host's dead raylet. The placer waited 120 s before it tried again; it now waits 30 s, and longer each time. | The `recovers` rule of the promise check. The race itself cannot be staged. |

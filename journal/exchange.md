@@ -15,7 +15,7 @@ The first three were costed from sampled estimates before any code was written. 
 | Send each visit as a whole query; answer with (id, distance) | 7.5 (estimate, 20M) | 104 bytes a visit, and 16 for every pair. |
 | Meet one way only, with a support radius chosen for each cell | 6.0 (estimate, 20M) | Halves the pairs of regions, but needs a wide radius. |
 | **A.** Sketch; the receiver at once lends every point that the sketch may need (`7705432`) | 3.95 (20M) | Lends by the home radius, which is too large. |
-| **B.** Sketch; rough distances; tighten; lend only the missing bits (`ead473a`, kept) | see the README | |
+| **B.** Sketch; rough distances; tighten; lend only the missing bits (`ead473a`, kept) | 2.85 (20M, with better walls too) | |
 
 A and B, in bytes for each point, with the same digests:
 

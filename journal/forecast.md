@@ -59,7 +59,7 @@ in the gaps to forgive a wrong radius. But it errs by a tenth, in both direction
 |---|---|---|---|
 | cards 50M, 1,000 regions: replication | 1.26 | 1.17 | 1.13 |
 | fashion 31M, 64 regions: visits | 3.5 | 4.1 | 3.7 to 3.8, from 2,000 exact neighbourhoods |
-| fashion 31M, 64 regions: replication | 2.27 | 2.48 | not run |
+| fashion 31M, 64 regions: replication | 2.27 | 2.48 | 2.50 |
 
 It costs 12 to 22 ms for each shard, in parallel. We kept it.
 

@@ -37,13 +37,12 @@ with parts of it switched off by hand, all under our own exchange. The last row 
 | Spheres around knots | 1.00 | 1.18 | 3.11 | 6.00 | 2.58 |
 | The polytope bound | 1.00 | 1.17 | 2.99 | 5.45 | 2.53 |
 | Polished walls | 1.03 | 1.17 | 2.89 | 5.45 | 2.48 |
-| **Measured** | **1.03**¹ | **1.13** | **2.85** | not run² | not run² |
+| **Measured** | **1.03**¹ | **1.13** | **2.85** | **5.42**² | **2.50**² |
 | The goal | 1.5 | 1.9 | 4.0 | 7.0 | 3.5 |
 
 1. At `4037bfd`, with the earlier, costlier exchange. Its digest is that of the 1,000-region run, which passed the
    independent verifier, as did `encoder`. All used the datasets' one seed, not a fresh one.
-2. They need more scratch space than there was. For 2,000 points whose true neighbours were found by brute force, the
-   plans gave 14.6 and 3.8 visits, where the forecasts assumed 14.6 and 4.1. At 4M points, 256 regions measured 6.85 and 5.15.
+2. At `5026f69`, which forecast 5.45 and 2.39. Both passed the independent verifier.
 
 Forecasts move by about 0.03 when the plan changes at all, which is all that the 1.00 and 1.03 differ by.
 What the exchange itself gave is in [exchange.md](exchange.md).
