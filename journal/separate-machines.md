@@ -2,7 +2,7 @@
 
 Virtual AMD EPYC machines of 2 cores and 8 GiB, with a client on one more. Their network runs through tunnels that use those same
 cores, and machines differ in speed, so these times are rough. The data is `cards`, with seeds not used before; each host made
-and ingested its own slice. The steps are in [bench/README.md](../bench/README.md). Builds are from `ac56f56` to `2d20ad1`.
+and ingested its own slice. The steps are in [bench/README.md](../bench/README.md). Builds are from `5026f69` to `6338388`.
 
 ## Eight hosts, 16 nodes, 20M points
 
@@ -16,6 +16,7 @@ Every job gave the same digest. The first passed the independent verifier.
 | A host frozen as round three began | 13.7, of which 2.6 from then on; 5% of the CPU time redone | 1.03 |
 | The coordinator's host, which held an etcd member too, cut off for 20 s | 20.1 | 1.01 |
 | One host's disk held to 5 MiB/s and 50 operations a second, for parts of two jobs | 23.3, 14.3 | 1.03, 0.97 |
+| A machine destroyed, disk and all, while a failpoint held the job in round three (`6338388`) | 14.0, the hold included; verified | 0.90 |
 
 The operating systems counted 4,287 MB sent between hosts. The report counted 4,403 MB between nodes, a few of which share a host.
 
