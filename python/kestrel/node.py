@@ -83,6 +83,7 @@ class NodeProcess:
             cert_pem=certificate,
             key_pem=key,
             threads=min(node.cores + 1, 4),
+            neighbours={other.name: str(other.dir) for other in self._config.nodes_on(node.host)},
         )
 
     def _stay(self) -> None:

@@ -25,6 +25,9 @@ pub struct Assignment {
     pub start: f64,
     /// The name and store address of every node numbered here.
     pub peers: BTreeMap<NodeId, (String, String)>,
+    /// For holders of sections, the node of their host to ask first, if it is another. A worker that always
+    /// asks the same one needs a connection and a request for each host, instead of for each node.
+    pub relays: BTreeMap<NodeId, NodeId>,
     /// Set if the stage reads [`Kind::Shard`].
     pub shard: Option<Shard>,
     /// Every other kind that the stage reads, each with its files in ascending order.

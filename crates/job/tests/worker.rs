@@ -44,8 +44,18 @@ impl Nodes {
         let start = |(number, folder): (usize, &Folder)| {
             let (node, (cert_pem, key_pem)) = (format!("n{number}"), IDENTITY.clone());
             let (listen, read_token, credentials) = ("127.0.0.1:0".into(), "r".into(), credentials.clone());
-            let config =
-                ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads: 1 };
+            // Nodes 0 and 2 share a host.
+            let neighbours = [0, 2].map(|n| (format!("n{n}"), root.path().join(format!("n{n}")))).into();
+            let config = ServerConfig {
+                listen,
+                node,
+                credentials,
+                read_token,
+                cert_pem,
+                key_pem,
+                threads: 1,
+                neighbours,
+            };
             let server = Server::start(folder.clone(), config).unwrap();
             server.set_serving(true);
             server
@@ -77,6 +87,7 @@ impl Nodes {
             node: 1,
             start: 0.0,
             peers: self.peers.clone(),
+            relays: BTreeMap::new(),
             shard: None,
             inputs: sources,
             wanted: stage.spec().outputs.to_vec(),
@@ -130,6 +141,32 @@ fn wait_until(condition: impl Fn() -> bool) {
 
 fn rows(receipt: &Receipt) -> u64 {
     receipt.outcome.as_ref().unwrap().rows
+}
+
+#[test]
+fn one_request_to_a_relay_reads_its_whole_host() {
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Points, 1);
+    nodes.store(2, Kind::Points, 2);
+    let mut assignment = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[0]), (Kind::Points, 2, &[2])]);
+    assignment.relays.insert(2, 0);
+    assignment.mirrors.clear();
+    assert_eq!(rows(&nodes.worker(read_digits).run(&assignment)), 12);
+    assert_eq!([0, 2].map(|node| nodes.servers[node].counters()[0]), [("requests", 1), ("requests", 0)]);
+}
+
+#[test]
+fn a_relay_that_fails_costs_no_file_and_accuses_no_holder() {
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Points, 1);
+    let mut assignment = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[0])]);
+    nodes.servers[2].set_serving(false);
+    for relay in [DEAD, 2] {
+        assignment.relays.insert(0, relay);
+        let receipt = nodes.worker(read_digits).run(&assignment);
+        assert_eq!(rows(&receipt), 1);
+        assert!(receipt.unreachable.is_empty() && receipt.missing.is_empty());
+    }
 }
 
 #[test]

@@ -231,7 +231,7 @@ struct StoreServer {
 #[pymethods]
 impl StoreServer {
     #[new]
-    #[pyo3(signature = (path, *, listen, node, cluster, write_token, read_token, ca_pem, cert_pem, key_pem, threads=2))]
+    #[pyo3(signature = (path, *, listen, node, cluster, write_token, read_token, ca_pem, cert_pem, key_pem, threads=2, neighbours=HashMap::new()))]
     #[expect(clippy::too_many_arguments, reason = "they are keywords in Python")]
     fn new(
         py: Python<'_>,
@@ -245,9 +245,11 @@ impl StoreServer {
         cert_pem: String,
         key_pem: String,
         threads: usize,
+        neighbours: HashMap<String, PathBuf>,
     ) -> PyResult<Self> {
         let credentials = Credentials { cluster, token: write_token, ca_pem };
-        let config = ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads };
+        let config =
+            ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads, neighbours };
         let server = on_disk(py, || Server::start(Folder::open(path)?, config))?;
         Ok(Self { port: server.port(), server: Mutex::new(Some(server)) })
     }

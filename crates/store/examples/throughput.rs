@@ -12,7 +12,7 @@ use std::time::Instant;
 use cpu_time::ProcessTime;
 use kestrel_store::Durability::Scratch;
 use kestrel_store::Peer;
-use rig::{Disk, GO, Node, batch, blob, client, name};
+use rig::{Disk, GO, Node, batch, blob, client, name, own};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -55,7 +55,7 @@ fn large_files() {
     });
     measure("get sections", &|n| {
         for key in 0..2 {
-            let found = client.get_sections(&[(node.peer.clone(), vec![file("s", n)])], key, &GO).unwrap();
+            let found = client.get_sections(&[own(&node.peer, &[file("s", n)])], key, &GO).unwrap();
             assert!(found[0][0].is_ok());
         }
     });
@@ -69,7 +69,7 @@ fn many_peers() {
     node.disk.folder.write_sections(&name("points"), &sections).unwrap();
     // Each spelling of the port gets a connection of its own.
     let spelling = |zeros| format!("127.0.0.1:{}{}", "0".repeat(zeros), node.server.port());
-    let request = |zeros| (Peer { address: spelling(zeros), ..node.peer.clone() }, vec![name("points")]);
+    let request = |zeros| own(&Peer { address: spelling(zeros), ..node.peer.clone() }, &[name("points")]);
     let requests: Vec<_> = (0..PEERS).map(request).collect();
     let carried = || node.counter("bytes_sent") + node.counter("bytes_received");
     for key in 0..KEYS {

@@ -49,7 +49,9 @@ pub struct Folder(Arc<Shared>);
 
 struct Shared {
     root: PathBuf,
-    indexes: IndexCache,
+    /// False for a neighbour's folder, which is only read.
+    is_own: bool,
+    indexes: Arc<IndexCache>,
     syncer: OnceLock<Syncer>,
     anchored: OnceLock<()>,
     quarantined: AtomicU64,
@@ -61,9 +63,16 @@ impl Folder {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root).map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
         let (indexes, syncer, anchored, quarantined) = Default::default();
-        let folder = Self(Arc::new(Shared { root, indexes, syncer, anchored, quarantined }));
+        let folder = Self(Arc::new(Shared { root, is_own: true, indexes, syncer, anchored, quarantined }));
         folder.sweep();
         Ok(folder)
+    }
+
+    /// Another node's folder, to read from. Setting a corrupt file aside is left to that node.
+    pub(crate) fn beside(&self, root: &Path) -> Self {
+        let (root, indexes) = (root.to_owned(), Arc::clone(&self.0.indexes));
+        let (syncer, anchored, quarantined) = Default::default();
+        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, anchored, quarantined }))
     }
 
     pub fn create_blob(&self, name: &Name) -> Result<BlobWriter> {
@@ -211,7 +220,7 @@ impl Folder {
     }
 
     pub(crate) fn read_failed(&self, name: &Name, file: &File, error: StoreError) -> StoreError {
-        if error.kind == ErrorKind::Corrupt {
+        if error.kind == ErrorKind::Corrupt && self.0.is_own {
             self.quarantine(name, file);
         }
         error.about(name)

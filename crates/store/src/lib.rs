@@ -20,7 +20,7 @@ mod sync;
 
 pub use draft::{BlobWriter, Durability, Sealed};
 pub use error::{ErrorKind, Result, StoreError};
-pub use flight::{Client, Credentials, Peer, Server, ServerConfig, Stop};
+pub use flight::{Client, Credentials, Held, Peer, Server, ServerConfig, Stop};
 pub use folder::{Folder, Listed, Space};
 pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};

@@ -7,6 +7,7 @@
 //! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), races late tasks ([`pace`]), and
 //! sees to second copies and the commit ([`custody`]).
 
+mod assignment;
 mod attempts;
 mod broadcast;
 mod custody;

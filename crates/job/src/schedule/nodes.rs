@@ -62,6 +62,8 @@ pub struct Nodes {
     all: Vec<Node>,
     ids: HashMap<String, NodeId>,
     hosts: HashMap<String, u32>,
+    /// By host, every node that has been up there.
+    residents: Vec<Vec<NodeId>>,
     /// Pairs of (reader, holder) where the first could not reach the second.
     complaints: BTreeMap<(NodeId, NodeId), Penalty>,
     now: f64,
@@ -100,6 +102,11 @@ impl Nodes {
     pub fn mark_up(&mut self, id: NodeId, member: Member) -> bool {
         let host_count = self.hosts.len() as u32;
         let host = *self.hosts.entry(member.host).or_insert(host_count);
+        self.residents.resize(self.hosts.len(), Vec::new());
+        if !self.residents[host as usize].contains(&id) {
+            self.residents.iter_mut().for_each(|nodes| nodes.retain(|node| *node != id));
+            self.residents[host as usize].push(id);
+        }
         let node = &mut self[id];
         let has_restarted = !node.address.is_empty() && node.incarnation != member.incarnation;
         (node.host, node.address, node.incarnation) = (host, member.address, member.incarnation);
@@ -179,6 +186,11 @@ impl Nodes {
 
     pub fn is_slow(&self, id: NodeId) -> bool {
         self[id].slow.holds(self.now)
+    }
+
+    /// The nodes of the host of `id`, which must have been up. It is among them.
+    pub fn host_mates(&self, id: NodeId) -> &[NodeId] {
+        &self.residents[self[id].host as usize]
     }
 
     /// Whether `nodes` are on two hosts or more.

@@ -6,19 +6,17 @@
 //! whichever nodes fall idle first.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
 
 use super::attempts::Attempt;
-use super::lineage::{File, is_leaf};
+use super::lineage::is_leaf;
 use super::survey::{Need, Survey};
 use super::{Action, Schedule};
-use crate::protocol::{Assignment, NodeId, Shard, Source};
+use crate::protocol::NodeId;
 
 const SLOTS: u32 = 2;
-const MIRRORS: usize = 3;
-const SOURCES_MAX: usize = 4;
 const RIVALS_MAX: usize = 3;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for.
 const CANCEL_SECONDS: f64 = 1.0;
@@ -245,79 +243,5 @@ impl Schedule {
         room.loads[node as usize].attempts += 1;
         room.loads[node as usize].redos += u32::from(is_redo);
         self.actions.push(Action::Run { node: self.nodes[node].name.clone(), assignment });
-    }
-
-    fn assignment(&self, need: &Need, node: NodeId) -> Assignment {
-        let mirrors = self.mirrors(node);
-        let mut is_named = vec![false; self.nodes.ids().len()];
-        mirrors.iter().chain([&node]).for_each(|node| is_named[*node as usize] = true);
-        let (mut shard, mut inputs) = (None, BTreeMap::new());
-        for &input in need.task.stage.spec().inputs {
-            let mut sources = Vec::new();
-            for (id, file) in self.lineage.input_files(input, need.task.index) {
-                let holders = self.best_holders(file, node);
-                holders.iter().for_each(|node| is_named[*node as usize] = true);
-                if id.kind == Kind::Shard {
-                    let (path, checksum) = (self.path(id), file.checksum.clone());
-                    shard = Some(Shard { path, checksum, rows: file.rows, holders });
-                } else if !holders.is_empty() {
-                    sources.push(Source(id.index, holders));
-                } else {
-                    assert!(matches!(input, Input::Earlier(_)), "{} is not ready: {id} is lost", need.task);
-                }
-            }
-            if input.kind() != Kind::Shard {
-                inputs.insert(input.kind(), sources);
-            }
-        }
-        let named = self.nodes.ids().filter(|id| is_named[*id as usize]);
-        Assignment {
-            folder: self.setup.folder.clone(),
-            task: need.task,
-            attempt: self.next_attempt,
-            spec: self.setup.spec.clone(),
-            node,
-            start: self.now,
-            peers: named
-                .map(|id| (id, (self.nodes[id].name.clone(), self.nodes[id].address.clone())))
-                .collect(),
-            shard,
-            inputs,
-            wanted: need.wanted(),
-            mirrors,
-            spare_bytes_max: self.spare_bytes_max(need),
-        }
-    }
-
-    /// Nearest first and slow ones last, with readers spread over equal copies.
-    fn best_holders(&self, file: &File, reader: NodeId) -> Vec<NodeId> {
-        let mut holders: Vec<_> =
-            file.holders.iter().copied().filter(|id| self.nodes.is_readable(*id)).collect();
-        let turn = reader as usize % holders.len().max(1);
-        holders.rotate_left(turn);
-        let is_far = |id| self.nodes[id].host != self.nodes[reader].host;
-        holders.sort_by_key(|&id| (id != reader, self.nodes.is_slow(id), is_far(id)));
-        holders.truncate(SOURCES_MAX);
-        holders
-    }
-
-    /// Nodes on other hosts. Each task of a node looks a different distance round the ring, so its second
-    /// copies scatter; all nodes use the same distances, so each receives about as many as it sends.
-    fn mirrors(&self, node: NodeId) -> Vec<NodeId> {
-        const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
-        let count = self.nodes.ids().end;
-        let turn = (f64::from(self.started[node as usize]) * GOLDEN_RATIO).fract();
-        let first = node + 1 + (turn * f64::from(count - 1)) as u32;
-        let ring = (0..count).map(|step| (first + step) % count);
-        let mut mirrors: Vec<NodeId> = Vec::new();
-        for other in ring.filter(|other| self.nodes.can_store(*other) && !self.nodes.is_slow(*other)) {
-            if mirrors.iter().chain([&node]).all(|taken| self.nodes[*taken].host != self.nodes[other].host) {
-                mirrors.push(other);
-                if mirrors.len() == MIRRORS {
-                    break;
-                }
-            }
-        }
-        mirrors
     }
 }

@@ -1,4 +1,4 @@
-//! Reading a task's inputs: this node's copies from its disk, and the rest with one request to each peer.
+//! Reading a task's inputs: this node's copies from its disk, and the rest with one request to each host.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::slice;
@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use kestrel_search::Points;
-use kestrel_store::{Checksum, ErrorKind, Name, Sections, StoreError};
+use kestrel_store::{Checksum, ErrorKind, Held, Name, Sections, StoreError};
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, glimpse_rows};
 
 use super::{Attempt, malformed_assignment};
@@ -44,12 +44,19 @@ impl PlanCache {
     }
 }
 
+/// A copy of a file, and the node to ask for it: its holder, or another of that host.
+#[derive(Clone, Copy)]
+struct Way {
+    holder: NodeId,
+    asked: NodeId,
+}
+
 /// One input file, on its way.
 struct Wanted {
     file: FileId,
     name: Name,
-    /// The holders that are still to be tried, best first.
-    holders: VecDeque<NodeId>,
+    /// The ways to it that are still to be tried, best first.
+    ways: VecDeque<Way>,
     failures: Vec<String>,
     found: Option<Sections>,
 }
@@ -127,27 +134,34 @@ impl Attempt<'_> {
         }
     }
 
-    /// Tries every file's best holder, then the next best of those that failed, and so on. It goes on
+    /// Tries the best way to every file, then the next best of those that failed, and so on. It goes on
     /// past a lost file, so that one receipt names them all.
     fn gather(&self, kind: Kind, key: u32, sources: &[Source]) -> Result<Vec<Section>> {
         // A task's work begins when its points are here. The plan may come before they are asked for.
         let is_at_work = self.turn.is_held() || kind.class() != Class::Control;
         let mut wanted = Vec::with_capacity(sources.len());
         for Source(index, holders) in sources {
-            let (file, holders) = (FileId { kind, index: *index }, self.nearest_first(holders).into());
-            wanted.push(Wanted { file, name: self.name(file)?, holders, failures: Vec::new(), found: None });
+            let (file, ways) = (FileId { kind, index: *index }, self.ways(holders));
+            wanted.push(Wanted { file, name: self.name(file)?, ways, failures: Vec::new(), found: None });
         }
         loop {
-            let mut by_holder = BTreeMap::<NodeId, Vec<&mut Wanted>>::new();
+            let mut by_asked = BTreeMap::<NodeId, Vec<(Way, &mut Wanted)>>::new();
+            let mut local = Vec::new();
             for file in wanted.iter_mut().filter(|file| file.found.is_none()) {
-                if let Some(holder) = file.holders.pop_front() {
-                    by_holder.entry(holder).or_default().push(file);
+                match file.ways.pop_front() {
+                    Some(way) if way.holder == self.assignment.node => local.push((way, file)),
+                    Some(way) => by_asked.entry(way.asked).or_default().push((way, file)),
+                    None => {}
                 }
             }
-            if by_holder.is_empty() {
+            if by_asked.is_empty() && local.is_empty() {
                 break;
             }
-            self.fetch(by_holder, key)?;
+            self.fetch(by_asked, key)?;
+            for (way, file) in local {
+                let answer = self.worker.folder.read_sections(&file.name, key);
+                self.receive(file, way, answer)?;
+            }
         }
         let mut sections = Vec::new();
         for Wanted { file, failures, found, .. } in wanted {
@@ -160,57 +174,69 @@ impl Attempt<'_> {
         Ok(sections)
     }
 
-    fn fetch(&self, mut by_holder: BTreeMap<NodeId, Vec<&mut Wanted>>, key: u32) -> Result<()> {
-        let here = self.assignment.node;
-        let local = by_holder.remove(&here).unwrap_or_default();
+    fn fetch(&self, mut by_asked: BTreeMap<NodeId, Vec<(Way, &mut Wanted)>>, key: u32) -> Result<()> {
+        if by_asked.is_empty() {
+            return Ok(());
+        }
         // Each node starts with the one after itself, or all would ask the same peer first.
-        let remote: Vec<_> = by_holder.split_off(&here).into_iter().chain(by_holder).collect();
-        let mut requests = Vec::with_capacity(remote.len());
-        for (holder, files) in &remote {
-            requests.push((self.peer(*holder)?, files.iter().map(|file| file.name.clone()).collect()));
+        let groups: Vec<_> = by_asked.split_off(&self.assignment.node).into_iter().chain(by_asked).collect();
+        let held = |(way, file): &(Way, &mut Wanted)| {
+            Ok(Held { node: self.peer(way.holder)?.node, name: file.name.clone() })
+        };
+        let mut requests = Vec::with_capacity(groups.len());
+        for (asked, files) in &groups {
+            requests.push((self.peer(*asked)?, files.iter().map(held).collect::<Result<_>>()?));
         }
-        if !requests.is_empty() {
-            self.turn.give();
-            let answers = self
-                .worker
-                .client
-                .get_sections(&requests, key, self.stop)
-                .map_err(|_| TaskError::Cancelled)?;
-            for ((holder, files), answers) in remote.into_iter().zip(answers) {
-                for (file, answer) in files.into_iter().zip(answers) {
-                    self.receive(file, holder, answer)?;
-                }
+        self.turn.give();
+        let answers =
+            self.worker.client.get_sections(&requests, key, self.stop).map_err(|_| TaskError::Cancelled)?;
+        for ((_, files), answers) in groups.into_iter().zip(answers) {
+            for ((way, file), answer) in files.into_iter().zip(answers) {
+                self.receive(file, way, answer)?;
             }
-        }
-        for file in local {
-            let answer = self.worker.folder.read_sections(&file.name, key);
-            self.receive(file, here, answer)?;
         }
         Ok(())
     }
 
-    fn receive(
-        &self,
-        file: &mut Wanted,
-        holder: NodeId,
-        answer: kestrel_store::Result<Sections>,
-    ) -> Result<()> {
+    fn receive(&self, file: &mut Wanted, way: Way, answer: kestrel_store::Result<Sections>) -> Result<()> {
         match answer {
             Ok(sections) => {
-                self.count(file.file.kind, holder, sections.bytes);
+                self.count(file.file.kind, way.holder, sections.bytes);
                 file.found = Some(sections);
             }
-            Err(error) => file.failures.push(self.note_failure(file.file, holder, error)?),
+            Err(error) if way.asked == way.holder => {
+                file.failures.push(self.note_failure(file.file, way.holder, error)?);
+            }
+            // The whole host has been given up on, so asking the holder would be another wait for nothing.
+            Err(error) if error.kind == ErrorKind::Unreachable && self.suspects(way.holder) => {
+                file.ways.pop_front();
+                file.failures.push(self.note_failure(file.file, way.holder, error)?);
+            }
+            // A relay's word proves nothing about the holder, which is asked next.
+            Err(_) => {}
         }
         Ok(())
+    }
+
+    /// The best holder by way of its relay, and then each holder itself.
+    fn ways(&self, holders: &[NodeId]) -> VecDeque<Way> {
+        let holders = self.nearest_first(holders);
+        let relayed = holders
+            .first()
+            .and_then(|&holder| Some(Way { holder, asked: *self.assignment.relays.get(&holder)? }));
+        let direct = holders.into_iter().map(|holder| Way { holder, asked: holder });
+        relayed.filter(|way| !self.suspects(way.asked)).into_iter().chain(direct).collect()
     }
 
     /// This node first, and last those that have just failed to answer.
     fn nearest_first(&self, holders: &[NodeId]) -> Vec<NodeId> {
-        let is_suspect = |node| self.peer(node).is_ok_and(|peer| self.worker.client.suspects(&peer));
         let mut holders = holders.to_vec();
-        holders.sort_by_key(|&node| (node != self.assignment.node, is_suspect(node)));
+        holders.sort_by_key(|&node| (node != self.assignment.node, self.suspects(node)));
         holders
+    }
+
+    fn suspects(&self, node: NodeId) -> bool {
+        self.peer(node).is_ok_and(|peer| self.worker.client.suspects(&peer))
     }
 
     fn count(&self, kind: Kind, holder: NodeId, bytes: u64) {

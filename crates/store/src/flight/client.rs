@@ -34,6 +34,13 @@ const STOP_POLL: Duration = Duration::from_millis(20);
 /// Set by another thread, to end a call with [`ErrorKind::Cancelled`].
 pub type Stop<'a> = &'a AtomicBool;
 
+/// A file, and the node in whose folder it is.
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub node: String,
+    pub name: Name,
+}
+
 /// Cheap to clone. Clones share one connection to each peer, and a thread or two.
 #[derive(Clone)]
 pub struct Client {
@@ -141,18 +148,19 @@ impl Client {
         self.block(stop, self.call_any(holders, |connection| download::blob(connection, name, checksum)))
     }
 
-    /// What each peer's files hold under `key`, in the order asked, with one request to each peer.
+    /// What the files hold under `key`, in the order asked, with one request to each peer. A peer can be
+    /// asked for the files of any node of its host.
     pub fn get_sections(
         &self,
-        requests: &[(Peer, Vec<Name>)],
+        requests: &[(Peer, Vec<Held>)],
         key: u32,
         stop: Stop,
     ) -> Result<Vec<Vec<Result<Sections>>>> {
-        let fetches = requests.iter().enumerate().map(|(position, (peer, names))| async move {
-            let found = self.call(peer, |connection| download::sections(connection, names, key)).await;
+        let fetches = requests.iter().enumerate().map(|(position, (peer, held))| async move {
+            let found = self.call(peer, |connection| download::sections(connection, held, key)).await;
             let found = match found {
                 Ok(files) => files.into_iter().map(|file| file.map_err(|error| blame(peer, error))).collect(),
-                Err(error) => vec![Err(error); names.len()],
+                Err(error) => vec![Err(error); held.len()],
             };
             (position, found)
         });

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use arrow_flight::{FlightData, Ticket};
+use arrow_schema::SchemaRef;
 use bytes::Bytes;
 use tonic::Streaming;
 
+use super::Held;
 use super::connection::Connection;
 use super::wire::{self, Get, Opening};
 use crate::draft::Draft;
@@ -31,7 +33,11 @@ impl Download {
     }
 
     async fn of_file(connection: &Connection, name: &Name, checksum: Option<Checksum>) -> Result<Self> {
-        Self::start(connection, &Get { files: vec![(name.clone(), checksum)], key: None }).await
+        Self::start(
+            connection,
+            &Get { files: vec![(name.clone(), checksum)], key: None, holders: Vec::new() },
+        )
+        .await
     }
 
     async fn opening(&mut self) -> FileResult<(Opening, Bytes)> {
@@ -49,12 +55,16 @@ impl Download {
         note.err().map(Err).ok_or_else(|| wire::invalid("a file ends early"))
     }
 
-    async fn sections(&mut self) -> FileResult<Sections> {
-        let (opening, schema) = match self.opening().await? {
+    /// Files that are asked for together mostly have one schema, which is then decoded once.
+    async fn sections(&mut self, last_schema: &mut Option<(Bytes, SchemaRef)>) -> FileResult<Sections> {
+        let (opening, message) = match self.opening().await? {
             Ok((opening, _)) if opening.frames == 0 => return Ok(Ok(Sections::default())),
-            Ok((opening, schema)) => (opening, decode_schema(&schema)?),
+            Ok(opened) => opened,
             Err(error) => return Ok(Err(error)),
         };
+        let known = last_schema.take().filter(|(last, _)| *last == message).map(|(_, schema)| schema);
+        let schema = known.map_or_else(|| decode_schema(&message), Ok)?;
+        *last_schema = Some((message, schema.clone()));
         let mut sections = Sections::default();
         for _ in 0..opening.frames {
             match self.frame().await? {
@@ -78,12 +88,12 @@ impl Download {
 }
 
 /// What each file holds under `key`.
-pub async fn sections(connection: Connection, names: &[Name], key: u32) -> Result<Vec<Result<Sections>>> {
-    let files = names.iter().map(|name| (name.clone(), None)).collect();
-    let mut download = Download::start(&connection, &Get { files, key: Some(key) }).await?;
-    let mut found = Vec::with_capacity(names.len());
-    for _ in names {
-        found.push(download.sections().await?);
+pub async fn sections(connection: Connection, held: &[Held], key: u32) -> Result<Vec<Result<Sections>>> {
+    let (files, holders) = held.iter().map(|file| ((file.name.clone(), None), file.node.clone())).unzip();
+    let mut download = Download::start(&connection, &Get { files, key: Some(key), holders }).await?;
+    let (mut found, mut last_schema) = (Vec::with_capacity(held.len()), None);
+    for _ in held {
+        found.push(download.sections(&mut last_schema).await?);
     }
     download.finish().await;
     Ok(found)

@@ -8,6 +8,6 @@ mod server;
 mod service;
 mod wire;
 
-pub use client::{Client, Stop};
+pub use client::{Client, Held, Stop};
 pub use connection::{Credentials, Peer};
 pub use server::{Server, ServerConfig};

@@ -1,6 +1,8 @@
 //! Starting and stopping a node's Flight server.
 
+use std::collections::HashMap;
 use std::net::ToSocketAddrs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,6 +31,9 @@ pub struct ServerConfig {
     pub cert_pem: String,
     pub key_pem: String,
     pub threads: usize,
+    /// The folders of the host's other nodes, by name. Serving their sections too lets a reader do with
+    /// one connection to each host.
+    pub neighbours: HashMap<String, PathBuf>,
 }
 
 /// Serves until it is dropped, on threads of its own.

@@ -1,5 +1,6 @@
 //! What a node does for each request, and for whom.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -43,6 +44,7 @@ pub struct Node {
     pub errors: AtomicU64,
     pub denied: AtomicU64,
     config: ServerConfig,
+    neighbours: HashMap<String, Folder>,
     /// Most nodes never copy, and need not keep its threads.
     client: OnceLock<Result<Client>>,
     slow_calls: Arc<Semaphore>,
@@ -56,7 +58,21 @@ impl Node {
         let slow_calls = Arc::new(Semaphore::new(SLOW_CALLS_MAX));
         let (uploads, sending_bytes) =
             (Semaphore::new(UPLOADS_MAX), Arc::new(Semaphore::new(SENDING_BYTES_MAX)));
-        Self { folder, serving, requests, errors, denied, config, client, slow_calls, uploads, sending_bytes }
+        let neighbours =
+            config.neighbours.iter().map(|(node, root)| (node.clone(), folder.beside(root))).collect();
+        Self {
+            folder,
+            serving,
+            requests,
+            errors,
+            denied,
+            config,
+            neighbours,
+            client,
+            slow_calls,
+            uploads,
+            sending_bytes,
+        }
     }
 
     /// Checks a request's headers, and notes in it what its token allows.
@@ -115,10 +131,23 @@ impl Node {
         on_disk_thread(move || (work(), permit).0).await
     }
 
+    fn folder_of(&self, holder: Option<String>) -> Result<&Folder> {
+        let Some(holder) = holder.filter(|holder| *holder != self.config.node) else {
+            return Ok(&self.folder);
+        };
+        let unknown = || ErrorKind::WrongPeer.because(format_args!("node {holder} is not of this host"));
+        self.neighbours.get(&holder).ok_or_else(unknown)
+    }
+
     fn get(self: &Arc<Self>, ticket: &Ticket) -> Result<Answers<FlightData>> {
         self.expect_serving()?;
-        let Get { files, key } = wire::decode_request(&ticket.ticket)?;
-        let sending = Sending { node: Arc::clone(self), files: files.into_iter(), key, open: None };
+        let Get { files, key, holders } = wire::decode_request(&ticket.ticket)?;
+        // Only a job's mail: batches and results come from a node that has reconciled its own disk.
+        if key.is_none() && !holders.is_empty() {
+            return Err(wire::invalid("a neighbour's files are served only by section"));
+        }
+        let (files, holders) = (files.into_iter(), holders.into_iter());
+        let sending = Sending { node: Arc::clone(self), files, holders, key, open: None };
         // A step's permit is held until the next is asked for, which is when its bytes have left.
         let steps = stream::try_unfold((sending, None), |(mut sending, permit)| async move {
             drop(permit);
@@ -219,6 +248,7 @@ async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Se
 struct Sending {
     node: Arc<Node>,
     files: std::vec::IntoIter<(Name, Option<Checksum>)>,
+    holders: std::vec::IntoIter<String>,
     key: Option<u32>,
     /// The current file, and its batches that are still to go: never none.
     open: Option<(StoredFile, Range<usize>)>,
@@ -259,7 +289,8 @@ impl Sending {
             return Some(frame.map(FlightData::from));
         }
         let (name, checksum) = self.files.next()?;
-        Some(self.node.folder.open_file(&name, checksum).map(|stored| {
+        let folder = self.node.folder_of(self.holders.next());
+        Some(folder.and_then(|folder| folder.open_file(&name, checksum)).map(|stored| {
             let left = stored.index.select(self.key);
             let mut opening = wire::note(&Result::Ok(Opening { stat: stored.stat, frames: left.len() }));
             if !left.is_empty() || self.key.is_none() {

@@ -36,6 +36,9 @@ pub struct Get {
     pub files: Vec<(Name, Option<Checksum>)>,
     /// `None` is every batch.
     pub key: Option<u32>,
+    /// For each file, the node of the server's host that holds it. With none, the server holds them all.
+    #[serde(default)]
+    pub holders: Vec<String>,
 }
 
 /// Travels with the schema, which is left out if no batch under a key follows.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kestrel_store::{Durability, ErrorKind, Peer, Sections};
 
-use crate::rig::{Disk, GO, Node, batch, blob, client, failure, name};
+use crate::rig::{Disk, GO, Node, batch, blob, client, failure, name, own};
 
 /// Its kernel accepts connections, and nothing ever answers: a paused node.
 fn silent_peer() -> (Peer, TcpListener) {
@@ -50,7 +50,7 @@ fn one_request_reads_a_key_from_many_files_and_a_bad_file_spoils_no_other() {
 
     let names = ["first", "flipped", "absent", "keyless", "last"].map(name).to_vec();
     let before = node.counter("requests");
-    let requests = [(dead_peer(), vec![name("first")]), (node.peer.clone(), names)];
+    let requests = [own(&dead_peer(), &[name("first")]), own(&node.peer, &names)];
     let found = client.get_sections(&requests, 7, &GO).unwrap();
     assert_eq!(node.counter("requests"), before + 1);
     let found: Vec<_> = found.concat().into_iter().map(|file| file.map_err(|error| error.kind)).collect();
@@ -64,6 +64,26 @@ fn one_request_reads_a_key_from_many_files_and_a_bad_file_spoils_no_other() {
 }
 
 #[test]
+fn a_node_serves_its_neighbours_sections_and_leaves_their_disks_alone() {
+    let neighbour = Disk::new();
+    let node = Node::start_beside("a", "127.0.0.1:0", Disk::new(), &[("b", &neighbour)]).unwrap();
+    node.disk.folder.write_sections(&name("f"), &[(7, batch(0..2))]).unwrap();
+    for file in ["f", "flipped"] {
+        neighbour.folder.write_sections(&name(file), &[(7, batch(2..5000))]).unwrap();
+    }
+    neighbour.flip_middle(&name("flipped"));
+
+    let asked = [("b", "f"), ("a", "f"), ("b", "flipped"), ("c", "f")];
+    let held = asked.map(|(node, file)| kestrel_store::Held { node: node.into(), name: name(file) }).to_vec();
+    let found = client().get_sections(&[(node.peer.clone(), held)], 7, &GO).unwrap().concat();
+    let found: Vec<_> =
+        found.into_iter().map(|file| file.map(|file| file.batches).map_err(|error| error.kind)).collect();
+    let (corrupt, stranger) = (Err(ErrorKind::Corrupt), Err(ErrorKind::WrongPeer));
+    assert!(found == [Ok(vec![batch(2..5000)]), Ok(vec![batch(0..2)]), corrupt, stranger]);
+    assert!(neighbour.path(&name("flipped")).exists());
+}
+
+#[test]
 fn the_sockets_carry_what_is_counted_to_within_15_percent() {
     let (node, client) = (Node::start("a"), client());
     let names: Vec<_> = (0..3).map(|file| name(&format!("points-{file}"))).collect();
@@ -71,7 +91,7 @@ fn the_sockets_carry_what_is_counted_to_within_15_percent() {
     names.iter().for_each(|file| drop(node.disk.folder.write_sections(file, &sections)));
     let mut counted = 0;
     for key in 0..10 {
-        let found = client.get_sections(&[(node.peer.clone(), names.clone())], key, &GO).unwrap();
+        let found = client.get_sections(&[own(&node.peer, &names)], key, &GO).unwrap();
         counted += found.concat().into_iter().map(|file| file.unwrap().bytes).sum::<u64>();
     }
     let carried = node.counter("bytes_sent") + node.counter("bytes_received");

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow_array::{ArrayRef, RecordBatch, UInt64Array};
 use bytes::Bytes;
-use kestrel_store::{Client, Credentials, ErrorKind, Folder, Name, Peer, Result, Server, ServerConfig};
+use kestrel_store::{Client, Credentials, ErrorKind, Folder, Held, Name, Peer, Result, Server, ServerConfig};
 use tempfile::TempDir;
 
 pub const WRITE_TOKEN: &str = "may-write";
@@ -77,10 +77,17 @@ impl Node {
     }
 
     pub fn start_at(name: &str, listen: &str, disk: Disk) -> Result<Self> {
+        Self::start_beside(name, listen, disk, &[])
+    }
+
+    pub fn start_beside(name: &str, listen: &str, disk: Disk, neighbours: &[(&str, &Disk)]) -> Result<Self> {
+        let neighbours =
+            neighbours.iter().map(|(name, disk)| (name.to_string(), disk.root.path().to_owned())).collect();
         let (cert_pem, key_pem) = IDENTITY.clone();
         let (listen, node, read_token) = (listen.into(), name.into(), READ_TOKEN.into());
         let credentials = credentials(WRITE_TOKEN);
-        let config = ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads: 1 };
+        let config =
+            ServerConfig { listen, node, credentials, read_token, cert_pem, key_pem, threads: 1, neighbours };
         let server = Server::start(disk.folder.clone(), config)?;
         server.set_serving(true);
         let peer = Peer { node: name.into(), address: format!("127.0.0.1:{}", server.port()) };
@@ -94,6 +101,11 @@ impl Node {
 
 pub fn name(name: &str) -> Name {
     Name::new(name).unwrap()
+}
+
+/// A request to `peer` for sections of its own files.
+pub fn own(peer: &Peer, names: &[Name]) -> (Peer, Vec<Held>) {
+    (peer.clone(), names.iter().map(|name| Held { node: peer.node.clone(), name: name.clone() }).collect())
 }
 
 pub fn blob(length: usize) -> Bytes {
