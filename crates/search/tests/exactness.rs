@@ -142,9 +142,9 @@ fn the_largest_dimension_and_k_are_exact() {
 fn a_neighbour_exactly_on_the_limit_is_found() {
     let mut random = Random(4);
     for (dim, rows) in [(1, 1), (1, 40), (2, 300), (6, 70), (8, 3000), (24, 3000)] {
-        for _ in 0..10 {
+        for _ in 0..15 {
             let indexes = indexes(&Shape::Noise.points(&mut random, rows, dim));
-            let spread = [1.0, 1.5, 5.0][random.below(3)];
+            let spread = [1.0, 1.5, 5.0, 40.0, 1e4][random.below(5)];
             let queries: Vec<f32> =
                 Shape::Noise.points(&mut random, 2000, dim).coords.iter().map(|x| x * spread).collect();
             let nearest = |query| brute_force(indexes[0].1.points(), query, None, f64::INFINITY, 1);

@@ -8,12 +8,13 @@
 //! 2. [`scan`] narrows them down by the boxes of the cell's groups and leaves, and runs each leaf
 //!    through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
 //! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
-//!    index's own points starts from a [`seed`].
+//!    index's own points starts from a [`seed`]. Queries too [`far`] for the frame take another way here.
 //! 4. [`settle`] ranks the few that are still within it at the end, by the contract's arithmetic.
 //!
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
 //! limit, so neither the kernel nor the order of the work can change a result.
 
+mod far;
 mod probes;
 mod queries;
 mod scan;
@@ -170,7 +171,7 @@ impl<'a> Worker<'a> {
         let Self { search, queries, probes, scanner, shortlists } = self;
         probes.aim(simd, &cell.frame, queries, shortlists.reaches());
         for &query in &probes.far {
-            vectorised!(simd, shortlists.offer_exactly(simd, query as usize, cell));
+            vectorised!(simd, far::offer(simd, search.points, cell, query as usize, shortlists));
         }
         if !probes.near.is_empty() {
             scanner.scan(simd, &cell.frame, cell.tiles(simd, search.points), probes, shortlists);

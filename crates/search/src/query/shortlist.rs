@@ -12,12 +12,11 @@
 use super::SLACK;
 use super::probes::Ruler;
 use super::settle::Ranking;
-use crate::cell::{Cell, REPEATED};
+use crate::cell::REPEATED;
 use crate::layout::Matrix;
 use crate::simd::{
     Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, specialised, vectorised,
 };
-use crate::squared_distance;
 
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
@@ -101,6 +100,16 @@ impl<'a> Shortlists<'a> {
     #[inline(always)]
     pub fn keep(&self) -> usize {
         self.keep
+    }
+
+    #[inline(always)]
+    pub fn vector(&self, query: usize) -> &'a [f32] {
+        self.queries[query].0
+    }
+
+    #[inline(always)]
+    pub fn reach(&self, query: usize) -> f32 {
+        lane(&self.reaches, query)
     }
 
     /// For each tile of queries, their reaches.
@@ -213,17 +222,11 @@ impl<'a> Shortlists<'a> {
         count
     }
 
-    /// Offers a cell's vectors by their exact distances: the slow way, for a query that is too far
-    /// from the cell for its frame. That is rare, since its reach must be wider than the whole cell.
+    /// Offers vectors by their exact distances, for a query that is too far from their cell for its frame.
     #[inline(always)]
-    pub fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, cell: &Cell) {
-        let vector = self.queries[query].0;
-        let gap = squared_distance(vector, &cell.frame.centre).sqrt() / SLACK - cell.frame.radius * SLACK;
-        if gap > f64::from(lane(&self.reaches, query)) {
-            return;
-        }
-
-        for entries in cell.tiles(simd, self.points).entries().chunks(8) {
+    pub fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, entries: &[u32]) {
+        let vector = self.vector(query);
+        for entries in entries.chunks(8) {
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
             let (reach, squared) =

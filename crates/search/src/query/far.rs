@@ -1,0 +1,138 @@
+//! Queries that reach a cell from too far away for its frame: outliers, mostly.
+//!
+//! Such a query has no image, but its direction has. In steps from the cell's centre, let the query lie at
+//! distance `D` in direction `u`. A point `p` is within a reach `r` of it only if its *lead*,
+//!
+//! ```text
+//!     u · p − |p|² / 2D,    is at least    (D² − r²) / 2D.
+//! ```
+//!
+//! Leads are computed from the images of `p` and of `u × RADIUS_STEPS`. Each is off by at most the frame's
+//! margin, so the first term is off by under 2.1 margins, and the second, with `D` at least two radii, by
+//! under 0.6. Three margins leave over 0.4 steps for rounding in f32 numbers that matter only below 2¹⁴.
+
+use super::SLACK;
+use super::shortlist::Shortlists;
+use crate::cell::{BoxRow, Cell, Level, Tiles};
+use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, Matrix, RADIUS_STEPS};
+use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
+use crate::squared_distance;
+
+/// A query as a distant cell sees it.
+struct Bearing {
+    /// The image of its direction, each word in every lane.
+    words: Vec<Ints>,
+    /// In units of length.
+    distance: f64,
+    /// Steps in a unit of length.
+    scale: f64,
+    margin: f64,
+}
+
+/// Offers a query's shortlist every vector of the cell that may be within its reach, likeliest groups first.
+#[inline(always)]
+pub(super) fn offer<S: Simd>(
+    simd: S,
+    points: Matrix,
+    cell: &Cell,
+    query: usize,
+    shortlists: &mut Shortlists,
+) {
+    let (vector, frame) = (shortlists.vector(query), &cell.frame);
+    let distance = squared_distance(vector, &frame.centre).sqrt();
+    if distance / SLACK - frame.radius * SLACK > f64::from(shortlists.reach(query)) {
+        return;
+    }
+    let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), cell.tiles(simd, points));
+    let mut groups = Vec::new();
+    for set in 0..tiles.count.div_ceil(GROUP * LANES) {
+        let (boxes, present) = tiles.boxes(Level::Group, set);
+        let leads = bearing.box_leads(simd, boxes).0;
+        groups.extend(set_bits(present).map(|lane| (leads[lane], set * LANES + lane)));
+    }
+    groups.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+    for (lead, group) in groups {
+        let needed = bearing.lead_needed(shortlists.reach(query));
+        if needed > lead {
+            break;
+        }
+        let (boxes, present) = tiles.boxes(Level::Leaf, group);
+        for lane in set_bits(present & !simd.above(simd.splat(needed), bearing.box_leads(simd, boxes))) {
+            bearing.offer_leaf(simd, tiles, group * LANES + lane, query, shortlists);
+        }
+    }
+}
+
+impl Bearing {
+    #[inline(always)]
+    fn new<S: Simd>(simd: S, frame: &Frame, vector: &[f32], distance: f64) -> Self {
+        let (dim, shrink) = (vector.len(), f64::from(RADIUS_STEPS) / distance);
+        let mut centred = Vec::with_capacity(dim);
+        for (&value, &centre) in vector.iter().zip(&frame.centre) {
+            centred.push(simd.splat(((f64::from(value) - f64::from(centre)) * shrink) as f32));
+        }
+        let mut image = vec![Floats::default(); dim.next_multiple_of(AXES_BLOCK)];
+        for block in 0..frame.extents.len().div_ceil(AXES_BLOCK) {
+            frame.turn::<S, true>(simd, &centred, block, &mut image);
+        }
+        let mut words = vec![Ints::default(); dim.div_ceil(2)];
+        frame.round(simd, &centred, &mut image, &mut words);
+        let root_scale = f64::from(frame.root_scale());
+        Self { words, distance, scale: root_scale * root_scale, margin: frame.margin().into() }
+    }
+
+    /// A computed lead under this is out of reach. Minus infinity if the reach is infinite.
+    #[inline(always)]
+    fn lead_needed(&self, reach: f32) -> f32 {
+        let (distance, reach) = (self.distance / SLACK, f64::from(reach) * SLACK);
+        let lead = (distance - reach) * (distance + reach) / (2.0 * distance);
+        (lead * self.scale - 3.0 * self.margin) as f32
+    }
+
+    /// From the images' dot products with the direction's, times `factor`, and their squared norms.
+    #[inline(always)]
+    fn leads<S: Simd>(&self, simd: S, dots: Ints, factor: f32, norms: Ints) -> Floats {
+        let along = simd.mul(simd.to_floats(dots), simd.splat(1.0 / (factor * RADIUS_STEPS)));
+        simd.mul_add(simd.to_floats(norms), simd.splat((-0.5 / (self.distance * self.scale)) as f32), along)
+    }
+
+    /// At least the lead of every image in each box. The dot product with a corner fits an `i32`:
+    /// it is at most about `√1024 × RADIUS_STEPS²`.
+    #[inline(always)]
+    fn box_leads<S: Simd>(&self, simd: S, boxes: &[BoxRow]) -> Floats {
+        let zero = simd.splat_int(0);
+        let (mut dots, mut norms) = (zero, zero);
+        for (&word, &[low, high]) in self.words.iter().zip(boxes) {
+            dots = simd.dot_pairs(dots, each_half(word, zero, i16::max), high);
+            dots = simd.dot_pairs(dots, each_half(word, zero, i16::min), low);
+            let gaps = simd.gap_pairs(zero, low, high);
+            norms = simd.dot_pairs(norms, gaps, gaps);
+        }
+        self.leads(simd, dots, 1.0, norms)
+    }
+
+    #[inline(always)]
+    fn offer_leaf<S: Simd>(
+        &self,
+        simd: S,
+        tiles: &Tiles,
+        leaf: usize,
+        query: usize,
+        shortlists: &mut Shortlists,
+    ) {
+        let ((norms, rows), needed) =
+            (tiles.leaf(leaf), simd.splat(self.lead_needed(shortlists.reach(query))));
+        for (part, entries) in tiles.entries()[leaf * LEAF..].chunks(LANES).take(norms.len()).enumerate() {
+            let mut dots = simd.splat_int(0);
+            for (row, &word) in rows.iter().zip(&self.words) {
+                dots = simd.dot_pairs(dots, row[part], word);
+            }
+            // A leaf holds −2 times its images.
+            let passed =
+                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, norms[part]));
+            let mut chosen = [0; LANES];
+            chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
+            shortlists.offer_exactly(simd, query, &chosen[..passed.count_ones() as usize]);
+        }
+    }
+}
