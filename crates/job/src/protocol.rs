@@ -87,6 +87,18 @@ pub struct Receipt {
     pub seconds: f64,
     /// This task's alone, though others shared the process.
     pub cpu_seconds: f64,
+    pub waits: Waits,
+}
+
+/// The seconds of an attempt in which it did not compute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Waits {
+    /// For other nodes to send its inputs.
+    pub inputs: f32,
+    /// For another task to give up the core.
+    pub core: f32,
+    /// For its outputs to be named here and taken by a mirror.
+    pub outputs: f32,
 }
 
 /// A file that an attempt stored.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashSet};
 use kestrel_task::{Class, Facts, JobSpec, Kind, PileFinding, PlanSummary, Scoring, Stage, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Read, Receipt};
+use crate::protocol::{Read, Receipt, Waits};
 
 /// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct Span {
     pub start: f64,
     pub end: f64,
     pub cpu_seconds: f64,
+    pub waits: Waits,
     pub ending: Ending,
 }
 
@@ -154,9 +155,17 @@ impl Tally {
         for file in receipt.written.iter().filter(|file| file.mirror.is_some()) {
             self.add_copy(file.kind, file.bytes);
         }
-        let cpu_seconds = receipt.cpu_seconds;
+        let (cpu_seconds, waits) = (receipt.cpu_seconds, receipt.waits);
         let ending = if receipt.outcome.is_ok() { Ending::Done } else { Ending::Failed };
-        self.timeline.push(Span { task, node, start, end: start + receipt.seconds, cpu_seconds, ending });
+        self.timeline.push(Span {
+            task,
+            node,
+            start,
+            end: start + receipt.seconds,
+            cpu_seconds,
+            waits,
+            ending,
+        });
         if let Ok(facts) = &receipt.outcome {
             self.add_facts(task, facts, &written);
             let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
@@ -186,7 +195,15 @@ impl Tally {
 
     /// Counts an attempt that will never report. It is charged as if it had run to its end.
     pub fn add_lost(&mut self, task: TaskId, node: String, start: f64, end: f64) {
-        self.timeline.push(Span { task, node, start, end, cpu_seconds: 0.0, ending: Ending::Lost });
+        self.timeline.push(Span {
+            task,
+            node,
+            start,
+            end,
+            cpu_seconds: 0.0,
+            waits: Waits::default(),
+            ending: Ending::Lost,
+        });
     }
 
     /// Counts a second copy.

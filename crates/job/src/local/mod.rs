@@ -197,6 +197,7 @@ impl Job<'_> {
         }
         let (written, read) = files.into_traffic();
         Receipt {
+            waits: Default::default(),
             task,
             attempt: 0,
             wanted: task.stage.spec().outputs.to_vec(),

@@ -111,21 +111,23 @@ impl Schedule {
         for name in &receipt.unreachable {
             let holder = self.nodes.id(name);
             if self.nodes.grumble(attempt.node, holder) {
-                self.mark_slow(holder);
+                self.mark_slow(holder, "others had to do without it");
             }
         }
         if receipt.unreachable.is_empty() {
-            self.judge_speed(attempt, receipt.cpu_seconds);
+            self.judge_speed(attempt, receipt);
         }
         self.nodes[attempt.node].delivered_at = self.now;
     }
 
-    fn judge_speed(&mut self, winner: &Attempt, cpu_seconds: f64) {
-        let service = self.service(winner);
+    fn judge_speed(&mut self, winner: &Attempt, receipt: &Receipt) {
+        // A short task behind a long one has waited since before the node's last success, through no fault.
+        let own_seconds = self.now - winner.start - f64::from(receipt.waits.core);
+        let (service, cpu_seconds) = (self.service(winner).min(own_seconds.max(0.0)), receipt.cpu_seconds);
         if let Some(due) = self.pace.due(winner.task, cpu_seconds)
             && self.nodes[winner.node].speed.add(service, due)
         {
-            self.mark_slow(winner.node);
+            self.mark_slow(winner.node, "its tasks take long");
         } else if !winner.is_redo {
             self.pace.learn(winner.task, service, cpu_seconds);
         }
@@ -135,7 +137,7 @@ impl Schedule {
             if start > winner.start {
                 self.pace.note_false_alarm(winner.task.stage);
             } else if rival_service > 2.0 * service + 1.0 {
-                self.mark_slow(node);
+                self.mark_slow(node, "it lost a race");
             }
         }
     }
@@ -151,7 +153,7 @@ impl Schedule {
         let share = (cpu_seconds - before) / (self.now - then).max(1e-3);
         let is_starved = was_busy && self.pace.is_starved(share);
         if self.nodes[node].speed.add_reading(is_starved) {
-            self.mark_slow(node);
+            self.mark_slow(node, "it gets little CPU");
         }
     }
 
@@ -160,11 +162,11 @@ impl Schedule {
         1 + self.nodes.ids().len() / 5
     }
 
-    fn mark_slow(&mut self, node: NodeId) {
+    fn mark_slow(&mut self, node: NodeId, evidence: &str) {
         let slow_count = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).count();
         if !self.nodes.is_slow(node) && slow_count < self.slow_nodes_max() {
             self.nodes[node].slow.strike(self.now, 15.0);
-            self.note_fault(node, "is slow".to_owned());
+            self.note_fault(node, format!("is slow: {evidence}"));
             self.give_up_on(node, false);
         }
     }

@@ -108,13 +108,14 @@ impl Attempt<'_> {
                 }
             } else {
                 let peer = self.peer(holder)?;
-                self.turn.give();
-                self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop)
+                self.fetching(|| {
+                    self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop)
+                })
             };
             match blob {
                 Ok(blob) => {
                     self.count(file.kind, holder, blob.len() as u64);
-                    return self.turn.take(self.stop).map(|()| blob.into());
+                    return self.take_turn().map(|()| blob.into());
                 }
                 Err(error) => failures.push(self.note_failure(file, holder, error)?),
             }
@@ -169,7 +170,7 @@ impl Attempt<'_> {
             sections.extend(batches.into_iter().map(|batch| Section { from: file.index, batch }));
         }
         if is_at_work {
-            self.turn.take(self.stop)?;
+            self.take_turn()?;
         }
         Ok(sections)
     }
@@ -187,9 +188,8 @@ impl Attempt<'_> {
         for (asked, files) in &groups {
             requests.push((self.peer(*asked)?, files.iter().map(held).collect::<Result<_>>()?));
         }
-        self.turn.give();
-        let answers =
-            self.worker.client.get_sections(&requests, key, self.stop).map_err(|_| TaskError::Cancelled)?;
+        let answers = self.fetching(|| self.worker.client.get_sections(&requests, key, self.stop));
+        let answers = answers.map_err(|_| TaskError::Cancelled)?;
         for ((_, files), answers) in groups.into_iter().zip(answers) {
             for ((way, file), answer) in files.into_iter().zip(answers) {
                 self.receive(file, way, answer)?;

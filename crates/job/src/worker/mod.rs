@@ -26,7 +26,7 @@ use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
 use self::turn::{Core, Turn};
-use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Written};
+use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Waits, Written};
 
 /// Short, because another mirror will do as well.
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);
@@ -57,9 +57,9 @@ impl Worker {
     pub fn run(&self, assignment: &Assignment) -> Receipt {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt);
-        let (reads, outputs) = Default::default();
+        let (reads, outputs, waits) = Default::default();
         let turn = Turn::new(&self.core, self.threads);
-        let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs };
+        let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs, waits };
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
         let outcome = attempt.perform(&mut cpu_seconds, &mut written);
@@ -77,6 +77,7 @@ impl Worker {
             missing: missing.into_iter().collect(),
             seconds: started.elapsed().as_secs_f64(),
             cpu_seconds: cpu_seconds + own_cpu.elapsed().as_secs_f64(),
+            waits: *attempt.waits.lock().unwrap(),
         };
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let _ = attempt.keep(&receipt);
@@ -102,6 +103,7 @@ struct Attempt<'a> {
     turn: Turn<'a>,
     reads: Mutex<Reads>,
     outputs: Mutex<Outputs>,
+    waits: Mutex<Waits>,
 }
 
 impl Attempt<'_> {
@@ -119,7 +121,9 @@ impl Attempt<'_> {
         self.turn.give();
         *cpu_seconds = pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
         // If an output failed, that is the cause of whatever the task made of it.
-        let facts = self.finish_outputs(facts.is_ok(), written).and(facts)?;
+        let facts = self
+            .waiting(|waits| &mut waits.outputs, || self.finish_outputs(facts.is_ok(), written))
+            .and(facts)?;
         self.failpoint("end").map(|()| facts)
     }
 
@@ -135,6 +139,23 @@ impl Attempt<'_> {
                 text.unwrap_or("no message")
             )))
         })
+    }
+
+    /// Adds the time that `wait` takes to one of the receipt's accounts.
+    fn waiting<T>(&self, account: fn(&mut Waits) -> &mut f32, wait: impl FnOnce() -> T) -> T {
+        let (started, outcome) = (Instant::now(), wait());
+        *account(&mut self.waits.lock().unwrap()) += started.elapsed().as_secs_f32();
+        outcome
+    }
+
+    fn take_turn(&self) -> Result<()> {
+        self.waiting(|waits| &mut waits.core, || self.turn.take(self.stop))
+    }
+
+    /// Lets another task have the core while `fetch` waits for peers.
+    fn fetching<T>(&self, fetch: impl FnOnce() -> T) -> T {
+        self.turn.give();
+        self.waiting(|waits| &mut waits.inputs, fetch)
     }
 
     fn failpoint(&self, moment: &str) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_job::protocol::{Assignment, NodeId, Read, Receipt, Written};
+use kestrel_job::protocol::{Assignment, NodeId, Read, Receipt, Waits, Written};
 use kestrel_task::{FileId, Input, Kind, TaskError};
 
 use crate::model::Model;
@@ -89,6 +89,7 @@ impl Machines {
             missing: Vec::new(),
             seconds: 0.0,
             cpu_seconds: 0.0,
+            waits: Waits::default(),
         };
         let seconds_left = model.seconds(assignment.task, &assignment.wanted);
         let mut task =
