@@ -76,15 +76,11 @@ fn pairs_per_nanosecond<S: Simd>(simd: S, dim: usize) -> f64 {
         let (mut sums, factor) = (black_box([simd.splat_int(1); 16]), black_box(simd.splat_int(1)));
         for _ in 0..STEPS {
             for sum in &mut sums[..4 * S::QUERIES] {
-                *sum = if S::MULTIPLIES_BYTES {
-                    simd.dot_bytes(*sum, *sum, factor)
-                } else {
-                    simd.dot_pairs(*sum, *sum, factor)
-                };
+                *sum = simd.dot_bytes(*sum, *sum, factor);
             }
         }
         black_box(sums);
     });
-    let products = STEPS * chains * LANES * if S::MULTIPLIES_BYTES { 4 } else { 2 };
+    let products = STEPS * chains * LANES * 4;
     products as f64 / dim as f64 / start.elapsed().as_nanos() as f64
 }

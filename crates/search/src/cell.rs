@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::bytes::{ByteFrame, four_bytes, two_bytes, words_in_row};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, gather_tile, halves, pair, vectorised};
 
@@ -15,8 +16,6 @@ pub(crate) const REPEATED: u32 = 1 << 31;
 /// −8,050² and 32,100² − 8,000², so the sum is above every limit (32,100²) and below 2³¹.
 const SPARE_NORM: i32 = 1_100_000_000;
 
-/// One word, or the norms, of a leaf's 64 vectors.
-pub(crate) type LeafRow = [Ints; LEAF_TILES];
 /// One word of the lower and the upper corners of 16 boxes.
 pub(crate) type BoxRow = [Ints; 2];
 
@@ -29,20 +28,65 @@ pub(crate) struct Cell {
     tiles: OnceLock<Tiles>,
 }
 
-/// A cell's distinct vectors in its frame: `2 * dim + 8` bytes each, and a few percent for boxes.
+/// A cell's distinct vectors in its frame: `3 * dim + 12` bytes each, and a few percent for boxes.
 pub(crate) struct Tiles {
     /// Words in a vector.
     pub width: usize,
     /// How many vectors there are.
     pub count: usize,
-    /// Padded to whole leaves.
-    entries: Vec<i32>,
-    /// For each leaf its squared norms, then the words of −2 times its vectors.
-    leaves: Vec<LeafRow>,
+    entries: Vec<u32>,
+    /// Each [`Tile`] in turn, padded to whole leaves.
+    lines: Vec<Ints>,
+    /// For each leaf, its vectors in its group's frame, as the kernel's sieve reads them.
+    bytes: Vec<Ints>,
+    byte_frames: Vec<ByteFrame>,
     /// The boxes of the leaves and those of the groups, 16 at a time.
     boxes: [Vec<BoxRow>; 2],
-    /// For each number of leading words, the mean squared norm of the rest.
-    tails: Vec<f32>,
+    /// For each number of leading words, the mean squared norm of the rest: of the vectors, and of the
+    /// middles of the leaves' boxes.
+    tails: [Vec<f32>; 2],
+}
+
+/// 16 vectors, side by side in memory.
+#[derive(Clone, Copy)]
+pub(crate) struct Tile<'a>(&'a [Ints]);
+
+impl<'a> Tile<'a> {
+    /// The lines before the words.
+    const HEADER: usize = 2;
+
+    #[inline(always)]
+    pub fn lines(self) -> &'a [Ints] {
+        self.0
+    }
+
+    #[inline(always)]
+    pub fn entries(self) -> Ints {
+        self.0[0]
+    }
+
+    /// Spare lanes copy the last vector, but their norm keeps them beyond every limit.
+    #[inline(always)]
+    pub fn norms(self) -> Ints {
+        self.0[1]
+    }
+
+    /// Of −2 times the vectors.
+    #[inline(always)]
+    pub fn words(self) -> &'a [Ints] {
+        &self.0[Self::HEADER..]
+    }
+}
+
+/// The tiles from the start of a group on.
+#[derive(Clone, Copy)]
+pub(crate) struct Group<'a>(&'a [Ints]);
+
+impl<'a> Group<'a> {
+    #[inline(always)]
+    pub fn tile(self, tile: usize, width: usize) -> Tile<'a> {
+        Tile(&self.0[tile * (Tile::HEADER + width)..][..Tile::HEADER + width])
+    }
 }
 
 /// What a box is around.
@@ -90,50 +134,128 @@ impl Tiles {
     #[inline(always)]
     fn new<S: Simd>(simd: S, points: Matrix, frame: &Frame, entries: Vec<u32>) -> Self {
         let (dim, width, count) = (points.dim, points.dim.div_ceil(2), entries.len());
-        let empty =
-            [simd.splat_int(pair(i16::MAX.into(), i16::MAX.into())), simd.splat_int(pair(-32768, -32768))];
-        let mut boxes = [LEAF, GROUP].map(|size| vec![empty; count.div_ceil(size * LANES) * width]);
-        let mut leaves = vec![LeafRow::default(); count.div_ceil(LEAF) * (width + 1)];
+        let leaves = count.div_ceil(LEAF);
+        let mut tiles = Self {
+            width,
+            count,
+            entries: Vec::new(),
+            lines: Vec::with_capacity(leaves * LEAF_TILES * (Tile::HEADER + width)),
+            bytes: Vec::with_capacity(leaves * Self::byte_lines::<S>(width)),
+            byte_frames: Vec::new(),
+            boxes: [LEAF, GROUP].map(|size| vec![empty_box(simd); count.div_ceil(size * LANES) * width]),
+            tails: Default::default(),
+        };
         let (mut tile, mut centred) = (vec![Floats::default(); dim], vec![Floats::default(); dim]);
         let mut image = vec![Floats::default(); dim.next_multiple_of(AXES_BLOCK)];
-        let (mut words, mut energies) = (vec![Ints::default(); width], vec![Floats::default(); width]);
-        let mut corners = vec![empty; width];
-        let rows: Vec<u32> = entries.iter().map(|entry| entry & !REPEATED).collect();
-        for (index, (rows, leaf)) in rows.chunks(LEAF).zip(leaves.chunks_exact_mut(width + 1)).enumerate() {
-            leaf[0] = [simd.splat_int(SPARE_NORM); LEAF_TILES];
-            corners.fill(empty);
-            for (part, rows) in rows.chunks(LANES).enumerate() {
-                gather_tile(simd, points.coords, rows, &mut tile);
+        let mut energies = vec![Floats::default(); width];
+        let mut images = vec![Ints::default(); count.min(GROUP).div_ceil(LEAF) * LEAF_TILES * width];
+        for (group, entries) in entries.chunks(GROUP).enumerate() {
+            let images = &mut images[..entries.len().div_ceil(LEAF) * LEAF_TILES * width];
+            for (number, words) in images.chunks_exact_mut(width).enumerate() {
+                let (mut lanes, real) = ([0; LANES], entries.len().saturating_sub(number * LANES).min(LANES));
+                for (lane, entry) in lanes.iter_mut().enumerate() {
+                    *entry = entries[(number * LANES + lane).min(entries.len() - 1)];
+                }
+                gather_tile(simd, points.coords, &lanes.map(|entry| entry & !REPEATED), &mut tile);
                 frame.project::<S, true>(simd, &tile, &mut centred, &mut image);
-                frame.round(simd, &centred, &mut image, &mut words);
-                let mut norms = simd.splat_int(0);
-                for (at, &word) in words.iter().enumerate() {
-                    let squares = simd.dot_pairs(simd.splat_int(0), word, word);
-                    norms = simd.add_ints(norms, squares);
-                    energies[at] = simd.add(energies[at], simd.to_floats(squares));
-                    corners[at] = [
-                        each_half(corners[at][0], word, i16::min),
-                        each_half(corners[at][1], word, i16::max),
-                    ];
-                    leaf[1 + at][part] = each_half(word, word, |a, _| a.wrapping_mul(-2));
-                }
-                // Spare lanes copy the last vector, but their norm keeps them beyond every limit.
-                leaf[0][part] = norms;
-                leaf[0][part].0[rows.len()..].fill(SPARE_NORM);
+                frame.round(simd, &centred, &mut image, words);
+                tiles.push_tile(simd, bytemuck::cast(lanes), words, real, &mut energies);
             }
-            for (at, &corners) in corners.iter().enumerate() {
-                for (boxes, index) in boxes.iter_mut().zip([index, index / LANES]) {
-                    widen(&mut boxes[index / LANES * width + at], index % LANES, corners);
+            tiles.push_boxes(simd, group, images);
+            tiles.push_bytes(simd, group, images);
+        }
+        let energies = energies.iter().map(|lanes| lanes.0.iter().sum::<f32>() / count as f32).collect();
+        tiles.tails = [energies, tiles.box_energies()].map(tails);
+        Self { entries, ..tiles }
+    }
+
+    #[inline(always)]
+    fn push_tile<S: Simd>(
+        &mut self,
+        simd: S,
+        entries: Ints,
+        words: &[Ints],
+        real: usize,
+        energies: &mut [Floats],
+    ) {
+        let (mut norms, real) = (simd.splat_int(0), first_lanes(real));
+        for (&word, energy) in words.iter().zip(energies) {
+            let squares = simd.dot_pairs(simd.splat_int(0), word, word);
+            norms = simd.add_ints(norms, squares);
+            *energy = simd.select(real, simd.add(*energy, simd.to_floats(squares)), *energy);
+        }
+        let norms = simd.select(real, norms.as_floats(), simd.splat_int(SPARE_NORM).as_floats());
+        self.lines.extend([entries, norms.as_ints()]);
+        for &word in words {
+            self.lines.push(each_half(word, word, |half, _| half.wrapping_mul(-2)));
+        }
+    }
+
+    /// `images` has the words of each tile of the group.
+    #[inline(always)]
+    fn push_boxes<S: Simd>(&mut self, simd: S, group: usize, images: &[Ints]) {
+        let width = self.width;
+        for at in 0..width {
+            // A leaf to each vector, and once transposed a leaf to each lane.
+            let mut corners = empty_box(simd).map(|corner| [corner.as_floats(); LANES]);
+            for (leaf, words) in images.chunks_exact(LEAF_TILES * width).enumerate() {
+                let mut corner = empty_box(simd);
+                for part in 0..LEAF_TILES {
+                    corner = widened(corner, [words[part * width + at]; 2]);
+                }
+                (corners[0][leaf], corners[1][leaf]) = (corner[0].as_floats(), corner[1].as_floats());
+            }
+            let mut leaves = empty_box(simd);
+            for (low, high) in simd.transpose(&corners[0]).iter().zip(&simd.transpose(&corners[1])) {
+                leaves = widened(leaves, [low.as_ints(), high.as_ints()]);
+            }
+            self.boxes[Level::Leaf as usize][group * width + at] = leaves;
+            let [low, high] = &mut self.boxes[Level::Group as usize][group / LANES * width + at];
+            [low.0[group % LANES], high.0[group % LANES]] = box_around(leaves);
+        }
+    }
+
+    #[inline(always)]
+    fn push_bytes<S: Simd>(&mut self, simd: S, group: usize, images: &mut [Ints]) {
+        let (width, boxes) = (self.width, self.boxes(Level::Group, group / LANES).0);
+        let corners = boxes.iter().map(|corners| corners.map(|corner| corner.0[group % LANES]));
+        let frame = ByteFrame::around(simd, corners, images.chunks_exact(width));
+        for words in images.chunks_exact_mut(width) {
+            for (at, word) in words.iter_mut().enumerate() {
+                *word = frame.coarsen(simd, at, *word);
+            }
+        }
+        for leaf in images.chunks_exact(LEAF_TILES * width) {
+            for at in (0..width).step_by(words_in_row::<S>()) {
+                if S::NARROW_SUMS {
+                    for part in [0, 2] {
+                        self.bytes.push(two_bytes([leaf[part * width + at], leaf[(part + 1) * width + at]]));
+                    }
+                } else {
+                    for words in leaf.chunks_exact(width) {
+                        self.bytes
+                            .push(four_bytes(words[at], words.get(at + 1).copied().unwrap_or_default()));
+                    }
                 }
             }
         }
-        let mut tails = vec![0.0; width + 1];
-        for at in (0..width).rev() {
-            tails[at] = tails[at + 1] + energies[at].0.iter().sum::<f32>() / count as f32;
+        self.byte_frames.push(frame);
+    }
+
+    /// For each word, the mean squared norm of the middles of the leaves' boxes.
+    #[inline(always)]
+    fn box_energies(&self) -> Vec<f32> {
+        let mut energies = vec![0.0; self.width];
+        for set in 0..self.count.div_ceil(GROUP) {
+            let (boxes, present) = self.boxes(Level::Leaf, set);
+            for (energy, [low, high]) in energies.iter_mut().zip(boxes) {
+                for (&low, &high) in low.0.iter().zip(&high.0).take(present.count_ones() as usize) {
+                    let middle = [0, 1].map(|half| (halves(low)[half] + halves(high)[half]) / 2);
+                    *energy += (middle[0].pow(2) + middle[1].pow(2)) as f32;
+                }
+            }
         }
-        let mut entries: Vec<i32> = bytemuck::cast_vec(entries);
-        entries.resize(count.next_multiple_of(LEAF), 0);
-        Self { width, count, entries, leaves, boxes, tails }
+        energies.into_iter().map(|energy| energy / self.leaf_count() as f32).collect()
     }
 
     #[inline(always)]
@@ -143,24 +265,43 @@ impl Tiles {
 
     #[inline(always)]
     pub fn entries(&self) -> &[u32] {
-        bytemuck::cast_slice(&self.entries[..self.count])
-    }
-
-    #[inline(always)]
-    pub fn leaf_entries(&self, leaf: usize) -> &[[i32; LANES]] {
-        &self.entries.as_chunks().0[leaf * LEAF_TILES..][..LEAF_TILES]
+        &self.entries
     }
 
     /// The fewest leading words that leave a mean squared norm of at most `energy` to the rest.
     pub fn width_leaving(&self, energy: f32) -> usize {
-        (1..self.width).find(|&width| self.tails[width] <= energy).unwrap_or(self.width)
+        (1..self.width).find(|&width| self.tails[0][width] <= energy).unwrap_or(self.width)
     }
 
-    /// A leaf's squared norms, and the words of −2 times its vectors.
+    /// The same for the middles of the leaves' boxes, so that noise within every leaf does not count.
+    pub fn box_width_leaving(&self, energy: f32) -> usize {
+        (1..self.width).find(|&width| self.tails[1][width] <= energy).unwrap_or(self.width)
+    }
+
     #[inline(always)]
-    pub fn leaf(&self, leaf: usize) -> (&LeafRow, &[LeafRow]) {
-        let rows = &self.leaves[leaf * (self.width + 1)..][..self.width + 1];
-        (&rows[0], &rows[1..])
+    pub fn group(&self, group: usize) -> Group<'_> {
+        Group(&self.lines[group * (GROUP / LANES) * (Tile::HEADER + self.width)..])
+    }
+
+    #[inline(always)]
+    pub fn tile(&self, tile: usize) -> Tile<'_> {
+        self.group(0).tile(tile, self.width)
+    }
+
+    #[inline(always)]
+    pub fn byte_frame(&self, group: usize) -> &ByteFrame {
+        &self.byte_frames[group]
+    }
+
+    /// The rows of bytes that hold a leaf's first `width` words.
+    #[inline(always)]
+    pub fn bytes<S: Simd>(&self, leaf: usize, width: usize) -> &[Ints] {
+        &self.bytes[leaf * Self::byte_lines::<S>(self.width)..][..Self::byte_lines::<S>(width)]
+    }
+
+    #[inline(always)]
+    fn byte_lines<S: Simd>(width: usize) -> usize {
+        2 * width.next_multiple_of(words_in_row::<S>())
     }
 
     /// Boxes `16 * set` and on of a level, and a mask of those that exist.
@@ -171,13 +312,32 @@ impl Tiles {
     }
 }
 
-/// Widens one of 16 boxes to hold the boxes in every lane of `corners`.
-#[inline(always)]
-fn widen([low, high]: &mut BoxRow, lane: usize, corners: BoxRow) {
-    let (mut least, mut greatest) = (halves(low.0[lane]), halves(high.0[lane]));
-    for half in 0..2 {
-        least[half] = corners[0].0.iter().fold(least[half], |least, &word| least.min(halves(word)[half]));
-        greatest[half] = corners[1].0.iter().fold(greatest[half], |most, &word| most.max(halves(word)[half]));
+/// For each number of leading words, the sum of the others' energies.
+fn tails(mut energies: Vec<f32>) -> Vec<f32> {
+    for at in (1..energies.len()).rev() {
+        energies[at - 1] += energies[at];
     }
-    (low.0[lane], high.0[lane]) = (pair(least[0], least[1]), pair(greatest[0], greatest[1]));
+    energies
+}
+
+#[inline(always)]
+pub(crate) fn empty_box<S: Simd>(simd: S) -> BoxRow {
+    [simd.splat_int(pair(32767, 32767)), simd.splat_int(pair(-32768, -32768))]
+}
+
+/// In each lane, the box around two.
+#[inline(always)]
+pub(crate) fn widened(a: BoxRow, b: BoxRow) -> BoxRow {
+    [each_half(a[0], b[0], i16::min), each_half(a[1], b[1], i16::max)]
+}
+
+/// The box around those of all lanes.
+#[inline(always)]
+pub(crate) fn box_around([low, high]: BoxRow) -> [i32; 2] {
+    let (mut least, mut greatest) = ([i32::MAX; 2], [i32::MIN; 2]);
+    for half in 0..2 {
+        least[half] = low.0.iter().fold(least[half], |least, &word| least.min(halves(word)[half]));
+        greatest[half] = high.0.iter().fold(greatest[half], |most, &word| most.max(halves(word)[half]));
+    }
+    [pair(least[0], least[1]), pair(greatest[0], greatest[1])]
 }

@@ -181,19 +181,21 @@ impl Frame {
         block: usize,
         image: &mut [Floats],
     ) {
-        let mut sums = [simd.splat(0.0); AXES_BLOCK];
-        let turned = centred.len().min(TURNED_MAX);
-        for (weights, &column) in self.axes[block * turned..][..turned].iter().zip(centred) {
-            for (sum, &weight) in sums.iter_mut().zip(weights) {
-                let weight = simd.splat(weight);
-                *sum = if FUSED {
-                    simd.mul_add(weight, column, *sum)
-                } else {
-                    simd.add(simd.mul(weight, column), *sum)
-                };
+        let (turned, together) = (centred.len().min(TURNED_MAX), (2 * S::QUERIES).min(AXES_BLOCK));
+        for first in (0..AXES_BLOCK).step_by(together) {
+            let mut sums = [simd.splat(0.0); AXES_BLOCK];
+            for (weights, &column) in self.axes[block * turned..][..turned].iter().zip(centred) {
+                for (sum, &weight) in sums.iter_mut().zip(&weights[first..][..together]) {
+                    let weight = simd.splat(weight);
+                    *sum = if FUSED {
+                        simd.mul_add(weight, column, *sum)
+                    } else {
+                        simd.add(simd.mul(weight, column), *sum)
+                    };
+                }
             }
+            image[block * AXES_BLOCK + first..][..together].copy_from_slice(&sums[..together]);
         }
-        image[block * AXES_BLOCK..][..AXES_BLOCK].copy_from_slice(&sums);
     }
 
     /// Centres, scales and turns a tile.

@@ -9,6 +9,7 @@
 //! an order that depends neither on the kernel nor on the threads. A poor order costs only time.
 
 mod axes;
+pub(crate) mod bytes;
 mod frame;
 mod kd;
 mod knots;

@@ -14,7 +14,7 @@
 use super::SLACK;
 use super::shortlist::Shortlists;
 use crate::cell::{BoxRow, Cell, Level, Tiles};
-use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, Matrix, RADIUS_STEPS};
+use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix, RADIUS_STEPS};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
 use crate::squared_distance;
 
@@ -120,16 +120,15 @@ impl Bearing {
         query: usize,
         shortlists: &mut Shortlists,
     ) {
-        let ((norms, rows), needed) =
-            (tiles.leaf(leaf), simd.splat(self.lead_needed(shortlists.reach(query))));
-        for (part, entries) in tiles.entries()[leaf * LEAF..].chunks(LANES).take(norms.len()).enumerate() {
-            let mut dots = simd.splat_int(0);
-            for (row, &word) in rows.iter().zip(&self.words) {
-                dots = simd.dot_pairs(dots, row[part], word);
+        let needed = simd.splat(self.lead_needed(shortlists.reach(query)));
+        for (part, entries) in tiles.entries()[leaf * LEAF..].chunks(LANES).take(LEAF_TILES).enumerate() {
+            let (tile, mut dots) = (tiles.tile(leaf * LEAF_TILES + part), simd.splat_int(0));
+            for (&words, &word) in tile.words().iter().zip(&self.words) {
+                dots = simd.dot_pairs(dots, words, word);
             }
-            // A leaf holds −2 times its images.
+            // A tile holds −2 times its images.
             let passed =
-                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, norms[part]));
+                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
             let mut chosen = [0; LANES];
             chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
             shortlists.offer_exactly(simd, query, &chosen[..passed.count_ones() as usize]);

@@ -14,6 +14,8 @@
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
 //! limit, so neither the kernel nor the order of the work can change a result.
 
+mod boxes;
+mod column;
 mod far;
 mod probes;
 mod queries;
@@ -28,7 +30,7 @@ use std::sync::Mutex;
 use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED, copies};
-use crate::layout::{GROUP, Matrix};
+use crate::layout::Matrix;
 use crate::lists::{RowWriter, Stripe};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
@@ -57,7 +59,7 @@ pub(crate) enum Batch<'a> {
 
 /// How many queries make a batch: a group, unless their state would then overflow the cache.
 pub(crate) fn batch_rows(k: usize, dim: usize) -> usize {
-    ((1 << 21) / (20 * k + 10 * dim)).next_power_of_two().clamp(4 * LANES, GROUP)
+    ((1 << 21) / (20 * k + 10 * dim)).next_power_of_two().clamp(4 * LANES, column::BATCH_MAX)
 }
 
 /// What all the threads of a search share.
@@ -99,7 +101,7 @@ impl<'a> Worker<'a> {
             search,
             queries: Queries::default(),
             probes: Probes::new(search.points.dim),
-            scanner: Scanner::default(),
+            scanner: Scanner::new(search.points.dim.div_ceil(2)),
             shortlists: Shortlists::new(search.points, search.ids),
         }
     }
@@ -174,10 +176,13 @@ impl<'a> Worker<'a> {
             vectorised!(simd, far::offer(simd, search.points, cell, query as usize, shortlists));
         }
         if !probes.near.is_empty() {
-            scanner.scan(simd, &cell.frame, cell.tiles(simd, search.points), probes, shortlists);
+            scanner.scan(simd, cell.tiles(simd, search.points), probes, shortlists);
         }
-        let visitors =
-            probes.tiles.iter().copied().chain(probes.far.iter().map(|&query| query as usize / LANES));
+        let visitors = probes
+            .near
+            .iter()
+            .map(|near| near.0)
+            .chain(probes.far.iter().map(|&query| query as usize / LANES));
         vectorised!(simd, queries.fit_hulls(visitors, shortlists.reaches()));
     }
 }

@@ -8,9 +8,10 @@
 use std::ops::Range;
 
 use super::Worker;
+use super::probes::Probes;
 use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{LEAF, LEAF_TILES};
-use crate::simd::{Floats, Ints, LANES, Simd};
+use crate::simd::{Floats, Ints, LANES, Simd, merge_into};
 
 /// Leaves around a query; there is a bucket for each of their 64 lanes.
 const LEAVES: usize = 4;
@@ -28,60 +29,54 @@ pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entr
     }
     queries.fit_hulls(0..shortlists.reaches().len(), shortlists.reaches());
     probes.aim(simd, &home.frame, queries, shortlists.reaches());
-    debug_assert_eq!(probes.near.len(), entries.len());
-    let mut smallest = [Floats::default(); KEEP_MAX];
-    for (tile, words) in probes.tile_words(tiles.width) {
+    for &(tile, _) in &probes.near {
         let middle = entries[(tile * LANES + LANES / 2).min(entries.len() - 1)] & !REPEATED;
         let leaf = tiles.entries().partition_point(|entry| entry & !REPEATED < middle) / LEAF;
         let first = (leaf / LEAVES * LEAVES).min(tiles.leaf_count().saturating_sub(LEAVES));
-        smallest.fill(simd.splat(f32::INFINITY));
-        let mut norms = simd.splat_int(0);
-        for &word in words {
-            norms = simd.dot_pairs(norms, word, word);
-        }
+        let leaves = first..tiles.leaf_count().min(first + LEAVES);
+        let mut smallest = [[simd.splat(f32::INFINITY); TOGETHER]; KEEP_MAX / TOGETHER];
         for bucket in (0..LEAF).step_by(TOGETHER) {
-            let mut nearest = nearest_in_buckets(
-                simd,
-                tiles,
-                first..tiles.leaf_count().min(first + LEAVES),
-                bucket,
-                words,
-                norms,
-            );
-            for slot in &mut smallest[..keep] {
-                for value in &mut nearest {
-                    (*slot, *value) = (simd.min(*slot, *value), simd.max(*slot, *value));
-                }
-            }
+            let nearest = nearest_in_buckets(simd, tiles, leaves.clone(), bucket, probes, tile);
+            merge_into(simd, &mut smallest[..keep.div_ceil(TOGETHER)], nearest);
         }
-        shortlists.seed(tile, probes.ruler.bounds(simd, smallest[keep - 1])[1]);
+        shortlists.seed(tile, probes.ruler.bounds(simd, smallest.as_flattened()[keep - 1])[1]);
     }
 }
 
-/// The least squared distance from each query to each of a few buckets.
+/// The least squared distance from each query of a tile to each of a few buckets.
 #[inline(always)]
 fn nearest_in_buckets<S: Simd>(
     simd: S,
     tiles: &Tiles,
     leaves: Range<usize>,
     bucket: usize,
-    words: &[Ints],
-    norms: Ints,
+    probes: &Probes,
+    queries: usize,
 ) -> [Floats; TOGETHER] {
     let (part, lane) = (bucket / LANES % LEAF_TILES, bucket % LANES / TOGETHER * TOGETHER);
-    let mut nearest = [simd.splat(f32::INFINITY); TOGETHER];
-    for leaf in leaves {
-        let (leaf_norms, rows) = tiles.leaf(leaf);
-        let mut sums = [norms; TOGETHER];
-        for (&word, row) in words.iter().zip(rows) {
+    let mut nearest = [simd.splat_int(i32::MAX); TOGETHER];
+    // As many side by side as fit the registers.
+    for (block, nearest) in nearest.chunks_exact_mut(2 * S::QUERIES).enumerate() {
+        let lane = lane + block * 2 * S::QUERIES;
+        for leaf in leaves.clone() {
+            let (tile, mut sums) = (tiles.tile(leaf * LEAF_TILES + part), [Ints::default(); TOGETHER]);
+            let sums = &mut sums[..2 * S::QUERIES];
             for (offset, sum) in sums.iter_mut().enumerate() {
-                *sum = simd.dot_pairs(*sum, word, simd.splat_int(row[part].0[lane + offset]));
+                *sum = simd.splat_int(tile.lines()[1].0[lane + offset]);
+            }
+            for (column, words) in probes.words.iter().zip(tile.words()) {
+                for (offset, sum) in sums.iter_mut().enumerate() {
+                    *sum = simd.dot_pairs(*sum, column.tile(queries), simd.splat_int(words.0[lane + offset]));
+                }
+            }
+            for (nearest, &sum) in nearest.iter_mut().zip(&*sums) {
+                *nearest = simd.min_ints(*nearest, sum);
             }
         }
-        for (offset, nearest) in nearest.iter_mut().enumerate() {
-            let squared = simd.add_ints(sums[offset], simd.splat_int(leaf_norms[part].0[lane + offset]));
-            *nearest = simd.min(*nearest, simd.to_floats(squared));
-        }
     }
-    nearest
+    let mut squared = [Floats::default(); TOGETHER];
+    for (squared, &nearest) in squared.iter_mut().zip(&nearest) {
+        *squared = simd.to_floats(simd.add_ints(nearest, probes.norms.tile(queries)));
+    }
+    squared
 }

@@ -7,7 +7,7 @@
 //! the range of an f32, where the search is still exact but falls back on brute force.
 //!
 //! Finding is cheap and ranking is not, so finds are only appended, in the steps of the cell in hand,
-//! and later *absorbed* 16 at a time. All must be absorbed before the next cell.
+//! and later *absorbed* for a tile of queries at once. All must be absorbed before the next cell.
 
 use super::SLACK;
 use super::probes::Ruler;
@@ -15,8 +15,11 @@ use super::settle::Ranking;
 use crate::cell::REPEATED;
 use crate::layout::Matrix;
 use crate::simd::{
-    Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, specialised, vectorised,
+    Eight, Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, set_bits, vectorised,
 };
+
+/// The places that a query needs free: for a vector of finds, and for the 8 that absorbing may touch after them.
+const ROOM: usize = LANES + 8;
 
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
@@ -25,8 +28,8 @@ pub(super) struct Shortlists<'a> {
     /// Each query's vector and squared limit.
     queries: Vec<(&'a [f32], f64)>,
     reaches: Vec<Floats>,
-    /// For each query, its smallest upper bounds in ascending order, in `depth` vectors.
-    uppers: Vec<Floats>,
+    /// For each tile of queries, their smallest upper bounds in ascending order, in `depth` blocks.
+    uppers: Vec<Eight>,
     depth: usize,
     /// For each query, `places` entries in no order, then as many values: the bits of a lower bound
     /// for the first `absorbed`, and a squared distance in steps for the rest of `lengths`.
@@ -55,7 +58,7 @@ impl Inbox<'_> {
         simd.compress(mask, entries, free);
         simd.compress(mask, values, &mut free[self.places..]);
         *length += mask.count_ones() as i32;
-        *length as usize + LANES > self.places
+        *length as usize + ROOM > self.places
     }
 }
 
@@ -79,9 +82,9 @@ impl<'a> Shortlists<'a> {
     /// Starts a batch whose queries want their first `keep` points within a squared distance.
     #[inline(always)]
     pub fn reset(&mut self, keep: usize, vectors: &[&'a [f32]], limit_squared: impl Fn(usize) -> f64) {
-        let (count, tiles) = (vectors.len(), vectors.len().div_ceil(LANES));
-        (self.keep, self.depth) = (keep, keep.div_ceil(LANES));
-        self.places = (2 * self.depth + 2) * LANES;
+        let tiles = vectors.len().div_ceil(LANES);
+        (self.keep, self.depth) = (keep, keep.div_ceil(8));
+        self.places = (2 * keep.div_ceil(LANES) + 2) * LANES;
         self.queries.clear();
         self.queries
             .extend(vectors.iter().enumerate().map(|(query, &vector)| (vector, limit_squared(query))));
@@ -90,9 +93,8 @@ impl<'a> Shortlists<'a> {
             *reach = bounds(query.1.max(0.0))[1];
         }
         self.uppers.clear();
-        self.uppers.resize(count * self.depth, Lanes([f32::INFINITY; LANES]));
-        self.candidates
-            .resize(self.candidates.len().max((count + 1) * 2 * self.places / LANES), Ints::default());
+        self.uppers.resize(tiles * self.depth, [Lanes([f32::INFINITY; LANES]); 8]);
+        self.candidates.resize(self.candidates.len().max(tiles * 2 * self.places), Ints::default());
         self.lengths = vec![Ints::default(); tiles];
         self.absorbed = vec![Ints::default(); tiles];
     }
@@ -118,12 +120,6 @@ impl<'a> Shortlists<'a> {
         &self.reaches
     }
 
-    /// The median reach of a few of the given queries.
-    pub fn typical_reach(&self, queries: &[i32]) -> f32 {
-        let reach = |index: usize| lane(&self.reaches, queries[index * queries.len() / 7] as usize).to_bits();
-        f32::from_bits(*std::array::from_fn::<_, 7, _>(reach).select_nth_unstable(3).1)
-    }
-
     /// Sets the reaches of a tile of queries that have no limits.
     #[inline(always)]
     pub fn seed(&mut self, tile: usize, reaches: Floats) {
@@ -140,52 +136,63 @@ impl<'a> Shortlists<'a> {
         }
     }
 
-    /// The queries of a tile with at least `least` finds to absorb.
+    /// Whether any query of a tile has at least `least` finds to absorb.
     #[inline(always)]
-    pub fn with_finds<S: Simd>(&self, simd: S, tile: usize, least: usize) -> u16 {
+    pub fn has_finds<S: Simd>(&self, simd: S, tile: usize, least: usize) -> bool {
         simd.at_most(simd.splat_int(least as i32), simd.sub_ints(self.lengths[tile], self.absorbed[tile]))
+            != 0
     }
 
-    /// Turns a query's finds into bounds, and shrinks its reach.
+    /// Turns the finds of a tile of queries into bounds, 8 of each query's at a time, and shrinks their reaches.
     #[inline(always)]
-    pub fn absorb<S: Simd>(&mut self, simd: S, query: usize, ruler: Ruler) {
-        let (mut start, length) = (lane(&self.absorbed, query) as usize, lane(&self.lengths, query) as usize);
-        while start < length {
-            let values = &mut candidates_of(&mut self.candidates, self.places, query)[self.places + start..];
-            let values: &mut [i32; LANES] = values.first_chunk_mut().expect("padded");
-            let (found, squared) = (first_lanes(length - start), Lanes(*values));
-            let [lower, upper] = ruler.bounds(simd, simd.to_floats(squared));
-            // The spare lanes may be the next query's.
-            *values = simd.select(found, lower, squared.as_floats()).as_ints().0;
-            self.shrink(simd, query, simd.select(found, upper, simd.splat(f32::INFINITY)));
-            start += LANES;
+    pub fn absorb<S: Simd>(&mut self, simd: S, tile: usize, ruler: Ruler) {
+        let (places, lengths, mut starts) = (self.places, self.lengths[tile], self.absorbed[tile]);
+        while simd.at_most(lengths, starts) != u16::MAX {
+            let values: &mut [f32] =
+                bytemuck::cast_slice_mut(candidates_of(&mut self.candidates, places, tile * LANES));
+            let at = |lane: usize| (2 * lane + 1) * places + starts.0[lane] as u32 as usize;
+            let mut rows = Eight::default();
+            for (lane, row) in rows.iter_mut().enumerate() {
+                *row = simd.join(&values[at(lane)..], &values[at(lane + 8)..]);
+            }
+            let (found, mut lowers) =
+                (simd.to_floats(simd.sub_ints(lengths, starts)), simd.transpose_halves(rows));
+            let mut uppers = lowers;
+            for (index, (lower, upper)) in lowers.iter_mut().zip(&mut uppers).enumerate() {
+                [*lower, *upper] = ruler.bounds(simd, simd.to_floats(lower.as_ints()));
+                *upper = simd.if_above(found, simd.splat(index as f32), *upper, simd.splat(f32::INFINITY));
+            }
+            for (lane, row) in simd.transpose_halves(lowers).iter().enumerate() {
+                values[at(lane)..][..8].copy_from_slice(&row.0[..8]);
+                values[at(lane + 8)..][..8].copy_from_slice(&row.0[8..]);
+            }
+            self.shrink(simd, tile, uppers);
+            starts = simd.min_ints(simd.add_ints(starts, simd.splat_int(8)), lengths);
         }
-        self.close(simd, query);
+        self.close(simd, tile);
     }
 
     #[inline(always)]
-    fn shrink<S: Simd>(&mut self, simd: S, query: usize, new_uppers: Floats) {
-        let depth = self.depth;
-        specialised!(depth in [2], merge_into(simd, &mut self.uppers[query * depth..][..depth], new_uppers));
-        let last = self.uppers[query * depth + depth - 1].0[(self.keep - 1) % LANES];
-        let reach = lane_mut(&mut self.reaches, query);
-        *reach = if last < *reach { last } else { *reach };
+    fn shrink<S: Simd>(&mut self, simd: S, tile: usize, new_uppers: Eight) {
+        let uppers = &mut self.uppers[tile * self.depth..][..self.depth];
+        merge_into(simd, uppers, new_uppers);
+        self.reaches[tile] = simd.min(self.reaches[tile], uppers.as_flattened()[self.keep - 1]);
     }
 
-    /// Records that all of a query's finds are absorbed, and leaves room for more.
+    /// Records that all of a tile's finds are absorbed, and leaves room for more.
     #[inline(always)]
-    fn close<S: Simd>(&mut self, simd: S, query: usize) {
-        if lane(&self.lengths, query) as usize + LANES > self.places {
-            vectorised!(simd, self.make_room(simd, query));
+    fn close<S: Simd>(&mut self, simd: S, tile: usize) {
+        for lane in set_bits(!simd.at_most(self.lengths[tile], simd.splat_int((self.places - ROOM) as i32))) {
+            vectorised!(simd, self.make_room(simd, tile * LANES + lane));
         }
-        *lane_mut(&mut self.absorbed, query) = lane(&self.lengths, query);
+        self.absorbed[tile] = self.lengths[tile];
     }
 
     /// If bounds cannot free enough places, as among ties, exact ranking does.
     #[inline(always)]
     fn make_room<S: Simd>(&mut self, simd: S, query: usize) {
         let length = self.prune::<S, true>(simd, query);
-        if 2 * length > self.keep + self.places - LANES {
+        if 2 * length > self.keep + self.places - ROOM {
             let (entries, lowers) =
                 candidates_of(&mut self.candidates, self.places, query).split_at_mut(self.places);
             let best = self.ranking.best_entries(
@@ -241,8 +248,12 @@ impl<'a> Shortlists<'a> {
             if within != 0 {
                 let [lowers, uppers, entries] = found;
                 self.inbox().add(simd, query, within, entries.as_ints(), lowers.as_ints());
-                self.shrink(simd, query, uppers);
-                self.close(simd, query);
+                let mut columns = [simd.splat(f32::INFINITY); 8];
+                for (column, upper) in columns.iter_mut().zip(uppers.0) {
+                    *column = simd.select(1 << (query % LANES), simd.splat(upper), *column);
+                }
+                self.shrink(simd, query / LANES, columns);
+                self.close(simd, query / LANES);
             }
         }
     }

@@ -5,6 +5,7 @@
 //! length is checked or masked beside it.
 #![allow(unsafe_code)]
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
@@ -17,6 +18,21 @@ pub struct Avx2(());
 #[inline(never)]
 fn enter<T>(work: impl FnOnce() -> T) -> T {
     work()
+}
+
+/// Costs nothing, but stops LLVM from regrouping a sum's terms, for which it runs out of registers.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn opaque(mut sums: __m256i) -> __m256i {
+    unsafe { asm!("/* {0} */", inout(ymm_reg) sums, options(pure, nomem, nostack, preserves_flags)) };
+    sums
+}
+
+/// Likewise stops it from gathering several masks into a vector, only to take them out again.
+#[inline(always)]
+fn opaque_mask(mut mask: i32) -> i32 {
+    unsafe { asm!("/* {0:e} */", inout(reg) mask, options(pure, nomem, nostack, preserves_flags)) };
+    mask
 }
 
 /// For each 8-bit mask, the indices of its set bits.
@@ -49,8 +65,7 @@ macro_rules! methods {
 }
 
 impl Simd for Avx2 {
-    const MULTIPLIES_BYTES: bool = true;
-    const NARROW_SUMS: bool = true;
+    const QUERIES: usize = 2;
 
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
@@ -84,9 +99,9 @@ impl Simd for Avx2 {
         max_ints(a: Ints, b: Ints) -> Ints = _mm256_max_epi32(a, b);
         halve_ints(a: Ints) -> Ints = _mm256_srai_epi32::<1>(a);
         make_pairs(low: Ints, high: Ints) -> Ints = _mm256_blend_epi16::<0xAA>(low, _mm256_slli_epi32::<16>(high));
-        dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm256_add_epi32(sums, _mm256_madd_epi16(a, b));
+        dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = opaque(_mm256_add_epi32(sums, _mm256_madd_epi16(a, b)));
         dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
-            _mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed));
+            opaque(_mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed)));
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm256_sub_epi16(a, _mm256_min_epi16(_mm256_max_epi16(a, low), high));
     }
@@ -151,16 +166,33 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
-    fn swap_lanes(self, a: Floats, xor: u8) -> Floats {
+    fn halves_at_most(self, a: Ints, b: Ints) -> u32 {
         unsafe {
-            let a: [__m256; 2] = transmute(a);
-            let first = usize::from(xor / 8 % 2);
-            let order =
-                _mm256_xor_si256(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(xor.into()));
-            transmute([
-                _mm256_permutevar8x32_ps(a[first], order),
-                _mm256_permutevar8x32_ps(a[1 - first], order),
-            ])
+            let [a, b]: [[__m256i; 2]; 2] = transmute([a, b]);
+            let above = _mm256_packs_epi16(_mm256_cmpgt_epi16(a[0], b[0]), _mm256_cmpgt_epi16(a[1], b[1]));
+            !opaque_mask(_mm256_movemask_epi8(above)) as u32
+        }
+    }
+
+    #[inline(always)]
+    fn join(self, low: &[f32], high: &[f32]) -> Floats {
+        unsafe { transmute([self.load_half(&low[..8]), self.load_half(&high[..8])]) }
+    }
+
+    #[inline(always)]
+    fn transpose_halves(self, rows: [Floats; 8]) -> [Floats; 8] {
+        unsafe {
+            let mut rows: [[__m256; 2]; 8] = transmute(rows);
+            for half in 0..2 {
+                let mut block = [_mm256_setzero_ps(); 8];
+                for (to, row) in block.iter_mut().zip(&rows) {
+                    *to = row[half];
+                }
+                for (row, &column) in rows.iter_mut().zip(&self.transpose_block(block)) {
+                    row[half] = column;
+                }
+            }
+            transmute(rows)
         }
     }
 
@@ -206,23 +238,27 @@ impl Simd for Avx2 {
         }
     }
 
-    /// Transposes so that each lane adds one row's terms in order.
+    /// Squares along each row, then transposes so that each lane adds one row's terms in order.
+    /// Padding adds zeros, which change nothing.
     #[inline(always)]
     fn squared_distances(self, query: &[f32], rows: [&[f32]; 8]) -> [f64; 8] {
         unsafe {
             let mut totals = [_mm256_setzero_pd(); 2];
-            for (chunk, from) in query.chunks(8).enumerate() {
-                let mut block = [_mm256_setzero_ps(); 8];
-                for (loaded, row) in block.iter_mut().zip(rows) {
-                    *loaded = self.load_half(&row[8 * chunk..][..from.len()]);
-                }
-                for (index, to) in self.transpose_block(block).into_iter().enumerate() {
-                    let from = _mm256_set1_pd(f64::from(from.get(index).copied().unwrap_or(0.0)));
-                    let halves = [_mm256_castps256_ps128(to), _mm256_extractf128_ps::<1>(to)];
-                    for (total, to) in totals.iter_mut().zip(halves) {
-                        let difference = _mm256_sub_pd(from, _mm256_cvtps_pd(to));
-                        *total = _mm256_add_pd(*total, _mm256_mul_pd(difference, difference));
+            for (chunk, from) in query.chunks(4).enumerate() {
+                let (count, from) = (from.len(), self.load_doubles(from));
+                for (total, rows) in totals.iter_mut().zip(rows.as_chunks::<4>().0) {
+                    let mut squares = [from; 4];
+                    for (square, row) in squares.iter_mut().zip(rows) {
+                        let difference = _mm256_sub_pd(from, self.load_doubles(&row[4 * chunk..][..count]));
+                        *square = _mm256_mul_pd(difference, difference);
                     }
+                    let [a, b, c, d] = squares;
+                    let even = [_mm256_unpacklo_pd(a, b), _mm256_unpacklo_pd(c, d)];
+                    let odd = [_mm256_unpackhi_pd(a, b), _mm256_unpackhi_pd(c, d)];
+                    *total = _mm256_add_pd(*total, _mm256_permute2f128_pd::<0x20>(even[0], even[1]));
+                    *total = _mm256_add_pd(*total, _mm256_permute2f128_pd::<0x20>(odd[0], odd[1]));
+                    *total = _mm256_add_pd(*total, _mm256_permute2f128_pd::<0x31>(even[0], even[1]));
+                    *total = _mm256_add_pd(*total, _mm256_permute2f128_pd::<0x31>(odd[0], odd[1]));
                 }
             }
             transmute(totals)
@@ -242,7 +278,7 @@ impl Avx2 {
 
     #[inline(always)]
     fn signs(self, low: __m256, high: __m256) -> u16 {
-        unsafe { (_mm256_movemask_ps(low) | _mm256_movemask_ps(high) << 8) as u16 }
+        unsafe { (opaque_mask(_mm256_movemask_ps(low)) | opaque_mask(_mm256_movemask_ps(high)) << 8) as u16 }
     }
 
     /// The first 8 values, padded with zeros.
@@ -260,6 +296,17 @@ impl Avx2 {
                     )
                 }
             }
+        }
+    }
+
+    /// The first 4 values, padded with zeros.
+    #[inline(always)]
+    fn load_doubles(self, values: &[f32]) -> __m256d {
+        unsafe {
+            _mm256_cvtps_pd(match values.len() {
+                4.. => _mm_loadu_ps(values.as_ptr()),
+                _ => _mm256_castps256_ps128(self.load_half(values)),
+            })
         }
     }
 

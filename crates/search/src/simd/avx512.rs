@@ -47,7 +47,7 @@ macro_rules! methods {
 
 impl Simd for Avx512 {
     const QUERIES: usize = 4;
-    const MULTIPLIES_BYTES: bool = true;
+    const NARROW_SUMS: bool = false;
 
     #[inline(always)]
     fn enter<T>(self, work: impl FnOnce() -> T) -> T {
@@ -74,8 +74,6 @@ impl Simd for Avx512 {
         root(a: Floats) -> Floats = _mm512_sqrt_ps(a);
         above(a: Floats, b: Floats) -> u16 = _mm512_cmp_ps_mask::<_CMP_GT_OQ>(a, b);
         select(mask: u16, a: Floats, b: Floats) -> Floats = _mm512_mask_blend_ps(mask, b, a);
-        swap_lanes(a: Floats, xor: u8) -> Floats =
-            _mm512_permutexvar_ps(_mm512_xor_si512(transmute(Ints::INDICES), _mm512_set1_epi32(u8::into(xor))), a);
         count_below(counts: Ints, a: Ints, b: Ints) -> Ints =
             _mm512_mask_add_epi32(counts, _mm512_cmplt_epi32_mask(a, b), counts, _mm512_set1_epi32(1));
         round(a: Floats) -> Ints = _mm512_cvtps_epi32(a);
@@ -109,6 +107,37 @@ impl Simd for Avx512 {
                 8 => _mm512_zextps256_ps512(_mm256_loadu_ps(values.as_ptr())),
                 count => _mm512_maskz_loadu_ps(first_lanes(count), values.as_ptr()),
             })
+        }
+    }
+
+    #[inline(always)]
+    fn join(self, low: &[f32], high: &[f32]) -> Floats {
+        unsafe {
+            let (low, high) = (_mm256_loadu_ps(low[..8].as_ptr()), _mm256_loadu_ps(high[..8].as_ptr()));
+            transmute(_mm512_insertf32x8::<1>(_mm512_castps256_ps512(low), high))
+        }
+    }
+
+    #[inline(always)]
+    fn transpose_halves(self, rows: [Floats; 8]) -> [Floats; 8] {
+        unsafe {
+            let rows: [__m512; 8] = transmute(rows);
+            let (mut pairs, mut quads, mut columns) = (rows, rows, rows);
+            for index in [0, 2, 4, 6] {
+                pairs[index] = _mm512_unpacklo_ps(rows[index], rows[index + 1]);
+                pairs[index + 1] = _mm512_unpackhi_ps(rows[index], rows[index + 1]);
+            }
+            for (from, to) in [(0, 0), (1, 2), (4, 4), (5, 6)] {
+                quads[to] = _mm512_shuffle_ps::<0x44>(pairs[from], pairs[from + 2]);
+                quads[to + 1] = _mm512_shuffle_ps::<0xEE>(pairs[from], pairs[from + 2]);
+            }
+            let first = _mm512_setr_epi32(0, 1, 2, 3, 16, 17, 18, 19, 8, 9, 10, 11, 24, 25, 26, 27);
+            let second = _mm512_add_epi32(first, _mm512_set1_epi32(4));
+            for index in 0..4 {
+                columns[index] = _mm512_permutex2var_ps(quads[index], first, quads[index + 4]);
+                columns[index + 4] = _mm512_permutex2var_ps(quads[index], second, quads[index + 4]);
+            }
+            transmute(columns)
         }
     }
 

@@ -22,7 +22,7 @@ use std::array::from_fn;
 
 pub(crate) use kernel::specialised;
 pub use kernel::{Choice, Kernel};
-pub(crate) use sort::merge_into;
+pub(crate) use sort::{Eight, merge_into};
 
 use crate::squared_distance;
 pub use crate::{vectorised, with_simd};
@@ -89,6 +89,14 @@ pub(crate) fn each_half(a: Ints, b: Ints, operation: impl Fn(i16, i16) -> i16) -
     Lanes(bytemuck::cast(a))
 }
 
+/// The same for each byte.
+#[inline(always)]
+pub(crate) fn each_byte(a: Ints, b: Ints, operation: impl Fn(u8, u8) -> u8) -> Ints {
+    let (mut a, b): ([u8; 4 * LANES], [u8; 4 * LANES]) = (bytemuck::cast(a.0), bytemuck::cast(b.0));
+    a.iter_mut().zip(b).for_each(|(a, b)| *a = operation(*a, b));
+    Lanes(bytemuck::cast(a))
+}
+
 #[inline(always)]
 fn mask_of(lanes: Lanes<bool>) -> u16 {
     lanes.0.iter().enumerate().fold(0, |mask, (lane, &set)| mask | u16::from(set) << lane)
@@ -96,13 +104,10 @@ fn mask_of(lanes: Lanes<bool>) -> u16 {
 
 /// An instruction set. Holding a value proves that the processor has it.
 pub trait Simd: Copy + Send + Sync {
-    /// How many queries, at four vectors of sums each, fit the registers together: 1, 2 or 4.
+    /// How many queries' sums with a leaf fit the registers together: 1, 2 or 4.
     const QUERIES: usize = 1;
-    /// Whether [`Simd::dot_bytes`] is as fast as [`Simd::dot_pairs`].
-    const MULTIPLIES_BYTES: bool = false;
-    /// Whether [`Simd::dot_bytes`] keeps each sum as two wrapping `i16`, which add up to it if both fit.
-    /// The signed bytes must then lie within ±63.
-    const NARROW_SUMS: bool = false;
+    /// Whether [`Simd::dot_bytes`] keeps a sum in each half of a lane.
+    const NARROW_SUMS: bool = true;
 
     /// Runs `work`, which must be `#[inline(always)]`, compiled for this instruction set.
     #[inline(never)]
@@ -186,12 +191,6 @@ pub trait Simd: Copy + Send + Sync {
         mask_of(zip(a, b, |a, b| a > b))
     }
 
-    /// Lane `lane ^ xor` in each lane.
-    #[inline(always)]
-    fn swap_lanes(self, a: Floats, xor: u8) -> Floats {
-        Lanes(from_fn(|lane| a.0[lane ^ usize::from(xor)]))
-    }
-
     /// `a` in the lanes of `mask`, and `b` in the others.
     #[inline(always)]
     fn select(self, mask: u16, a: Floats, b: Floats) -> Floats {
@@ -202,6 +201,18 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn transpose(self, rows: &[Floats; LANES]) -> [Floats; LANES] {
         from_fn(|column| Lanes(from_fn(|row| rows[row].0[column])))
+    }
+
+    /// The first 8 values of each.
+    #[inline(always)]
+    fn join(self, low: &[f32], high: &[f32]) -> Floats {
+        Lanes(from_fn(|lane| if lane < 8 { low[lane] } else { high[lane - 8] }))
+    }
+
+    /// Transposes the low halves of the rows, and likewise their high halves.
+    #[inline(always)]
+    fn transpose_halves(self, rows: [Floats; 8]) -> [Floats; 8] {
+        from_fn(|column| Lanes(from_fn(|lane| rows[lane % 8].0[lane / 8 * 8 + column])))
     }
 
     /// The nearest integers, ties to even. Beyond ±2²² the result is arbitrary.
@@ -259,6 +270,15 @@ pub trait Simd: Copy + Send + Sync {
         mask_of(zip(a, b, |a, b| a <= b))
     }
 
+    /// A bit for each `i16` of `a` that is at most that of `b`, with the second and third bytes exchanged.
+    #[inline(always)]
+    fn halves_at_most(self, a: Ints, b: Ints) -> u32 {
+        let [a, b]: [[[i16; 8]; 4]; 2] = bytemuck::cast([a.0, b.0]);
+        let bits =
+            |at: usize| (0..8).fold(0, |bits, half| bits | u8::from(a[at][half] <= b[at][half]) << half);
+        u32::from_ne_bytes([bits(0), bits(2), bits(1), bits(3)])
+    }
+
     /// `counts`, plus one in the lanes where `a < b`.
     #[inline(always)]
     fn count_below(self, counts: Ints, a: Ints, b: Ints) -> Ints {
@@ -294,17 +314,14 @@ pub trait Simd: Copy + Send + Sync {
         self.add_ints(sums, products)
     }
 
-    /// `sums` plus the dot product of each lane's four unsigned bytes with its four signed ones.
+    /// `sums` plus the dot product of each half's two unsigned bytes with its two signed ones, which must
+    /// fit an `i16`; the sum wraps. Without [`Simd::NARROW_SUMS`], the same for each lane's four bytes.
     #[inline(always)]
     fn dot_bytes(self, sums: Ints, unsigned: Ints, signed: Ints) -> Ints {
-        let products = zip(unsigned, signed, |a, b| {
-            a.to_le_bytes()
-                .into_iter()
-                .zip(b.to_le_bytes())
-                .map(|(a, b)| i32::from(a) * i32::from(b as i8))
-                .sum()
+        let products = each_half(unsigned, signed, |a, b| {
+            ((a & 0xFF) * i16::from(b as i8)).wrapping_add((a >> 8 & 0xFF) * (b >> 8))
         });
-        self.add_ints(sums, products)
+        each_half(sums, products, i16::wrapping_add)
     }
 
     /// Each half times `factor / 2¹⁵`, rounded to the nearest and clamped to `±bound`. `factor` is positive.

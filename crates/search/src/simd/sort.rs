@@ -1,45 +1,42 @@
-//! Keeping the smallest of many floats in order, 16 at a time, with bitonic networks.
+//! Keeping the smallest of many floats in order, in each of 16 lanes at once, with sorting networks.
 
 use super::{Floats, Simd};
 
-/// Merges `new` into `smallest`, which ascends, dropping the 16 greatest. Nothing may be negative or NaN.
+/// Eight values for each lane.
+pub(crate) type Eight = [Floats; 8];
+
+/// Merges `new` into `smallest`, which ascends, dropping each lane's 8 greatest. Nothing may be NaN.
 #[inline(always)]
-pub(crate) fn merge_into<S: Simd>(simd: S, smallest: &mut [Floats], new: Floats) {
-    let mut carried = exchange::<S, 3>(simd, exchange::<S, 1>(simd, new));
-    carried = exchange::<S, 7>(simd, exchange::<S, 1>(simd, carried));
-    carried = exchange::<S, 1>(simd, exchange::<S, 2>(simd, carried));
-    carried = exchange::<S, 4>(simd, exchange::<S, 15>(simd, carried));
-    carried = exchange::<S, 1>(simd, exchange::<S, 2>(simd, carried));
-    for sorted in smallest {
+pub(crate) fn merge_into<S: Simd>(simd: S, smallest: &mut [Eight], mut new: Eight) {
+    exchange(simd, &mut new, [(0, 2), (1, 3), (4, 6), (5, 7), (0, 4), (1, 5), (2, 6), (3, 7)]);
+    exchange(simd, &mut new, [(0, 1), (2, 3), (4, 5), (6, 7), (2, 4), (3, 5), (1, 4), (3, 6)]);
+    exchange(simd, &mut new, [(1, 2), (3, 4), (5, 6)]);
+    let mut blocks = smallest.iter_mut().peekable();
+    while let Some(sorted) = blocks.next() {
         // Against the reversed values, the minima are the lower half and the maxima the upper.
-        let reversed = simd.swap_lanes(carried, 15);
-        carried = sort_bitonic(simd, greater(simd, *sorted, reversed));
-        *sorted = sort_bitonic(simd, lesser(simd, *sorted, reversed));
+        let (mut lower, mut upper) = (new, new);
+        for at in 0..8 {
+            (lower[at], upper[at]) = (simd.min(sorted[at], new[7 - at]), simd.max(sorted[at], new[7 - at]));
+        }
+        *sorted = sort_bitonic(simd, lower);
+        if blocks.peek().is_some() {
+            new = sort_bitonic(simd, upper);
+        }
     }
 }
 
-/// Sorts lanes that rise and then fall, or fall and then rise.
+/// Sorts values that rise and then fall, or fall and then rise.
 #[inline(always)]
-fn sort_bitonic<S: Simd>(simd: S, a: Floats) -> Floats {
-    exchange::<S, 1>(simd, exchange::<S, 2>(simd, exchange::<S, 4>(simd, exchange::<S, 8>(simd, a))))
+fn sort_bitonic<S: Simd>(simd: S, mut values: Eight) -> Eight {
+    exchange(simd, &mut values, [(0, 4), (1, 5), (2, 6), (3, 7), (0, 2), (1, 3)]);
+    exchange(simd, &mut values, [(0, 1), (2, 3), (4, 6), (5, 7), (4, 5), (6, 7)]);
+    values
 }
 
-/// Puts each lane in order with lane `lane ^ XOR`.
+/// Puts each of the given pairs in order, one after another.
 #[inline(always)]
-fn exchange<S: Simd, const XOR: u8>(simd: S, a: Floats) -> Floats {
-    let later_lanes = [0xAAAA, 0xCCCC, 0xF0F0, 0xFF00][XOR.ilog2() as usize];
-    let partners = simd.swap_lanes(a, XOR);
-    simd.select(later_lanes, greater(simd, a, partners), lesser(simd, a, partners))
-}
-
-// The bits of these floats order as their values do, and comparing integers takes one cycle, not four.
-
-#[inline(always)]
-fn lesser<S: Simd>(simd: S, a: Floats, b: Floats) -> Floats {
-    simd.min_ints(a.as_ints(), b.as_ints()).as_floats()
-}
-
-#[inline(always)]
-fn greater<S: Simd>(simd: S, a: Floats, b: Floats) -> Floats {
-    simd.max_ints(a.as_ints(), b.as_ints()).as_floats()
+fn exchange<S: Simd, const N: usize>(simd: S, values: &mut Eight, pairs: [(usize, usize); N]) {
+    for &(a, b) in &pairs {
+        (values[a], values[b]) = (simd.min(values[a], values[b]), simd.max(values[a], values[b]));
+    }
 }

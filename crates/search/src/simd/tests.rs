@@ -13,18 +13,22 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     simd.compress(mask, x, &mut compressed);
     let words = simd.make_pairs(x, y);
     let signed = Lanes(y.0.map(|y| i32::from_le_bytes(y.to_le_bytes().map(|byte| (byte as i8 % 64) as u8))));
-    let sums = simd.dot_bytes(simd.splat_int(0), words, signed);
+    let bytes = simd.dot_bytes(simd.splat_int(0), words, signed);
     let bytes = if S::NARROW_SUMS {
-        simd.dot_pairs(simd.splat_int(0), sums, simd.splat_int(pair(1, 1)))
+        simd.dot_pairs(simd.splat_int(0), bytes, simd.splat_int(pair(1, 1)))
     } else {
-        sums
+        bytes
     };
+    let halves = (
+        simd.halves_at_most(words, x),
+        simd.transpose_halves(from_fn(|row| simd.join(&floats[row].0, &floats[8 + row].0[5..]))),
+    );
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
     let of_floats = [
         [simd.add(a, b), simd.sub(a, b), simd.mul(a, b), simd.min(a, b), simd.max(a, b)],
         [
             simd.root(a),
-            simd.select(mask, a, simd.swap_lanes(b, mask as u8 % 16)),
+            simd.select(mask, a, b),
             simd.load(&a.0[..count]),
             simd.to_floats(x),
             simd.splat(a.0[0]),
@@ -50,7 +54,10 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
     let compressed = &compressed[..mask.count_ones() as usize];
-    format!("{:?}", (of_floats, for_plans, of_ints, masks, distances, compressed, simd.transpose(floats)))
+    format!(
+        "{:?}",
+        (halves, of_floats, for_plans, of_ints, masks, distances, compressed, simd.transpose(floats))
+    )
 }
 
 proptest! {
@@ -69,11 +76,11 @@ proptest! {
     }
 
     #[test]
-    fn merging_keeps_the_smallest_in_order(chunks in prop::collection::vec(prop::array::uniform16(0u8..99), 3..8)) {
-        let mut smallest = [Portable.splat(f32::INFINITY); 3];
-        chunks.iter().for_each(|chunk| merge_into(Portable, &mut smallest, Lanes(chunk.map(f32::from))));
+    fn merging_keeps_the_smallest_in_order(chunks in prop::collection::vec(prop::array::uniform8(0u8..99), 3..8)) {
+        let mut smallest = [[Portable.splat(f32::INFINITY); 8]; 3];
+        chunks.iter().for_each(|chunk| merge_into(Portable, &mut smallest, chunk.map(|value| Portable.splat(value.into()))));
         let mut all = chunks.concat();
         all.sort_unstable();
-        prop_assert!(smallest.iter().flat_map(|sorted| sorted.0).eq(all[..3 * LANES].iter().map(|&value| f32::from(value))));
+        prop_assert!(smallest.as_flattened().iter().map(|lanes| lanes.0[9]).eq(all[..24].iter().map(|&value| f32::from(value))));
     }
 }

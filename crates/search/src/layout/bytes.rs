@@ -1,0 +1,153 @@
+//! A group's own coordinates, in which single bytes are precise enough to sieve with.
+//!
+//! # Bytes lose nothing
+//!
+//! A coordinate `x` in steps becomes `clamp(round((x − centre)·f), ±bound)`. Clamping never lengthens a
+//! difference, and rounding adds at most ½ to each side's. So over `n` coordinates, two images at distance
+//! `d` have bytes `p` and `q` at distance at most `d·f + √n`. With `L` the square of that, the sieve tests
+//! `⌊|p|²/2⌋ − q·p ≤ ⌊(L − |q|²)/2⌋`, which is `|q − p|² ≤ L` halved and rounded down on both sides.
+//!
+//! *Narrow* kernels compute the left side modulo 2¹⁶. It is at least `−|q|²/2 − ½`, so while `|q|² < 2¹⁶`
+//! a value that should pass cannot have wrapped, unless the right side is 2¹⁵ − 1 or more, which passes
+//! everything. A longer `q` is given that limit. A value that did wrap may pass, which costs only time.
+//! Halving `|p|²` needs all its bits, so `f` keeps it below 2¹⁶.
+
+use crate::simd::{Floats, Ints, Simd, each_byte, each_half, halves, pair};
+
+/// `f` is a whole number of these parts.
+const FACTOR_UNITS: f32 = 32768.0;
+/// Bytes span this many times a group's own width, so that few of the queries around it are clamped.
+const ROOM: f32 = 1.3;
+/// The longest `p` on a narrow kernel, before rounding adds up to 16. It leaves room for longer queries.
+const NARROW_NORM: f32 = 180.0;
+
+pub(crate) struct ByteFrame {
+    /// A word for each word of an image.
+    centre: Vec<i32>,
+    /// `f` times [`FACTOR_UNITS`].
+    factor: i16,
+}
+
+/// Two products of `bound` and twice `bound` must fit an `i16` on a narrow kernel.
+#[inline(always)]
+fn bound<S: Simd>() -> i16 {
+    if S::NARROW_SUMS { 90 } else { 127 }
+}
+
+/// Words of an image that make one lane of bytes.
+#[inline(always)]
+pub(crate) fn words_in_row<S: Simd>() -> usize {
+    if S::NARROW_SUMS { 1 } else { 2 }
+}
+
+impl ByteFrame {
+    /// For the given tiles of images, whose box has the given words for its lower and upper corners.
+    #[inline(always)]
+    pub fn around<'a, S: Simd>(
+        simd: S,
+        corners: impl Iterator<Item = [i32; 2]>,
+        tiles: impl Iterator<Item = &'a [Ints]>,
+    ) -> Self {
+        let (mut centre, mut width) = (Vec::new(), 1);
+        for [low, high] in corners.map(|corners| corners.map(halves)) {
+            centre.push(pair((low[0] + high[0]) / 2, (low[1] + high[1]) / 2));
+            width = width.max(high[0] - low[0]).max(high[1] - low[1]);
+        }
+        let mut scale = 2.0 * f32::from(bound::<S>()) / (ROOM * width as f32);
+        if S::NARROW_SUMS {
+            let mut longest = simd.splat(1.0);
+            for words in tiles {
+                // In floats, as a corner of the box can be far longer than any vector in it.
+                let mut norms = simd.splat(0.0);
+                for (&word, &centre) in words.iter().zip(&centre) {
+                    let offsets = each_half(word, simd.splat_int(centre), i16::wrapping_sub);
+                    norms =
+                        simd.add(norms, simd.to_floats(simd.dot_pairs(simd.splat_int(0), offsets, offsets)));
+                }
+                longest = simd.max(longest, norms);
+            }
+            scale = scale.min(NARROW_NORM / longest.0.into_iter().fold(0.0, f32::max).sqrt());
+        }
+        Self { centre, factor: (scale * FACTOR_UNITS) as i16 }
+    }
+
+    /// Word `at` of some images, with a byte's value in each half.
+    #[inline(always)]
+    pub fn coarsen<S: Simd>(&self, simd: S, at: usize, words: Ints) -> Ints {
+        let offsets = each_half(words, simd.splat_int(self.centre[at]), i16::wrapping_sub);
+        simd.coarsen_pairs(offsets, self.factor, bound::<S>())
+    }
+
+    /// The right side of the test, given the limits in squared steps and `|q|²` over `width` words.
+    #[inline(always)]
+    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, norms: Ints, width: usize) -> Ints {
+        // A hundredth covers the rounding here.
+        let (scale, margin) = (f32::from(self.factor) / FACTOR_UNITS, (2.0 * width as f32).sqrt() + 0.01);
+        let reach: Floats =
+            simd.mul_add(simd.root(simd.to_floats(limits)), simd.splat(scale), simd.splat(margin));
+        let limits = simd.halve_ints(simd.sub_ints(simd.truncate(simd.mul(reach, reach)), norms));
+        if !S::NARROW_SUMS {
+            return limits;
+        }
+        let most = simd.splat_int(i16::MAX.into());
+        let limits = simd.min_ints(limits, most).as_floats();
+        let limits = simd.if_above(simd.to_floats(norms), simd.splat(65535.0), most.as_floats(), limits);
+        simd.make_pairs(limits.as_ints(), limits.as_ints())
+    }
+}
+
+/// One lane of signed bytes from two coarsened words.
+#[inline(always)]
+pub(crate) fn four_bytes(first: Ints, second: Ints) -> Ints {
+    each_half(first, second, |first, second| first & 0xFF | second << 8)
+}
+
+/// One coarsened word of each of two tiles as 32 halves, in the order that [`Simd::halves_at_most`] undoes.
+#[inline(always)]
+pub(crate) fn two_bytes(tiles: [Ints; 2]) -> Ints {
+    let mut packed = [[[0u16; 8]; 2]; 2];
+    for (half, packed) in packed.iter_mut().enumerate() {
+        for (packed, tile) in packed.iter_mut().zip(&tiles) {
+            for (packed, &word) in packed.iter_mut().zip(&tile.0[8 * half..]) {
+                *packed = (word & 0xFF | word >> 8 & 0xFF00) as u16;
+            }
+        }
+    }
+    bytemuck::cast(packed)
+}
+
+/// A query's bytes, `bound − q` since one side of a product must be unsigned, from its coarsened words.
+/// A narrow kernel takes the first word alone, twice over.
+#[inline(always)]
+pub(crate) fn query_bytes<S: Simd>(simd: S, [first, second]: [Ints; 2]) -> Ints {
+    let unsigned = |word: Ints| each_half(word, word, |value, _| bound::<S>() - value);
+    if S::NARROW_SUMS {
+        let bytes = simd.dot_pairs(simd.splat_int(0), unsigned(first), simd.splat_int(pair(1, 256)));
+        simd.make_pairs(bytes, bytes)
+    } else {
+        four_bytes(unsigned(first), unsigned(second))
+    }
+}
+
+/// What the sums with a leaf's points start from: `⌊|p|²/2⌋`, less the `bound·Σp` that the queries' bytes add.
+#[inline(always)]
+pub(crate) fn starts<S: Simd, const N: usize>(simd: S, rows: &[[Ints; N]]) -> [Ints; N] {
+    let bounds = simd.splat_int(i32::from(bound::<S>()) * 0x0101_0101);
+    let [mut shifted, mut excess] = [[simd.splat_int(0); N]; 2];
+    for row in rows {
+        for (part, &bytes) in row.iter().enumerate() {
+            shifted[part] = simd.dot_bytes(shifted[part], each_byte(bytes, bounds, u8::wrapping_add), bytes);
+            excess[part] = simd.dot_bytes(excess[part], bounds, bytes);
+        }
+    }
+    for (sum, &excess) in shifted.iter_mut().zip(&excess) {
+        *sum = if S::NARROW_SUMS {
+            each_half(*sum, excess, |sum, excess| {
+                ((sum.wrapping_sub(excess) as u16 / 2) as i16).wrapping_sub(excess)
+            })
+        } else {
+            simd.sub_ints(simd.halve_ints(simd.sub_ints(*sum, excess)), excess)
+        };
+    }
+    shifted
+}

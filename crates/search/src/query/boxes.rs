@@ -1,0 +1,184 @@
+//! Narrowing a batch's queries down to those that reach a group's box, and then each leaf's.
+//!
+//! A query is in each lane, so that a comparison gives just the mask that compresses them to a list.
+
+use super::column::Column;
+use super::probes::Probes;
+use crate::cell::{BoxRow, Level, Tiles, box_around, empty_box, widened};
+use crate::layout::GROUP;
+use crate::simd::{Ints, LANES, Simd, each_half, first_lanes, set_bits};
+
+/// Boxes tested side by side, so that no sum waits for its own last term.
+const TOGETHER: usize = 4;
+
+/// Names a query and a leaf of the group in hand: the query's number among the [`Visitors`] in the
+/// low bits, then the leaf's, and the query's number in its batch in the high half.
+#[derive(Clone, Copy)]
+pub(super) struct Tag(pub i32);
+
+impl Tag {
+    const LEAF_SHIFT: usize = 12;
+
+    #[inline(always)]
+    pub fn query(self) -> usize {
+        self.0 as u32 as usize >> 16
+    }
+
+    #[inline(always)]
+    pub fn leaf(self) -> usize {
+        (self.0 as usize >> Self::LEAF_SHIFT) % LANES
+    }
+
+    /// For [`Column::get`], which ignores the higher bits.
+    #[inline(always)]
+    pub fn visitor(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// The queries that may reach one group, packed together.
+pub(super) struct Visitors {
+    pub count: usize,
+    /// The batch's tiles that they came from, and their lanes there.
+    pub tiles: Vec<(usize, u16)>,
+    pub limits: Column,
+    pub words: Vec<Column>,
+    queries: Column,
+}
+
+impl Visitors {
+    pub fn new(width: usize) -> Self {
+        let words = vec![Column::ZERO; width];
+        Self { count: 0, tiles: Vec::new(), limits: Column::ZERO, words, queries: Column::ZERO }
+    }
+
+    /// Becomes the near queries within their limits of box `lane`, with their first `width` words.
+    #[inline(always)]
+    pub fn gather<S: Simd>(&mut self, simd: S, probes: &Probes, boxes: &[BoxRow], lane: usize, width: usize) {
+        self.tiles.resize(probes.near.len(), (0, 0));
+        let mut reached = 0;
+        for &(tile, near) in &probes.near {
+            let [gaps] = squared_gaps(simd, &probes.words, tile, boxes, lane);
+            let mask = near & simd.at_most(gaps, probes.limits.tile(tile));
+            self.tiles[reached] = (tile, mask);
+            reached += usize::from(mask != 0);
+        }
+        self.tiles.truncate(reached);
+
+        let mut count = 0;
+        for &(tile, mask) in &self.tiles {
+            let queries = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
+            self.queries.append(simd, count, mask, queries);
+            self.limits.append(simd, count, mask, probes.limits.tile(tile));
+            for (to, from) in self.words[..width].iter_mut().zip(&probes.words) {
+                to.append(simd, count, mask, from.tile(tile));
+            }
+            count += mask.count_ones() as usize;
+        }
+        self.count = count;
+    }
+
+    /// Writes, for each of 16 leaves, a [`Tag`] for each visitor within its limit of the leaf's box.
+    /// Returns how many each leaf has.
+    #[inline(always)]
+    pub fn deal<S: Simd>(&self, simd: S, boxes: &[BoxRow], tags: &mut [Column; LANES]) -> [usize; LANES] {
+        let mut counts = [[0; TOGETHER]; LANES / TOGETHER];
+        for (block, tags) in tags.as_chunks_mut::<TOGETHER>().0.iter_mut().enumerate() {
+            let (first, mut lens) = (block * TOGETHER, [0; TOGETHER]);
+            for tile in 0..self.count.div_ceil(LANES) {
+                let gaps: [_; TOGETHER] = squared_gaps(simd, &self.words, tile, boxes, first);
+                let (limits, present) = (self.limits.tile(tile), first_lanes(self.count - tile * LANES));
+                let numbers = simd.splat_int((tile * LANES + (first << Tag::LEAF_SHIFT)) as i32);
+                let mut tag = simd.make_pairs(simd.add_ints(Ints::INDICES, numbers), self.queries.tile(tile));
+                for leaf in 0..TOGETHER {
+                    let mask = present & simd.at_most(gaps[leaf], limits);
+                    tags[leaf].append(simd, lens[leaf], mask, tag);
+                    lens[leaf] += mask.count_ones() as usize;
+                    tag = simd.add_ints(tag, simd.splat_int(1 << Tag::LEAF_SHIFT));
+                }
+            }
+            counts[block] = lens;
+        }
+        bytemuck::cast(counts)
+    }
+}
+
+/// The squared distances from a tile of queries to `N` of 16 boxes, from `first` on.
+#[inline(always)]
+fn squared_gaps<S: Simd, const N: usize>(
+    simd: S,
+    words: &[Column],
+    tile: usize,
+    boxes: &[BoxRow],
+    first: usize,
+) -> [Ints; N] {
+    let (mut sums, first) = ([simd.splat_int(0); N], first.min(LANES - N));
+    for (column, [low, high]) in words.iter().zip(boxes) {
+        let words = column.tile(tile);
+        for (index, sum) in sums.iter_mut().enumerate() {
+            let (low, high) = (simd.splat_int(low.0[first + index]), simd.splat_int(high.0[first + index]));
+            let gaps = simd.gap_pairs(words, low, high);
+            *sum = simd.dot_pairs(*sum, gaps, gaps);
+        }
+    }
+    sums
+}
+
+/// The groups within the longest limit of the box around all near queries, on `width` words, in order
+/// of their distance from a few of those queries.
+#[inline(always)]
+pub(super) fn nearest_groups<S: Simd>(simd: S, tiles: &Tiles, probes: &Probes, width: usize) -> Vec<usize> {
+    if tiles.count <= GROUP {
+        return vec![0];
+    }
+    let (mut limits, mut corners) = (simd.splat_int(0), Vec::with_capacity(width));
+    for &(tile, near) in &probes.near {
+        limits = simd.max_ints(limits, select(simd, near, probes.limits.tile(tile), limits));
+    }
+    let limit = simd.splat_int(limits.0.into_iter().fold(0, i32::max));
+    for column in &probes.words[..width] {
+        corners.push(corners_of(simd, column, &probes.near));
+    }
+    let mut order = Vec::new();
+    for set in 0..tiles.count.div_ceil(GROUP * LANES) {
+        let ((boxes, present), mut sums) = (tiles.boxes(Level::Group, set), simd.splat_int(0));
+        for (&[least, greatest], &[low, high]) in corners.iter().zip(boxes) {
+            // The gap between two intervals is that from the one's point nearest to the other.
+            let nearest = each_half(each_half(low, least, i16::max), greatest, i16::min);
+            let gaps = simd.gap_pairs(nearest, low, high);
+            sums = simd.dot_pairs(sums, gaps, gaps);
+        }
+        let mut totals = simd.splat(0.0);
+        for query in probes.a_few() {
+            let mut sums = simd.splat_int(0);
+            for (column, &[low, high]) in probes.words[..width].iter().zip(boxes) {
+                let gaps = simd.gap_pairs(simd.splat_int(column.get(query)), low, high);
+                sums = simd.dot_pairs(sums, gaps, gaps);
+            }
+            totals = simd.add(totals, simd.to_floats(sums));
+        }
+        let reached = set_bits(present & simd.at_most(sums, limit));
+        order.extend(
+            reached.map(|lane| u64::from(totals.0[lane].to_bits()) << 32 | (set * LANES + lane) as u64),
+        );
+    }
+    order.sort_unstable();
+    order.into_iter().map(|entry| entry as u32 as usize).collect()
+}
+
+/// The least and the greatest of each half of a column's words among the near queries, in every lane.
+#[inline(always)]
+fn corners_of<S: Simd>(simd: S, column: &Column, near: &[(usize, u16)]) -> [Ints; 2] {
+    let mut corners = empty_box(simd);
+    for &(tile, near) in near {
+        let [low, high] = widened(corners, [column.tile(tile); 2]);
+        corners = [select(simd, near, low, corners[0]), select(simd, near, high, corners[1])];
+    }
+    let [least, greatest] = box_around(corners);
+    [simd.splat_int(least), simd.splat_int(greatest)]
+}
+
+#[inline(always)]
+fn select<S: Simd>(simd: S, mask: u16, yes: Ints, no: Ints) -> Ints {
+    simd.select(mask, yes.as_floats(), no.as_floats()).as_ints()
+}

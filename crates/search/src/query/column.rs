@@ -1,0 +1,42 @@
+//! One integer for each query of a batch, which can be read by the tile or singly.
+
+use crate::simd::{Ints, LANES, Simd};
+
+/// The most queries in a batch. A power of two, so that a remainder stands in for a bounds check.
+pub(super) const BATCH_MAX: usize = 1024;
+const TILES_MAX: usize = BATCH_MAX / LANES;
+
+/// The spare tile takes what [`Column::append`] writes past the end, and keeps the same place of
+/// successive columns out of one set of the cache.
+#[derive(Clone, Copy)]
+pub(super) struct Column([Ints; TILES_MAX + 1]);
+
+impl Column {
+    pub const ZERO: Self = Self([crate::simd::Lanes([0; LANES]); TILES_MAX + 1]);
+
+    #[inline(always)]
+    pub fn tile(&self, tile: usize) -> Ints {
+        self.0[tile % TILES_MAX]
+    }
+
+    #[inline(always)]
+    pub fn set_tile(&mut self, tile: usize, values: Ints) {
+        self.0[tile % TILES_MAX] = values;
+    }
+
+    #[inline(always)]
+    pub fn get(&self, index: usize) -> i32 {
+        self.values()[index % BATCH_MAX]
+    }
+
+    #[inline(always)]
+    pub fn values(&self) -> &[i32] {
+        bytemuck::cast_slice(&self.0)
+    }
+
+    /// Writes the lanes in `mask` from `len` on, and anything to the 16 places after them.
+    #[inline(always)]
+    pub fn append<S: Simd>(&mut self, simd: S, len: usize, mask: u16, values: Ints) {
+        simd.compress(mask, values, &mut bytemuck::cast_slice_mut(&mut self.0)[len.min(BATCH_MAX)..]);
+    }
+}
