@@ -74,6 +74,11 @@ pub fn blob_seconds(dim: usize, points: f64) -> f64 {
     2e-6 + 5e-12 * (dim + 2) as f64 * points
 }
 
+/// The mean visits of a cloud's points, if it is cut into so many parts and its radii are `reach` times its spread.
+pub fn cut_visits(reach: f64, parts: f64) -> f64 {
+    0.9 * reach * libm::log2(parts)
+}
+
 /// Answering one point's sketches and merging the replies.
 pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
     // Being open at all costs another search. Most visits beyond the first only graze a corner.

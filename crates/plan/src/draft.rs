@@ -1,10 +1,15 @@
 //! A plan for one number of regions: weigh the sample, grow a tree over it, and deal its cells to regions.
 
-use crate::bundles::{deal_longest_first, taper};
+use kestrel_task::JobSpec;
+
+use crate::bundles::{LOAD_MAX, deal_longest_first, taper};
 use crate::costs;
-use crate::grow::{Tree, grow};
+use crate::grow::{Blob, Cut, Grower, Tree};
 use crate::plan::{Child, Plan};
 use crate::terrain::Terrain;
+
+/// Of one worker's work. A cluster may cost twice its forecast, and its worker has another region queued.
+const WORKER_SHARE_MAX: f64 = 0.35;
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -18,38 +23,89 @@ pub struct Request {
     pub polish: bool,
 }
 
+impl Request {
+    /// Cutting a cluster opens its points, and every later round then waits for them. So with small
+    /// regions to fill in at the end, it is better left whole if one worker can finish it in time.
+    pub fn may_stay_whole(&self, load: f64, points: f64) -> bool {
+        let in_time = |workers| load <= WORKER_SHARE_MAX * f64::from(self.regions) / f64::from(workers);
+        load <= LOAD_MAX || points <= self.region_points && self.taper_for.is_some_and(in_time)
+    }
+}
+
 pub struct Draft {
     pub plan: Plan,
     /// The work of each site at home.
     pub seconds: Vec<f64>,
+    /// A guess at each site's visits, from the cuts that it lies in.
+    pub visits: Vec<f64>,
 }
 
-/// Regions carry equal work, as nearly as the data's shape allows.
-pub fn draft(terrain: &Terrain, request: &Request) -> Draft {
-    let mut seconds: Vec<f64> = terrain.sites.iter().map(|site| site.seconds).collect();
-    let mut tree = grow(terrain, request, &loads(terrain, request, &seconds));
-    if !tree.blobs.is_empty() {
-        // Now that the blobs are known, so is their cost. One that may not have all the tiles that
-        // its work deserves leaves more regions for the rest.
-        let sum = |seconds: &[f64], rows: &[u32]| rows.iter().map(|&row| seconds[row as usize]).sum::<f64>();
-        for blob in &tree.blobs {
-            let each = costs::blob_seconds(terrain.vectors.dim, blob.points);
-            blob.rows
-                .iter()
-                .for_each(|&row| seconds[row as usize] = each * terrain.sites[row as usize].points);
-        }
-        let (regions, total) = (f64::from(request.regions), seconds.iter().sum::<f64>());
-        let works: Vec<f64> = tree.blobs.iter().map(|blob| sum(&seconds, &blob.rows)).collect();
-        let tiles: Vec<f64> =
-            works.iter().map(|work| (regions * work / total).min(request.tiles_max.into())).collect();
-        let unit = (total - works.iter().sum::<f64>()) / (regions - tiles.iter().sum::<f64>());
-        let mut weights = seconds.clone();
-        for ((blob, work), tiles) in tree.blobs.iter().zip(works).zip(tiles).filter(|_| unit > 1e-6 * total) {
-            blob.rows.iter().for_each(|&row| weights[row as usize] *= (unit * tiles / work).min(1.0));
-        }
-        tree = grow(terrain, request, &loads(terrain, request, &weights));
+/// Regions carry equal work, as nearly as the data's shape allows. A first tree shows where the blobs
+/// and the cuts are, and so what they cost; a second allows for that.
+pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request) -> Draft {
+    let home = Vec::from_iter(terrain.sites.iter().map(|site| site.seconds));
+    let mut grower = Grower::new(terrain, request);
+    let mut tree = grower.tree(loads(terrain, request, &home));
+    let mut seconds = home.clone();
+    for blob in &tree.blobs {
+        let each = costs::blob_seconds(spec.dim, blob.points);
+        blob.rows.iter().for_each(|&row| seconds[row as usize] = each * terrain.sites[row as usize].points);
     }
-    Draft { plan: deal(tree, request), seconds }
+    let mut weights = match request.taper_for {
+        Some(_) => with_cuts(spec, terrain, request, &tree.cuts, &seconds),
+        None => seconds.clone(),
+    };
+    cap_blobs(request, &tree.blobs, &mut weights);
+    if weights != home {
+        tree = grower.tree(loads(terrain, request, &weights));
+    }
+    let mut visits = vec![0.0; home.len()];
+    for cut in &tree.cuts {
+        cut.rows
+            .iter()
+            .for_each(|&row| visits[row as usize] += costs::cut_visits(cut.reach, cut.parts as f64));
+    }
+    Draft { plan: deal(tree, request), seconds, visits }
+}
+
+fn sum(values: &[f64], rows: &[u32]) -> f64 {
+    rows.iter().map(|&row| values[row as usize]).sum()
+}
+
+/// Each site's work in all rounds. The pieces of a dense cluster owe more after `home` than in it, and that
+/// part is tied to their node and repeated if it is lost, so they must be smaller than other regions.
+fn with_cuts(spec: &JobSpec, terrain: &Terrain, request: &Request, cuts: &[Cut], home: &[f64]) -> Vec<f64> {
+    let mut work = home.to_vec();
+    // The more work there is, the larger a region and the fewer the cuts. That settles quickly.
+    for _ in 0..3 {
+        let unit = work.iter().sum::<f64>() / f64::from(request.regions);
+        let last = std::mem::replace(&mut work, home.to_vec());
+        // Backwards, so that a whole cloud's charge replaces those of its parts.
+        for Cut { rows, reach, .. } in cuts.iter().rev() {
+            let points = rows.iter().map(|&row| terrain.sites[row as usize].points).sum();
+            if !request.may_stay_whole(sum(home, rows) / unit, points) {
+                let visits = costs::cut_visits(*reach, (sum(&last, rows) / unit).max(2.0));
+                for &row in rows {
+                    let site = &terrain.sites[row as usize];
+                    work[row as usize] =
+                        home[row as usize] + site.points * costs::boundary_seconds(spec, site.crowd, visits);
+                }
+            }
+        }
+    }
+    work
+}
+
+/// A blob that may not have all the tiles that its work deserves leaves more regions for the rest.
+fn cap_blobs(request: &Request, blobs: &[Blob], weights: &mut [f64]) {
+    let (regions, total) = (f64::from(request.regions), weights.iter().sum::<f64>());
+    let works: Vec<f64> = blobs.iter().map(|blob| sum(weights, &blob.rows)).collect();
+    let tiles: Vec<f64> =
+        works.iter().map(|work| (regions * work / total).min(request.tiles_max.into())).collect();
+    let unit = (total - works.iter().sum::<f64>()) / (regions - tiles.iter().sum::<f64>());
+    for ((blob, work), tiles) in blobs.iter().zip(works).zip(tiles).filter(|_| unit > 1e-6 * total) {
+        blob.rows.iter().for_each(|&row| weights[row as usize] *= (unit * tiles / work).min(1.0));
+    }
 }
 
 /// Each site's share of a region's work or of a region's memory, whichever is larger.

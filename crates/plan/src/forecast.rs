@@ -10,12 +10,16 @@ use crate::play::{Traffic, play};
 use crate::stats::grouped;
 use crate::terrain::Terrain;
 
-/// A region's few probes are pooled with this many average ones.
-const PRIOR_PROBES: f64 = 6.0;
+/// A region's few probes are pooled with this many that behave as the draft guessed.
+const PRIOR_PROBES: f64 = 12.0;
+/// Even whole clusters have outliers, and neighbours that the sample missed.
+const STRAY_VISITS: f64 = 0.06;
 
 pub struct Outlook {
     pub forecast: Forecast,
-    pub region_seconds: Vec<f64>,
+    /// For each region.
+    pub home_seconds: Vec<f64>,
+    pub boundary_seconds: Vec<f64>,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
     /// The part of replication that tiles cause by reading each other.
@@ -30,6 +34,9 @@ struct Load {
     points: f64,
     /// Read from the other tiles of its group.
     tiled: f64,
+    /// From the draft's cuts. They matter only against other regions'.
+    guessed_visits: f64,
+    guessed_seconds: f64,
     visits: f64,
     distances: f64,
     loans: f64,
@@ -40,7 +47,7 @@ struct Load {
 pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
     let (plan, count) = (&draft.plan, spec.points as f64);
     let cells = plan.assign(&terrain.vectors);
-    let mut loads = home_loads(terrain, draft, &cells);
+    let mut loads = home_loads(spec, terrain, draft, &cells);
     if loads.len() > 1 {
         add_traffic(&mut loads, &play(spec, terrain, plan), count);
     }
@@ -68,8 +75,6 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
     let memory = |load: &Load| {
         costs::task_bytes(spec, load.points, load.visits, load.loans + load.tiled.min(load.points))
     };
-    let region_seconds: Vec<f64> =
-        loads.iter().map(|load| load.home_seconds + load.boundary_seconds).collect();
     let peak = loads.iter().max_by(|a, b| memory(a).total_cmp(&memory(b))).expect("there is a region");
     let input_bytes = spec.input_bytes().max(1) as f64;
     Outlook {
@@ -83,8 +88,9 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
         peak_points: peak.points,
         tiling: tiling / input_bytes,
         boundary_share: total(|load| load.boundary_seconds)
-            / region_seconds.iter().sum::<f64>().max(f64::MIN_POSITIVE),
-        region_seconds,
+            / total(|load| load.home_seconds + load.boundary_seconds).max(f64::MIN_POSITIVE),
+        home_seconds: loads.iter().map(|load| load.home_seconds).collect(),
+        boundary_seconds: loads.iter().map(|load| load.boundary_seconds).collect(),
     }
 }
 
@@ -101,30 +107,42 @@ fn seconds(spec: &JobSpec, loads: &[Load]) -> f64 {
         + (routing + home + makespan(&|load| load.boundary_seconds)) / f64::from(spec.worker_threads.max(1))
 }
 
-/// The probes together give the job's totals. Each region's own probes give its share of them.
+/// The probes together give the job's totals. Each region's share of them comes from its own probes,
+/// of which a large job has only one or two, and from the draft's guess.
 fn add_traffic(loads: &mut [Load], traffic: &[Traffic], points: f64) {
     let by_region = grouped(loads.len(), traffic.iter().map(|probe| (probe.home, probe)));
-    let mut share_out = |part: fn(&Traffic) -> f64, field: fn(&mut Load) -> &mut f64| {
-        let mean = traffic.iter().map(part).sum::<f64>() / traffic.len().max(1) as f64;
-        let share = |(load, probes): (&Load, &Vec<&Traffic>)| {
-            let pooled = probes.iter().copied().map(part).sum::<f64>() + PRIOR_PROBES * mean;
-            load.points * pooled / (probes.len() as f64 + PRIOR_PROBES)
+    let mut share_out =
+        |part: fn(&Traffic) -> f64, guess: fn(&Load) -> f64, field: fn(&mut Load) -> &mut f64| {
+            let mean = traffic.iter().map(part).sum::<f64>() / traffic.len().max(1) as f64;
+            let guess_scale = mean * points / loads.iter().map(guess).sum::<f64>().max(f64::MIN_POSITIVE);
+            let share = |(load, probes): (&Load, &Vec<&Traffic>)| {
+                let pooled = load.points * probes.iter().copied().map(part).sum::<f64>()
+                    + PRIOR_PROBES * guess_scale * guess(load);
+                pooled / (probes.len() as f64 + PRIOR_PROBES)
+            };
+            let shares: Vec<f64> = loads.iter().zip(&by_region).map(share).collect();
+            let scale = mean * points / shares.iter().sum::<f64>().max(1.0);
+            loads.iter_mut().zip(shares).for_each(|(load, share)| *field(load) = share * scale);
         };
-        let shares: Vec<f64> = loads.iter().zip(&by_region).map(share).collect();
-        let scale = mean * points / shares.iter().sum::<f64>().max(1.0);
-        loads.iter_mut().zip(shares).for_each(|(load, share)| *field(load) = share * scale);
-    };
-    share_out(|probe| probe.visits, |load| &mut load.visits);
-    share_out(|probe| probe.distances, |load| &mut load.distances);
-    share_out(|probe| probe.loans, |load| &mut load.loans);
-    share_out(|probe| probe.seconds, |load| &mut load.boundary_seconds);
+    share_out(|probe| probe.visits, |load| load.guessed_visits, |load| &mut load.visits);
+    share_out(|probe| probe.distances, |load| load.guessed_visits, |load| &mut load.distances);
+    share_out(|probe| probe.loans, |load| load.guessed_visits, |load| &mut load.loans);
+    share_out(|probe| probe.seconds, |load| load.guessed_seconds, |load| &mut load.boundary_seconds);
 }
 
-fn home_loads(terrain: &Terrain, Draft { plan, seconds }: &Draft, cells: &[u32]) -> Vec<Load> {
+fn home_loads(
+    spec: &JobSpec,
+    terrain: &Terrain,
+    Draft { plan, seconds, visits }: &Draft,
+    cells: &[u32],
+) -> Vec<Load> {
     let mut loads = vec![Load::default(); plan.regions() as usize];
-    for ((&cell, site), seconds) in cells.iter().zip(&terrain.sites).zip(seconds) {
+    for (((&cell, site), seconds), visits) in cells.iter().zip(&terrain.sites).zip(seconds).zip(visits) {
         let load = &mut loads[plan.region_of(cell) as usize];
         (load.points, load.home_seconds) = (load.points + site.points, load.home_seconds + seconds);
+        load.guessed_visits += site.points * (visits + STRAY_VISITS);
+        load.guessed_seconds +=
+            site.points * costs::boundary_seconds(spec, site.crowd, visits + STRAY_VISITS);
     }
     // A hash deals more evenly than the sample shows.
     for group in plan.tile_groups() {
@@ -135,6 +153,8 @@ fn home_loads(terrain: &Terrain, Draft { plan, seconds }: &Draft, cells: &[u32])
             points,
             home_seconds,
             tiled: points * (group.len() - 1) as f64,
+            guessed_visits: mean(|tile| tile.guessed_visits),
+            guessed_seconds: mean(|tile| tile.guessed_seconds),
             ..Load::default()
         });
     }

@@ -2,8 +2,13 @@
 //!
 //! A *load* is measured in regions: a cell of load 1 fills one.
 
+use std::collections::HashMap;
+
+use kestrel_search::Points;
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::balance::Cloud;
-use crate::bundles::{Bundle, LOAD_MAX, gather};
+use crate::bundles::{Bundle, gather};
 use crate::diagram::Diagram;
 use crate::draft::Request;
 use crate::frame::Frame;
@@ -14,10 +19,6 @@ use crate::polish::polish;
 use crate::stats::{grouped, median};
 use crate::terrain::Terrain;
 
-/// Of one worker's work. The rest allows for the error in a cluster's forecast cost.
-const WORKER_SHARE_MAX: f64 = 0.8;
-/// A worker is handed its second region as it starts its first, and must finish both.
-const QUEUED_LOAD: f64 = 1.0;
 const PARTS_MAX: usize = 512;
 const DEPTH_MAX: usize = 64;
 /// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
@@ -34,31 +35,56 @@ pub struct Blob {
     pub points: f64,
 }
 
+/// Walls through a connected cloud, whose points near them will be open.
+pub struct Cut {
+    pub rows: Vec<u32>,
+    /// A typical radius, over the cloud's greatest standard deviation.
+    pub reach: f64,
+    pub parts: usize,
+}
+
 #[derive(Default)]
 pub struct Tree {
     pub nodes: Vec<Node>,
     pub cells: u32,
     pub bundles: Vec<Bundle>,
     pub blobs: Vec<Blob>,
+    /// Each comes before those of its parts.
+    pub cuts: Vec<Cut>,
 }
 
-pub fn grow(terrain: &Terrain, request: &Request, loads: &[f64]) -> Tree {
-    let mut grower = Grower { terrain, request, loads, tree: Tree::default() };
-    let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
-    if grower.tree.nodes.is_empty() {
-        grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
-    }
-    Tree { bundles, ..grower.tree }
-}
-
-struct Grower<'a> {
+/// Grows trees over one terrain. Knots and gaps do not depend on the loads, so each is sought only once.
+pub struct Grower<'a> {
     terrain: &'a Terrain,
     request: &'a Request,
-    loads: &'a [f64],
+    /// By the hash of the rows that they part.
+    seams: HashMap<u64, Option<Parting>>,
+    loads: Vec<f64>,
     tree: Tree,
 }
 
-impl Grower<'_> {
+#[derive(Clone)]
+struct Parting {
+    rule: Rule,
+    parts: Vec<Vec<u32>>,
+    /// Whether the walls are so free that the parts need not stay neighbours.
+    clean: bool,
+}
+
+impl<'a> Grower<'a> {
+    pub fn new(terrain: &'a Terrain, request: &'a Request) -> Self {
+        Self { terrain, request, seams: HashMap::new(), loads: Vec::new(), tree: Tree::default() }
+    }
+
+    pub fn tree(&mut self, loads: Vec<f64>) -> Tree {
+        self.loads = loads;
+        let (root, bundles) = self.grow((0..self.loads.len() as u32).collect(), 0);
+        if self.tree.nodes.is_empty() {
+            self.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
+        }
+        Tree { bundles, ..std::mem::take(&mut self.tree) }
+    }
+
     fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
         let cell = self.tree.cells;
         self.tree.cells += 1;
@@ -70,34 +96,19 @@ impl Grower<'_> {
         self.tree.nodes.len() - 1
     }
 
-    /// Cutting a cluster opens its points, and every later round then waits for them. So with small
-    /// regions to fill in at the end, it is better left whole if one worker can finish it in time.
-    fn may_stay_whole(&self, load: f64, points: f64) -> bool {
-        let Request { regions, region_points, taper_for, .. } = *self.request;
-        let in_time =
-            |workers| load + QUEUED_LOAD <= WORKER_SHARE_MAX * f64::from(regions) / f64::from(workers);
-        load <= LOAD_MAX || points <= region_points && taper_for.is_some_and(in_time)
-    }
-
     fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
         let Terrain { vectors, sites, .. } = self.terrain;
         let (count, load) = (rows.len(), rows.iter().map(|&row| self.loads[row as usize]).sum());
         let points = rows.iter().map(|&row| sites[row as usize].points).sum();
-        if self.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
+        if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
-        let (rule, clean) = self.rule_for(&rows);
-        let parts = match &rule {
-            Rule::Diagram(diagram) => diagram.len(),
-            Rule::Sphere(_) => 2,
-            Rule::Hash => {
-                let node = self.new_node();
-                self.tree.blobs.push(Blob { node, rows, load, points });
-                return (Child::Node(node as u32), Vec::new());
-            }
+        let Some(Parting { rule, parts, clean }) = self.seam(&rows).or_else(|| self.cut(&rows)) else {
+            let node = self.new_node();
+            self.tree.blobs.push(Blob { node, rows, load, points });
+            return (Child::Node(node as u32), Vec::new());
         };
         let mut node = Node { rule, children: Vec::new() };
-        let parts = grouped(parts, node.choose(vectors, &rows).into_iter().zip(rows));
         if parts.iter().any(|part| part.len() == count) {
             return self.leaf(load);
         }
@@ -115,18 +126,27 @@ impl Grower<'_> {
         (Child::Node(at as u32), if clean { bundles } else { gather(vectors.dim, &bundles, &places) })
     }
 
-    /// The cheapest way to part these rows, and whether its walls are so free that the parts need not stay neighbours.
-    fn rule_for(&self, rows: &[u32]) -> (Rule, bool) {
+    /// Parts these rows around a knot or along gaps, which costs next to nothing.
+    fn seam(&mut self, rows: &[u32]) -> Option<Parting> {
+        let vectors = &self.terrain.vectors;
+        let find = || {
+            if let Some(sphere) = find_knot(vectors, rows) {
+                return Some(Parting::new(Rule::Sphere(sphere), 2, true, vectors, rows));
+            }
+            let frame = Frame::around(vectors, rows);
+            let local = frame.place_rows(vectors, rows);
+            let Clusters { pivots, biases, clean } = find_clusters(vectors.dim, &local)?;
+            let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
+            Some(Parting::new(rule, biases.len(), clean, vectors, rows))
+        };
+        self.seams.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
+    }
+
+    /// Cuts a connected cloud. `None` if no wall through it would prune.
+    fn cut(&mut self, rows: &[u32]) -> Option<Parting> {
         let Terrain { vectors, sites, .. } = self.terrain;
-        if let Some(sphere) = find_knot(vectors, rows) {
-            return (Rule::Sphere(sphere), true);
-        }
         let frame = Frame::around(vectors, rows);
         let local = frame.place_rows(vectors, rows);
-        if let Some(Clusters { pivots, biases, clean }) = find_clusters(vectors.dim, &local) {
-            return (Rule::Diagram(Diagram::new(frame, &pivots, &biases)), clean);
-        }
-
         let sites = || rows.iter().map(|&row| &sites[row as usize]);
         let loads: Vec<f64> = rows.iter().map(|&row| self.loads[row as usize]).collect();
         let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads };
@@ -134,7 +154,7 @@ impl Grower<'_> {
         // A site's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
         let reach = radius.min(cloud.spacing()) / cloud.spread();
         if reach > BLOB_REACH && rows.len() >= BLOB_SITES_MIN {
-            return (Rule::Hash, true);
+            return None;
         }
         let targets = targets(loads.iter().sum(), rows.len());
         let (mut pivots, mut biases) = cloud.split(&targets);
@@ -145,7 +165,17 @@ impl Grower<'_> {
         }
         let (pivots, biases) =
             cloud.level(&targets, &pivots, biases).unwrap_or_else(|| cloud.halve(&targets));
-        (Rule::Diagram(Diagram::new(frame, &pivots, &biases)), false)
+        self.tree.cuts.push(Cut { rows: rows.to_vec(), reach, parts: biases.len() });
+        let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
+        Some(Parting::new(rule, biases.len(), false, vectors, rows))
+    }
+}
+
+impl Parting {
+    fn new(rule: Rule, count: usize, clean: bool, vectors: &Points, rows: &[u32]) -> Self {
+        let node = Node { rule, children: Vec::new() };
+        let parts = grouped(count, node.choose(vectors, rows).into_iter().zip(rows.iter().copied()));
+        Self { rule: node.rule, parts, clean }
     }
 }
 

@@ -12,7 +12,7 @@ use crate::plan::Plan;
 use crate::terrain::Terrain;
 
 /// Several regions for each worker even out the forecast's errors, and spread a lost worker's share.
-const REGIONS_PER_WORKER: u32 = 3;
+const REGIONS_PER_WORKER: u32 = 4;
 /// A region smaller than this costs more in messages and tasks than it saves.
 const REGION_POINTS_MIN: u64 = 8192;
 /// The size at which one worker searches a region fastest.
@@ -122,7 +122,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
         warning: warning(spec, &outlook.forecast, limit),
         chosen: outlook.forecast,
         alternatives,
-        region_seconds: outlook.region_seconds.iter().map(|&seconds| seconds as f32).collect(),
+        region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
+        region_later_seconds: outlook.boundary_seconds.iter().map(|&seconds| seconds as f32).collect(),
         intrinsic_dimension: terrain.dimension,
         repeat_share: terrain.repeat_share,
     };
@@ -201,7 +202,7 @@ impl Planner<'_> {
     fn candidate(&self, regions: u32, polish: bool) -> Candidate {
         let spec = self.spec;
         let make = |request: Request| {
-            let mut draft = draft(self.terrain, &request);
+            let mut draft = draft(spec, self.terrain, &request);
             if spec.regions.is_some() {
                 draft.plan.regions = regions;
             }

@@ -33,6 +33,7 @@ pub struct Site {
     pub points: f64,
     pub seconds: f64,
     pub radius: f64,
+    pub crowd: f64,
 }
 
 pub struct Terrain {
@@ -93,6 +94,7 @@ impl Terrain {
                     seconds: points * costs::home_seconds(spec)
                         + searched * costs::search_seconds(spec, crowd),
                     radius,
+                    crowd,
                 }
             },
         );

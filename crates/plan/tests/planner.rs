@@ -116,10 +116,10 @@ fn jitter_too_fine_for_the_survey_is_not_mistaken_for_noise() {
 #[test]
 fn a_cluster_that_one_worker_can_finish_stays_whole() {
     let points =
-        points(600_000, |row, dice| in_cluster(if row % 23 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
+        points(600_000, |row, dice| in_cluster(if row % 33 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
     let planned = plan_job(&job(&points, 8), &points);
     let seconds = &planned.summary.region_seconds;
-    assert!(seconds.len() > 24 && seconds.iter().any(|&small| seconds[0] > 4.0 * small), "{seconds:?}");
+    assert!(seconds.len() > 32 && seconds.iter().any(|&small| seconds[0] > 4.0 * small), "{seconds:?}");
     assert_eq!(visits(&planned.plan, &points), 0.0);
 }
 
@@ -130,6 +130,25 @@ fn a_cluster_that_leaves_its_worker_no_time_for_a_second_region_is_cut() {
     let seconds = plan_job(&job(&points, 8), &points).summary.region_seconds;
     let share = seconds.iter().sum::<f32>() / 8.0;
     assert!(seconds.iter().all(|&region| region < 0.5 * share), "{seconds:?}");
+}
+
+#[test]
+fn pieces_of_a_cut_cluster_are_smaller_and_forecast_to_owe_the_later_rounds() {
+    let is_dense = |row: usize| row % 3 == 0;
+    let points =
+        points(600_000, |row, dice| in_cluster(if is_dense(row) { 0 } else { 1 + row % 97 }, 6, 0.2, dice));
+    let Planned { plan, summary, .. } = plan_job(&job(&points, 8), &points);
+    let (mut pieces, mut others) = (Vec::new(), Vec::new());
+    for (rows, &later) in members(&plan, &points).iter().zip(&summary.region_later_seconds) {
+        match rows.iter().filter(|&&row| is_dense(row as usize)).count() {
+            0 => others.push((rows.len(), later)),
+            dense if dense == rows.len() => pieces.push((rows.len(), later)),
+            _ => {}
+        }
+    }
+    let largest = |regions: &[(usize, f32)]| regions.iter().map(|region| region.0).max().unwrap();
+    assert!(3 * largest(&pieces) < 2 * largest(&others), "{pieces:?} {others:?}");
+    assert!(pieces.iter().all(|piece| others.iter().all(|other| piece.1 > other.1)), "{pieces:?} {others:?}");
 }
 
 #[test]

@@ -76,8 +76,11 @@ pub struct PlanSummary {
     pub chosen: Forecast,
     /// Every region count that was considered, ascending, the chosen one included.
     pub alternatives: Vec<Forecast>,
-    /// Forecast CPU seconds of each region, so that the longest can start first.
+    /// Forecast CPU seconds of each region's `home`, so that the longest can start first.
     pub region_seconds: Vec<f32>,
+    /// The same for all its later tasks together, which are tied to the node that ran its `home`.
+    #[serde(default)]
+    pub region_later_seconds: Vec<f32>,
     pub intrinsic_dimension: f64,
     pub repeat_share: f64,
     /// To be shown before any data moves.

@@ -212,6 +212,7 @@ impl Model {
                 },
                 alternatives: Vec::new(),
                 region_seconds: (0..regions).map(|index| self.region_seconds(index) as f32).collect(),
+                region_later_seconds: (0..regions).map(|index| self.region_seconds(index) as f32).collect(),
                 intrinsic_dimension: 5.0,
                 repeat_share: 0.0,
                 warning: None,
