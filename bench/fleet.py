@@ -4,7 +4,8 @@
 fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time, summarise and verify a job
 fleet.py doom DIR                       on one host, started with KESTREL_FAILPOINTS=DIR: freeze
                                         all of it when its first task of round three begins
-fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and each role's CPU and memory
+fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and each role's CPU and memory;
+                                        the coordinator is the busiest worker of its host
 """
 
 import json
@@ -110,11 +111,14 @@ def watch(folder: str, seconds: str) -> None:
         for (role, _), (_, resident) in usage().items():
             peaks[role] = max(peaks[role], resident)
         time.sleep(1)
-    cpu = defaultdict(float)
+    cpu = defaultdict(list)
     for key, (used, _) in usage().items():
-        cpu[key[0]] += used - first.get(key, (0, 0))[0]
+        cpu[key[0]].append(round(used - first.get(key, (0, 0))[0], 1))
     sent = {link: total - sent.get(link, 0) for link, total in bytes_sent().items()}
-    roles = {role: {"cpu": round(cpu[role], 1), "largest_mb": peak >> 20} for role, peak in peaks.items()}
+    roles = {
+        role: {"cpu": round(sum(cpu[role])), "busiest": max(cpu[role], default=0), "largest_mb": peak >> 20}
+        for role, peak in peaks.items()
+    }
     print(
         json.dumps(
             {

@@ -27,6 +27,7 @@ def test_the_largest_job_commits_within_either_limit_and_loses_only_spans():
     timeline = [
         {"task": {"stage": "home", "index": dice.randrange(5000)}, "node": dice.choice(nodes)}
         | {time: 100 * dice.random() for time in ("start", "end", "cpu_seconds")}
+        | {"waits": {what: dice.expovariate(20) for what in ("inputs", "core", "outputs")}}
         for _ in range(50_000)
     ]
     plan = {"chosen": {}, "warning": None, "region_seconds": [dice.random() for _ in range(5000)]}

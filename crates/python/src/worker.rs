@@ -39,6 +39,10 @@ impl Worker {
         py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
     }
 
+    fn computing_seconds(&self) -> f64 {
+        self.0.computing_seconds()
+    }
+
     fn give_up_on(&self, node: String, address: String, is_down: bool) {
         self.0.give_up_on(kestrel_store::Peer { node, address }, is_down);
     }

@@ -101,8 +101,9 @@ class NodeWorker:
             self._worker.give_up_on(*peer)
 
     @ray.method(concurrency_group="control")
-    def cpu_seconds(self) -> float:
-        return time.process_time()
+    def meters(self) -> dict[str, float]:
+        """The CPU time that it has had so far, and the time for which its tasks have wanted it."""
+        return {"cpu_seconds": time.process_time(), "computing_seconds": self._worker.computing_seconds()}
 
 
 def _tether(node: Process, session: Session) -> None:

@@ -34,6 +34,10 @@ def commit_writes(
 def _longest(timeline: list[dict], count: int) -> list[dict]:
     if len(timeline) > count:
         timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:count]
-    return [
-        span | {time: round(span[time], 3) for time in ("start", "end", "cpu_seconds")} for span in timeline
-    ]
+    return [_rounded(span) for span in timeline]
+
+
+def _rounded(value):
+    if isinstance(value, dict):
+        return {name: _rounded(each) for name, each in value.items()}
+    return round(value, 3) if isinstance(value, float) else value

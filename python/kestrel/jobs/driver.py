@@ -165,11 +165,11 @@ class Driver:
         if self.now() >= self._poll_at:
             self._poll_at = self.now() + max(_POLL_SECONDS, len(self._posts) / _POLLS_PER_SECOND_MAX)
             for node, actor in self._busy_actors().items():
-                actor.cpu_seconds.remote().future().add_done_callback(partial(self._on_cpu, node))
+                actor.meters.remote().future().add_done_callback(partial(self._on_cpu, node))
 
     def _on_cpu(self, node: str, reply: Future) -> None:
         if not reply.exception():
-            self.tell("cpu", {"node": node, "seconds": reply.result()})
+            self.tell("cpu", {"node": node, **reply.result()})
 
     def _peer(self, node: str) -> tuple[str, str]:
         return self._posts[node].member.peer

@@ -27,6 +27,9 @@ log = logging.getLogger(__name__)
 _SILENCE_SECONDS = 1.0
 _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
+#: When more hosts than this fall silent together, they are asked again, and given this many times as long.
+_HOSTS_LOST_AT_ONCE = 2
+_DOUBT = 4.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
 #: Late in a job every task is short and soon waits for a lost node, so a mistake costs less than a delay.
@@ -127,9 +130,9 @@ class Roster:
         decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
         return max(_SILENCE_SECONDS * (_HURRY if self.is_hurried else 1), decayed)
 
-    def _ping(self, members: list[Member]) -> set[tuple[str, int]]:
+    def _ping(self, members: list[Member], patience: float = 1.0) -> set[tuple[str, int]]:
         """Those that did not answer."""
-        answers = self.store.ping([member.peer for member in members], self._silence_seconds())
+        answers = self.store.ping([member.peer for member in members], patience * self._silence_seconds())
         return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
 
     def _ping_the_answering(self) -> None:
@@ -140,6 +143,10 @@ class Roster:
             # If this process was paused, or is starved, the silence says nothing about the others.
             if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
                 silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
+            # Machines seldom die together, but a burst of work makes many of them late at once.
+            suspects = [m for m in members if (m.name, m.incarnation) in silent]
+            if len({m.host for m in suspects}) > _HOSTS_LOST_AT_ONCE:
+                silent = self._ping(suspects, patience=_DOUBT)
             if silent:
                 log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
                 with self._lock:

@@ -3,10 +3,10 @@
 use kestrel_task::{FileId, TaskError, TaskId};
 
 use super::lineage::Contradiction;
-use super::pace::is_predictable;
+use super::pace::Took;
 use super::survey::Survey;
 use super::{Action, Failure, Schedule};
-use crate::protocol::{AttemptId, NodeId, Receipt};
+use crate::protocol::{AttemptId, NodeId, Receipt, Waits};
 
 /// A task that fails this often fails its job. Single faults come nowhere near it.
 const FAILURES_MAX: u32 = 16;
@@ -50,7 +50,7 @@ impl Schedule {
     }
 
     /// See [`super::pace`].
-    fn service(&self, attempt: &Attempt) -> f64 {
+    pub(super) fn service(&self, attempt: &Attempt) -> f64 {
         self.now - attempt.start.max(self.nodes[attempt.node].delivered_at)
     }
 
@@ -95,7 +95,7 @@ impl Schedule {
             }));
         }
         if let Some(plan) = receipt.outcome.as_ref().ok().and_then(|facts| facts.plan.as_ref()) {
-            self.pace.set_forecast(&plan.region_seconds);
+            self.pace.set_forecast(plan);
         }
     }
 
@@ -121,15 +121,19 @@ impl Schedule {
     }
 
     fn judge_speed(&mut self, winner: &Attempt, receipt: &Receipt) {
-        // A short task behind a long one has waited since before the node's last success, through no fault.
-        let own_seconds = self.now - winner.start - f64::from(receipt.waits.core);
-        let (service, cpu_seconds) = (self.service(winner).min(own_seconds.max(0.0)), receipt.cpu_seconds);
-        if let Some(due) = self.pace.due(winner.task, cpu_seconds)
-            && self.nodes[winner.node].speed.add(service, due)
+        let Waits { inputs, core, outputs } = receipt.waits;
+        // A short task behind a long one has waited since before the node's last success.
+        let service = self.service(winner).min((self.now - winner.start - f64::from(core)).max(0.0));
+        let transfers = f64::from(inputs + outputs);
+        let computing = service.min(receipt.seconds - transfers - f64::from(core)).max(0.0);
+        let took = Took { service, transfers, computing, cpu: receipt.cpu_seconds };
+        // Only computing counts against a node: a transfer may be slow at either end.
+        if let Some(due) = self.pace.due(winner.task, took.cpu)
+            && self.nodes[winner.node].speed.add(computing, due, self.now)
         {
             self.mark_slow(winner.node, "its tasks take long");
         } else if !winner.is_redo {
-            self.pace.learn(winner.task, service, cpu_seconds);
+            self.pace.learn(winner.task, took);
         }
         let rivals = self.attempts.values().filter(|rival| rival.task == winner.task);
         let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, self.service(rival))).collect();
@@ -143,15 +147,12 @@ impl Schedule {
     }
 
     /// Finds a node that gets little of its core without waiting for one of its tasks to end.
-    pub(super) fn note_cpu(&mut self, node: NodeId, cpu_seconds: f64) {
-        let Some((then, before)) = self.nodes[node].speed.reading.replace((self.now, cpu_seconds)) else {
-            return;
-        };
-        // Tasks that read mail are short, and one that lasts is more likely waiting for a peer.
-        let mut long = self.attempts.values().filter(|attempt| attempt.node == node && attempt.start <= then);
-        let was_busy = long.any(|attempt| is_predictable(attempt.task.stage));
-        let share = (cpu_seconds - before) / (self.now - then).max(1e-3);
-        let is_starved = was_busy && self.pace.is_starved(share);
+    pub(super) fn note_cpu(&mut self, node: NodeId, cpu_seconds: f64, computing_seconds: f64) {
+        let reading = [self.now, cpu_seconds, computing_seconds];
+        let Some(before) = self.nodes[node].speed.reading.replace(reading) else { return };
+        let [seconds, cpu, computing] = std::array::from_fn(|meter| reading[meter] - before[meter]);
+        // A worker that mostly waited for peers, or has been replaced, has shown nothing.
+        let is_starved = computing > 0.5 * seconds.max(1e-3) && self.pace.is_starved(cpu / computing);
         if self.nodes[node].speed.add_reading(is_starved) {
             self.mark_slow(node, "it gets little CPU");
         }

@@ -53,10 +53,12 @@ pub enum Event {
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
     Receipt(Box<Receipt>),
-    /// The CPU time of a busy worker's process so far, about twice a second.
+    /// A busy worker's meters, about twice a second: its process's CPU time so far, and how long its tasks
+    /// have spent computing, by the clock.
     Cpu {
         node: String,
-        seconds: f64,
+        cpu_seconds: f64,
+        computing_seconds: f64,
     },
     /// The worker died, or the call to it failed.
     Crashed {

@@ -130,9 +130,9 @@ impl Schedule {
                 }
             }
             Event::Receipt(receipt) => self.receive(&receipt),
-            Event::Cpu { node, seconds } => {
+            Event::Cpu { node, cpu_seconds, computing_seconds } => {
                 let node = self.nodes.id(&node);
-                self.note_cpu(node, seconds);
+                self.note_cpu(node, cpu_seconds, computing_seconds);
             }
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
             Event::ChoreDone { chore, absent } => self.finish_chore(chore, &absent),

@@ -3,7 +3,7 @@
 //! A node's tasks take turns at its core, so a task's time here is its *service*: from its start, or
 //! from the node's last success if that was later.
 
-use kestrel_task::{Input, Stage, TaskId, Width};
+use kestrel_task::{Input, PlanSummary, Stage, TaskId, Width};
 
 /// With too few finished tasks to compare with, a task is late after this long, plus its forecast.
 const BLIND_SECONDS: f64 = 4.0;
@@ -12,6 +12,23 @@ const SLACK_SECONDS: f64 = 0.25;
 
 /// What even a task with nothing to do may take.
 const DISPATCH_SECONDS: f64 = 0.01;
+
+/// A node is slow only once it has lost this share of the job's time so far. Busy machines stutter.
+const LOST_SHARE_MIN: f64 = 0.04;
+/// How much later work counts for, against the same time in `home`, in the order in which regions start.
+/// Later tasks are pinned, and every round waits for the node that has most of them.
+const LATER_WORK_URGENCY: f64 = 3.0;
+
+/// The seconds of one successful attempt.
+#[derive(Clone, Copy)]
+pub struct Took {
+    pub service: f64,
+    /// Fetching its inputs and storing its outputs.
+    pub transfers: f64,
+    /// By the clock.
+    pub computing: f64,
+    pub cpu: f64,
+}
 
 /// Samples in ascending order.
 #[derive(Clone, Default)]
@@ -31,6 +48,7 @@ impl Samples {
 struct StagePace {
     services: Samples,
     services_per_weight: Samples,
+    transfers: Samples,
     /// Second attempts that lost to the first.
     false_alarms: i32,
 }
@@ -39,8 +57,9 @@ pub struct Pace {
     stages: Vec<StagePace>,
     shard_rows: Vec<u64>,
     region_seconds: Vec<f32>,
+    region_later_seconds: Vec<f32>,
     /// Over all nodes, to tell a slow node from a busy cluster.
-    service_total: f64,
+    computing_total: f64,
     cpu_total: f64,
     /// The share of a core that busy workers have been getting lately.
     usual_share: f64,
@@ -52,14 +71,26 @@ impl Pace {
             stages: vec![StagePace::default(); Stage::ALL.len()],
             shard_rows,
             region_seconds: Vec::new(),
-            service_total: 0.0,
+            region_later_seconds: Vec::new(),
+            computing_total: 0.0,
             cpu_total: 0.0,
             usual_share: 0.0,
         }
     }
 
-    pub fn set_forecast(&mut self, region_seconds: &[f32]) {
-        self.region_seconds = region_seconds.to_vec();
+    pub fn set_forecast(&mut self, plan: &PlanSummary) {
+        self.region_seconds.clone_from(&plan.region_seconds);
+        self.region_later_seconds.clone_from(&plan.region_later_seconds);
+    }
+
+    /// Tasks of a stage start in descending order of this. The regions with most later work come first, so
+    /// that they land on different nodes.
+    pub fn urgency(&self, task: TaskId) -> f64 {
+        let later = self
+            .region_later_seconds
+            .get(task.index as usize)
+            .filter(|_| task.stage.spec().width == Width::Regions);
+        self.weight(task) + later.map_or(0.0, |seconds| LATER_WORK_URGENCY * f64::from(*seconds))
     }
 
     /// A task's size, comparable only within its stage.
@@ -79,11 +110,24 @@ impl Pace {
             .map_or(0.0, |seconds| f64::from(*seconds))
     }
 
-    pub fn learn(&mut self, task: TaskId, service: f64, cpu_seconds: f64) {
-        (self.service_total, self.cpu_total) = (self.service_total + service, self.cpu_total + cpu_seconds);
-        let per_weight = service / self.weight(task);
-        self.stages[task.stage as usize].services.add(service);
-        self.stages[task.stage as usize].services_per_weight.add(per_weight);
+    pub fn learn(&mut self, task: TaskId, took: Took) {
+        self.computing_total += took.computing;
+        self.cpu_total += took.cpu;
+        let per_weight = took.service / self.weight(task);
+        let stage = &mut self.stages[task.stage as usize];
+        stage.services.add(took.service);
+        stage.services_per_weight.add(per_weight);
+        stage.transfers.add(took.transfers);
+    }
+
+    /// The service after which a node should be sent its next task, for that one's input to arrive as the
+    /// core falls free. Sent sooner, it might wait there while another node stood idle.
+    pub fn nearly_done_after(&self, task: TaskId) -> f64 {
+        if !is_predictable(task.stage) {
+            return 0.0;
+        }
+        let transfers = self.stages[task.stage as usize].transfers.quantile(0.5).unwrap_or(0.0);
+        0.75 * self.expected(task).unwrap_or(self.forecast(task)) - transfers - SLACK_SECONDS
     }
 
     /// Whether this share of a core is far below the usual. It becomes part of the usual, so that a
@@ -107,10 +151,10 @@ impl Pace {
         Some(self.expected(task)?.max(services.quantile(0.75)?)).filter(|_| services.0.len() >= 2)
     }
 
-    /// The service that an ordinary node would have needed for this much work.
+    /// The computing that an ordinary node would have needed for this much work.
     pub fn due(&self, task: TaskId, cpu_seconds: f64) -> Option<f64> {
         let usual = self.usual(task)?;
-        let by_cpu = cpu_seconds * self.service_total / self.cpu_total.max(1e-6) + DISPATCH_SECONDS;
+        let by_cpu = cpu_seconds * self.computing_total / self.cpu_total.max(1e-6) + DISPATCH_SECONDS;
         Some(if is_predictable(task.stage) { by_cpu.min(usual) } else { by_cpu })
     }
 
@@ -127,7 +171,7 @@ impl Pace {
 }
 
 /// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
-pub fn is_predictable(stage: Stage) -> bool {
+fn is_predictable(stage: Stage) -> bool {
     !stage.spec().inputs.iter().any(|input| matches!(input, Input::Mail(_)))
 }
 
@@ -138,20 +182,20 @@ pub struct Speed {
     slow_tasks: u32,
     served: f64,
     due: f64,
-    /// When its worker last told its CPU time, and what that was.
-    pub reading: Option<(f64, f64)>,
+    /// When its worker last told its meters, and their CPU and computing time.
+    pub reading: Option<[f64; 3]>,
     starved_readings: u32,
 }
 
 impl Speed {
-    /// Returns whether the node now seems slow. One slow task proves nothing: it may have waited for a peer.
-    pub fn add(&mut self, service: f64, due: f64) -> bool {
-        self.slow_tasks += u32::from(service > 3.0 * due);
-        (self.served, self.due) = (self.served + service, self.due + due);
+    /// Returns whether the node now seems slow. One slow task proves nothing.
+    pub fn add(&mut self, computing: f64, due: f64, now: f64) -> bool {
+        self.slow_tasks += u32::from(computing > 3.0 * due);
+        (self.served, self.due) = (self.served + computing, self.due + due);
         if self.served <= 3.0 * self.due {
             (self.slow_tasks, self.served, self.due) = (0, 0.0, 0.0);
         }
-        self.slow_tasks >= 3 && self.served > self.due + 2.0 * SLACK_SECONDS
+        self.slow_tasks >= 3 && self.served > self.due + (2.0 * SLACK_SECONDS).max(LOST_SHARE_MIN * now)
     }
 
     /// Returns whether the node now seems slow.

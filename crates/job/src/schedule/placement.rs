@@ -2,8 +2,8 @@
 //!
 //! A task is *pinned* if it reads state, since moving state counts as replication; otherwise it is
 //! *movable*, and merely prefers a node that holds its own input. Every node gets one task before any
-//! gets two. The second hides the first one's waits, but the last tasks of a stage are kept back for
-//! whichever nodes fall idle first.
+//! gets two. The second hides the first one's waits, and is sent only when the first is nearly done. The
+//! last tasks of a stage are kept back for whichever nodes fall idle first.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -23,14 +23,14 @@ const CANCEL_SECONDS: f64 = 1.0;
 /// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
 /// second slot may be behind the longest task of the stage.
 const REDO_PATIENCE_SECONDS: f64 = 0.1;
-/// A task is long if it is this many times the size of the largest that is waiting.
-const LONG_TASK: f64 = 1.3;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
     attempts: u32,
     redos: u32,
     is_stuck: bool,
+    /// It has a task that is not nearly done.
+    is_engaged: bool,
 }
 
 /// One step's view of who has room.
@@ -74,10 +74,10 @@ impl Schedule {
             ready().filter(|need| !running.contains_key(&need.task)).copied().collect();
         let has_redo = waiting.iter().any(|need| need.is_redo);
         self.redo_waits_since = self.redo_waits_since.or(Some(self.now)).filter(|_| has_redo);
-        // Recovery first; then stages in order, but those that no task waits for last; longest first.
+        // Recovery first; then stages in order, but those that no task waits for last; most urgent first.
         let leaves: Vec<bool> = Stage::ALL.iter().copied().map(is_leaf).collect();
         waiting.sort_by_cached_key(|Need { task, is_redo, .. }| {
-            (leaves[task.stage as usize], !is_redo, task.stage, Reverse(self.pace.weight(*task).to_bits()))
+            (leaves[task.stage as usize], !is_redo, task.stage, Reverse(self.pace.urgency(*task).to_bits()))
         });
         for tasks in waiting.chunk_by(|a, b| (a.task.stage, a.is_redo) == (b.task.stage, b.is_redo)) {
             self.place_stage(tasks, &mut room);
@@ -124,6 +124,7 @@ impl Schedule {
             let load = &mut loads[attempt.node as usize];
             load.attempts += 1;
             load.redos += u32::from(attempt.is_redo);
+            load.is_engaged |= self.service(attempt) < self.pace.nearly_done_after(attempt.task);
             load.is_stuck |= attempt.lateness > 2.0
                 || attempt
                     .cancelled
@@ -159,9 +160,12 @@ impl Schedule {
             // Recovery holds up everything, so it takes any second slot, but only one on each node.
             let is_open = |room: &Room, node: NodeId| {
                 let load = room.loads[node as usize];
-                room.willing[node as usize] && load.attempts == level && load.redos == 0
+                room.willing[node as usize]
+                    && load.attempts == level
+                    && load.redos == 0
+                    && (is_redo || !load.is_engaged)
             };
-            let kept_back = if level == 0 || is_redo { 0 } else { willing_count };
+            let kept_back = if level == 0 || is_redo { 0 } else { willing_count / 2 };
             let mut spare = movable.len().saturating_sub(kept_back);
             let mut open: Vec<NodeId> = self.nodes.ids().filter(|node| is_open(room, *node)).collect();
             if spare == 0 || open.is_empty() {
@@ -177,29 +181,10 @@ impl Schedule {
                 false
             });
             open.retain(|node| is_open(room, *node));
-            if level > 0 && !is_redo {
-                self.spare_the_longest(&mut open, &movable, willing_count);
-            }
             for need in movable.drain(..spare.min(open.len())) {
                 self.start(need, open.pop().expect("as many nodes as tasks"), false, room);
             }
         }
-    }
-
-    /// Takes out of `open` the nodes with an unusually long task, for which another would exceed their share of
-    /// the stage's remaining work. The longest region is the last to have its input, so a second task beside
-    /// it would take the core first, and the whole stage would wait for the two of them.
-    fn spare_the_longest(&self, open: &mut Vec<NodeId>, waiting: &[&Need], node_count: usize) {
-        let Some(next) = waiting.first().map(|need| need.task) else { return };
-        let mut weights = vec![0.0; self.nodes.ids().len()];
-        for attempt in self.attempts.values().filter(|attempt| attempt.task.stage == next.stage) {
-            weights[attempt.node as usize] += self.pace.weight(attempt.task);
-        }
-        let to_come: f64 = waiting.iter().map(|need| self.pace.weight(need.task)).sum();
-        let share = (weights.iter().sum::<f64>() + to_come) / node_count as f64;
-        let next = self.pace.weight(next);
-        let is_long = |weight: f64| weight > LONG_TASK * next && weight + next > share;
-        open.retain(|node| !is_long(weights[*node as usize]));
     }
 
     /// Starts another attempt at a late task, if a node has nothing better to do.

@@ -50,7 +50,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(node: String, folder: Folder, client: Client, threads: usize, program: Program) -> Self {
         let (attempts, plans, threads) = (Attempts::default(), PlanCache::default(), threads.max(1));
-        Self { node, folder, client, threads, program, attempts, plans, core: Core::default() }
+        Self { node, folder, client, threads, program, attempts, plans, core: Core::new(threads) }
     }
 
     /// Every failure, a panic included, comes back in the receipt.
@@ -58,7 +58,7 @@ impl Worker {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt);
         let (reads, outputs, waits) = Default::default();
-        let turn = Turn::new(&self.core, self.threads);
+        let turn = Turn::new(&self.core);
         let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs, waits };
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
@@ -82,6 +82,11 @@ impl Worker {
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let _ = attempt.keep(&receipt);
         receipt
+    }
+
+    /// For how long, in all, a task has wanted the processor and not been waiting for a peer.
+    pub fn computing_seconds(&self) -> f64 {
+        self.core.held().as_secs_f64()
     }
 
     /// See [`Client::give_up_on`].

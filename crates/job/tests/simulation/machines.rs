@@ -35,6 +35,7 @@ pub struct Machine {
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
     pub cpu_seconds: f64,
+    pub computing_seconds: f64,
     pub is_dead: bool,
     /// Paused, or destroyed: it does not even refuse.
     pub is_silent: bool,
@@ -159,6 +160,9 @@ impl Machines {
         for (node, machine) in self.all.iter_mut().enumerate() {
             if machine.answers() && !machine.is_hung {
                 let mut budget = seconds * if machine.is_slow { 0.1 } else { 1.0 };
+                if machine.running.iter().any(|task| task.waits_until <= now) {
+                    machine.computing_seconds += seconds;
+                }
                 let is_done = |task: &mut Running| {
                     let spent = if task.waits_until <= now { task.seconds_left.min(budget) } else { 0.0 };
                     (task.seconds_left, budget) = (task.seconds_left - spent, budget - spent);

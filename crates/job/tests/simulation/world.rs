@@ -217,7 +217,11 @@ impl<'a> World<'a> {
     fn poll_cpu(&mut self) {
         for (node, machine) in self.machines.all.iter().enumerate() {
             if machine.answers() && !machine.is_hung && !machine.running.is_empty() {
-                self.events.push(Event::Cpu { node: name(node), seconds: machine.cpu_seconds });
+                self.events.push(Event::Cpu {
+                    node: name(node),
+                    cpu_seconds: machine.cpu_seconds,
+                    computing_seconds: machine.computing_seconds,
+                });
             }
         }
     }
