@@ -134,7 +134,7 @@ fn a_cluster_that_leaves_its_worker_no_time_for_a_second_region_is_cut() {
 
 #[test]
 fn pieces_of_a_cut_cluster_are_smaller_and_forecast_to_owe_the_later_rounds() {
-    let is_dense = |row: usize| row % 3 == 0;
+    let is_dense = |row: usize| row.is_multiple_of(3);
     let points =
         points(600_000, |row, dice| in_cluster(if is_dense(row) { 0 } else { 1 + row % 97 }, 6, 0.2, dice));
     let Planned { plan, summary, .. } = plan_job(&job(&points, 8), &points);
