@@ -17,7 +17,7 @@ use crate::simd::{Floats, Ints, Simd, each_byte, each_half, halves, pair};
 /// `f` is a whole number of these parts.
 const FACTOR_UNITS: f32 = 32768.0;
 /// Bytes span this many times a group's own width, so that few of the queries around it are clamped.
-const ROOM: f32 = 1.3;
+const SPAN: f32 = 1.15;
 /// The longest `p` on a narrow kernel, before rounding adds up to 16. It leaves room for longer queries.
 const NARROW_NORM: f32 = 180.0;
 
@@ -53,7 +53,7 @@ impl ByteFrame {
             centre.push(pair((low[0] + high[0]) / 2, (low[1] + high[1]) / 2));
             width = width.max(high[0] - low[0]).max(high[1] - low[1]);
         }
-        let mut scale = 2.0 * f32::from(bound::<S>()) / (ROOM * width as f32);
+        let mut scale = 2.0 * f32::from(bound::<S>()) / (SPAN * width as f32);
         if S::NARROW_SUMS {
             let mut longest = simd.splat(1.0);
             for words in tiles {
