@@ -70,6 +70,7 @@ class _Coordinator:
                     # Until the mirror shows what became of it, it would seem to need running again.
                     self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
         finally:
+            log.info("no longer coordinating; cut off for %.0f s", self._roster.seconds_cut_off())
             self._has_left = True
             for resource in (self._roster, self._seat, self._jobs, self._forecasts):
                 resource.close()

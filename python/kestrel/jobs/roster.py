@@ -56,7 +56,7 @@ class Roster:
         #: As (name, incarnation), so that a node that has come back starts with a clean record.
         self._silent: set[tuple[str, int]] = set()
         self._posts: dict[str, Post] = {}
-        self._in_majority_at = time.monotonic()
+        self._cut_off_at: float | None = None
         #: A limit on silence, and when it was set.
         self._raised = (0.0, 0.0)
         self._membership: Membership | None = None
@@ -71,7 +71,8 @@ class Roster:
 
     def seconds_cut_off(self) -> float:
         """How long most members have not answered, which suggests that the fault is here."""
-        return time.monotonic() - self._in_majority_at
+        since = self._cut_off_at
+        return 0.0 if since is None else time.monotonic() - since
 
     def ping_now(self) -> None:
         self._ping_now.set()
@@ -153,7 +154,9 @@ class Roster:
                     self._silent |= silent
                 self._publish()
             if 2 * len(self._posts) >= len(self._membership.members()):
-                self._in_majority_at = time.monotonic()
+                self._cut_off_at = None
+            elif self._cut_off_at is None:
+                self._cut_off_at = started
             time.sleep(len(members) / _PINGS_PER_SECOND_MAX)
             self._ping_now.wait(_PING_INTERVAL_SECONDS if self._listeners else _IDLE_INTERVAL_SECONDS)
             self._ping_now.clear()

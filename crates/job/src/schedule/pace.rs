@@ -121,13 +121,16 @@ impl Pace {
     }
 
     /// The service after which a node should be sent its next task, for that one's input to arrive as the
-    /// core falls free. Sent sooner, it might wait there while another node stood idle.
+    /// core falls free. It errs on the late side: too late wastes one fetch's time, whereas too soon can
+    /// strand a task behind one that takes twice its forecast.
     pub fn nearly_done_after(&self, task: TaskId) -> f64 {
         if !is_predictable(task.stage) {
             return 0.0;
         }
-        let transfers = self.stages[task.stage as usize].transfers.quantile(0.5).unwrap_or(0.0);
-        0.75 * self.expected(task).unwrap_or(self.forecast(task)) - transfers - SLACK_SECONDS
+        let stage = &self.stages[task.stage as usize];
+        let long = stage.services_per_weight.quantile(0.8).map(|seconds| seconds * self.weight(task));
+        let transfers = stage.transfers.quantile(0.5).unwrap_or(0.0);
+        long.unwrap_or(self.forecast(task)) - transfers - SLACK_SECONDS
     }
 
     /// Whether this share of a core is far below the usual. It becomes part of the usual, so that a

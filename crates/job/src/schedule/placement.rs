@@ -226,6 +226,7 @@ impl Schedule {
         self.next_attempt += 1;
         self.started[node as usize] += 1;
         room.loads[node as usize].attempts += 1;
+        room.loads[node as usize].is_engaged |= self.pace.nearly_done_after(task) > 0.0;
         room.loads[node as usize].redos += u32::from(is_redo);
         self.actions.push(Action::Run { node: self.nodes[node].name.clone(), assignment });
     }

@@ -32,6 +32,8 @@ use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Waits, Writt
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);
 const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
 
+const TASK_NICENESS: i32 = 10;
+
 /// What the tasks do: `kestrel_rounds::run`, outside this crate's tests.
 pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<Facts>;
 
@@ -120,6 +122,7 @@ impl Attempt<'_> {
         // Threads of its own let the task's CPU time be told from its neighbour's.
         let pool =
             rayon::ThreadPoolBuilder::new().num_threads(self.worker.threads).thread_name(|_| "task".into());
+        let pool = pool.start_handler(|_| yield_to_services());
         let pool =
             pool.build().map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
         let facts = pool.install(|| self.compute());
@@ -242,6 +245,15 @@ impl Files for Attempt<'_> {
 
     fn cancelled(&self) -> bool {
         self.stop.load(Ordering::Relaxed)
+    }
+}
+
+/// Lowers the calling thread's priority. Stores, etcd and the coordinator share hosts with many tasks, need
+/// little CPU, and are taken for dead if they have to queue for it.
+fn yield_to_services() {
+    // On Linux this affects one thread. If it is refused, the task merely competes as an equal.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(TASK_NICENESS);
     }
 }
 

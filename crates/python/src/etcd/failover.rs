@@ -14,8 +14,8 @@ use tonic::Code;
 /// A member that answered this recently is taken to be well.
 pub const FRESH: Duration = Duration::from_millis(1100);
 /// The same for watches and renewals, which are safe to repeat. Longer than the time between renewals.
-pub const LAX_FRESH: Duration = Duration::from_millis(2200);
-/// How often a waiting request looks at its member.
+pub const LAX_FRESH: Duration = Duration::from_millis(2900);
+/// How often an open stream looks at its member.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// How long the member in use may stay silent before the others are asked.
 const HEAD_START: Duration = Duration::from_millis(500);
@@ -176,10 +176,10 @@ impl Members {
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.
-    async fn superseded(&self, route: Route) {
+    async fn superseded(&self, route: Route, pause: Duration) {
         loop {
-            sleep(PATIENCE).await;
-            if self.route(PATIENCE).await.is_ok_and(|now| now != route) {
+            sleep(pause).await;
+            if self.route(pause).await.is_ok_and(|now| now != route) {
                 return;
             }
         }
@@ -207,7 +207,8 @@ impl Members {
         let route = self.route(fresh).await?;
         let outcome = tokio::select! {
             reply = request(self.client(route.member).await?) => reply.map_err(Fault::from),
-            () = self.superseded(route) => Err(Fault::Unknown("its member or leader changed".into())),
+            // Lax requests look seldom: thousands of them wait together, just when etcd has least time.
+            () = self.superseded(route, fresh / 4) => Err(Fault::Unknown("its member or leader changed".into())),
             () = sleep(REQUEST_TIMEOUT) => Err(Fault::Unknown("the request timed out".into())),
         };
         let mut current = self.current.lock().unwrap();
