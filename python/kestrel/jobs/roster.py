@@ -27,8 +27,8 @@ log = logging.getLogger(__name__)
 _SILENCE_SECONDS = 1.0
 _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
-#: When more hosts than this fall silent together, they are asked again, and given this many times as long.
 _HOSTS_LOST_AT_ONCE = 2
+#: Nodes whose silence does not look like a failure are asked again, and given this many times as long.
 _DOUBT = 4.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
@@ -42,6 +42,13 @@ class Post(NamedTuple):
     member: Member
     #: None while it has no worker.
     actor: ActorHandle | None
+
+
+def _looks_like_a_failure(silent: list[Member], members: list[Member]) -> bool:
+    """What fails is a node, or a whole host or two. A burst of work makes nodes late here and there."""
+    hosts = {member.host for member in silent}
+    are_whole = len(silent) == sum(member.host in hosts for member in members)
+    return len(silent) <= 1 or (are_whole and len(hosts) <= _HOSTS_LOST_AT_ONCE)
 
 
 class Roster:
@@ -144,9 +151,8 @@ class Roster:
             # If this process was paused, or is starved, the silence says nothing about the others.
             if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
                 silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
-            # Machines seldom die together, but a burst of work makes many of them late at once.
             suspects = [m for m in members if (m.name, m.incarnation) in silent]
-            if len({m.host for m in suspects}) > _HOSTS_LOST_AT_ONCE:
+            if not _looks_like_a_failure(suspects, members):
                 silent = self._ping(suspects, patience=_DOUBT)
             if silent:
                 log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))

@@ -23,6 +23,8 @@ const CANCEL_SECONDS: f64 = 1.0;
 /// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
 /// second slot may be behind the longest task of the stage.
 const REDO_PATIENCE_SECONDS: f64 = 0.1;
+/// A task that is quicker than this waits for a node that has its shard: fetching one would take longer.
+const WORTH_MOVING_SECONDS: f64 = 0.15;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -181,7 +183,18 @@ impl Schedule {
                 false
             });
             open.retain(|node| is_open(room, *node));
-            for need in movable.drain(..spare.min(open.len())) {
+            let may_move = |need: &mut &Need| {
+                let is_worth_moving =
+                    self.pace.expected(need.task).is_some_and(|seconds| seconds > WORTH_MOVING_SECONDS);
+                is_redo
+                    || is_worth_moving
+                    || !self
+                        .own_holders(need.task, |kind| kind == Kind::Shard)
+                        .iter()
+                        .any(|node| room.willing[*node as usize])
+            };
+            let moving: Vec<_> = movable.extract_if(.., may_move).take(spare.min(open.len())).collect();
+            for need in moving {
                 self.start(need, open.pop().expect("as many nodes as tasks"), false, room);
             }
         }
