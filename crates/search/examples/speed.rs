@@ -71,11 +71,12 @@ fn time_foreign_queries(points: &Points, lists: &Lists) {
 /// The kernel's limit: how many pairs it could compare if it did nothing but their dot products.
 fn pairs_per_nanosecond<S: Simd>(simd: S, dim: usize) -> f64 {
     const STEPS: usize = 20_000_000;
-    let (start, chains) = (cpu_time::ThreadTime::now(), 4 * S::QUERIES);
+    // As many as hide the latency, and still fit the registers.
+    let (start, chains) = (cpu_time::ThreadTime::now(), S::QUERIES * if S::NARROW_SUMS { 3 } else { 4 });
     vectorised!(simd, {
         let (mut sums, factor) = (black_box([simd.splat_int(1); 16]), black_box(simd.splat_int(1)));
         for _ in 0..STEPS {
-            for sum in &mut sums[..4 * S::QUERIES] {
+            for sum in &mut sums[..S::QUERIES * if S::NARROW_SUMS { 3 } else { 4 }] {
                 *sum = simd.dot_bytes(*sum, *sum, factor);
             }
         }

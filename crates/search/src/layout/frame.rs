@@ -26,7 +26,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LEAF, Matrix, axes, sample};
+use super::axes::{self, Axes};
+use super::{LEAF, Matrix, sample};
 use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, gather_tile, specialised};
 
 pub(crate) const RADIUS_STEPS: f32 = 8000.0;
@@ -74,9 +75,14 @@ impl Frame {
 
     /// Finds the axes and extents, and returns each vector's first 16 coordinates in steps.
     #[inline(always)]
-    pub fn fit<S: Simd>(&mut self, simd: S, cell: Matrix) -> Vec<[i16; LANES]> {
+    pub(super) fn fit<S: Simd>(
+        &mut self,
+        simd: S,
+        cell: Matrix,
+        inherited: Option<&Axes>,
+    ) -> Vec<[i16; LANES]> {
         let turned = self.turned();
-        let axes = axes::principal(self.covariance(cell), turned);
+        let axes = self.axes_of(cell, inherited);
         let weights = |block: &[Vec<f64>], column: usize| {
             std::array::from_fn(|axis| block.get(axis).map_or(0.0, |axis| axis[column] as f32))
         };
@@ -103,6 +109,11 @@ impl Frame {
             extents.iter().map(|&[low, high]| [reduce(low, f32::min), reduce(high, f32::max)]).collect();
         leading.truncate(cell.len());
         leading
+    }
+
+    #[inline(always)]
+    pub(super) fn axes_of(&self, cell: Matrix, inherited: Option<&Axes>) -> Axes {
+        axes::principal(self.covariance(cell), self.turned(), inherited)
     }
 
     /// Of a sample's turned coordinates. Zero for a single leaf, which has no use for good axes.

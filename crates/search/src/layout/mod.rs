@@ -1,7 +1,7 @@
 //! Putting vectors in order.
 //!
 //! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *cells* ([`partition`],
-//! [`knots`]).
+//! [`planes`], [`knots`]).
 //! Each cell gets a [`Frame`] on its own principal axes, and in that frame a k-d tree sorts it into
 //! *groups* of 16 *leaves* of 4 *tiles* of 16 vectors ([`kd`]).
 //!
@@ -14,6 +14,7 @@ mod frame;
 mod kd;
 mod knots;
 mod partition;
+mod planes;
 mod repeats;
 
 use rayon::prelude::*;
@@ -22,6 +23,7 @@ pub(crate) use frame::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
 
 use crate::Cancelled;
 use crate::simd::{LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
+use axes::Axes;
 use repeats::Repeats;
 
 pub(crate) const LEAF_TILES: usize = 4;
@@ -29,6 +31,9 @@ pub(crate) const LEAF: usize = LEAF_TILES * LANES;
 pub(crate) const GROUP: usize = LANES * LEAF;
 /// The most distinct vectors in a cell; [`kd`] numbers them in 16 bits.
 const CELL_MAX: usize = 65536;
+
+/// The most parts into which rows are cut at once.
+const PARTS_MAX: usize = 16;
 
 /// Row-major vectors.
 #[derive(Clone, Copy)]
@@ -90,7 +95,15 @@ pub(crate) fn arrange<S: Simd>(
     cancelled: Cancelled,
 ) -> Option<Vec<Arranged>> {
     let (distinct, repeats) = Repeats::find(matrix, rank);
-    arrange_distinct(simd, matrix, &repeats, distinct, 0, cancelled)
+    arrange_distinct(simd, matrix, &repeats, distinct, Descent { depth: 0, axes: None }, cancelled)
+}
+
+/// What a part has from those that it was cut out of.
+#[derive(Clone, Copy)]
+struct Descent<'a> {
+    depth: usize,
+    /// Those across which it was last cut by planes.
+    axes: Option<&'a Axes>,
 }
 
 fn arrange_distinct<S: Simd>(
@@ -98,33 +111,43 @@ fn arrange_distinct<S: Simd>(
     matrix: Matrix,
     repeats: &Repeats,
     rows: Vec<u32>,
-    depth: usize,
+    descent: Descent,
     cancelled: Cancelled,
 ) -> Option<Vec<Arranged>> {
-    let parts = if cancelled() {
+    let (parts, axes) = if cancelled() {
         return None;
     } else if rows.is_empty() {
-        Vec::new()
-    } else if let Some(parts) = partition::cut(simd, matrix, &rows, depth) {
-        parts
+        (Vec::new(), None)
+    } else if let Some(cut) = partition::cut(simd, matrix, &rows, descent) {
+        cut
     } else {
-        match vectorised!(simd, arrange_cell(simd, matrix, &rows)) {
+        match vectorised!(simd, arrange_cell(simd, matrix, &rows, descent.axes)) {
             Ok((frame, distinct)) => {
                 let rows = repeats.expand(&distinct);
                 return Some(vec![Arranged { frame, has_repeats: rows.len() > distinct.len(), rows }]);
             }
-            Err(parts) => parts,
+            Err(parts) => (parts, None),
         }
     };
+    let count = rows.len();
     drop(rows);
-    let arrange = |part| arrange_distinct(simd, matrix, repeats, part, depth + 1, cancelled);
+    let arrange = |part: Vec<u32>| {
+        // What a gap or a knot sets apart from the bulk has no use for the bulk's axes.
+        let axes = axes.as_ref().or(descent.axes.filter(|_| 2 * part.len() > count));
+        arrange_distinct(simd, matrix, repeats, part, Descent { depth: descent.depth + 1, axes }, cancelled)
+    };
     let cells: Option<Vec<_>> = parts.into_par_iter().with_max_len(1).map(arrange).collect();
     Some(cells?.into_iter().flatten().collect())
 }
 
 /// The frame and order of a cell, or the parts into which it should be cut instead.
 #[inline(always)]
-fn arrange_cell<S: Simd>(simd: S, matrix: Matrix, rows: &[u32]) -> Result<(Frame, Vec<u32>), Vec<Vec<u32>>> {
+fn arrange_cell<S: Simd>(
+    simd: S,
+    matrix: Matrix,
+    rows: &[u32],
+    axes: Option<&Axes>,
+) -> Result<(Frame, Vec<u32>), Vec<Vec<u32>>> {
     let mut coords = vec![0.0; rows.len() * matrix.dim];
     matrix.copy_rows(simd, rows, &mut coords);
     let cell = Matrix { dim: matrix.dim, coords: &coords };
@@ -133,7 +156,7 @@ fn arrange_cell<S: Simd>(simd: S, matrix: Matrix, rows: &[u32]) -> Result<(Frame
     if let Some(parts) = knots::cut_out(simd, cell, frame.radius) {
         return Err(parts.iter().map(original).collect());
     }
-    let leading = frame.fit(simd, cell);
+    let leading = frame.fit(simd, cell, axes);
     Ok((frame, original(&kd::order(simd, &leading))))
 }
 

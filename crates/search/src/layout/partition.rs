@@ -1,11 +1,13 @@
-//! Cutting distinct vectors into cells, by k-means on a sample.
+//! Cutting distinct vectors into cells, judging by a sample.
 //!
-//! A cloud is searched fastest whole, on its own axes. So cuts follow gaps where there are any, and
-//! go through a cloud only if it is too large for a cell.
+//! A cloud is searched fastest whole, on its own axes. So cuts follow gaps where k-means finds any, and
+//! [`Planes`] go through a cloud only if it is too large for a cell.
 
 use rayon::prelude::*;
 
-use super::{CELL_MAX, Frame, Matrix, sample, scramble};
+use super::axes::Axes;
+use super::planes::Planes;
+use super::{CELL_MAX, Descent, Frame, Matrix, PARTS_MAX, sample, scramble};
 use crate::simd::{
     Floats, LANES, Simd, TUNED_DIM, gather_tile, prefetch_row, set_bits, specialised, vectorised,
 };
@@ -14,30 +16,39 @@ use crate::squared_distance;
 /// Below this many vectors, cutting along gaps costs more than it saves.
 const WHOLE_MAX: usize = 16_384;
 /// The mean size of the cells cut from one cloud, which leaves room for them to be uneven.
-const CELL_TARGET: usize = 40_000;
+const CELL_TARGET: usize = 52_000;
 /// How close to the plane between two centres counts as on their border.
 const BORDER_DEPTH: f32 = 0.3;
-const CENTRES_MAX: usize = 16;
 const ITERATIONS: usize = 3;
 /// Data of very many scales sheds only its largest at each level; below this depth, cut in halves.
 const DEPTH_MAX: usize = 48;
 
 /// Cuts rows into at least two parts, none empty, unless they are best left as one cell.
-pub(super) fn cut<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], depth: usize) -> Option<Vec<Vec<u32>>> {
-    if rows.len() > WHOLE_MAX && depth < DEPTH_MAX {
+/// If it cuts by planes, it also gives their axes.
+pub(super) fn cut<S: Simd>(
+    simd: S,
+    matrix: Matrix,
+    rows: &[u32],
+    descent: Descent,
+) -> Option<(Vec<Vec<u32>>, Option<Axes>)> {
+    if rows.len() > WHOLE_MAX && descent.depth < DEPTH_MAX {
         let sample = vectorised!(simd, Sample::of(simd, matrix, rows));
-        let centres = vectorised!(simd, sample.centres(simd, CENTRES_MAX));
-        let parts = match vectorised!(simd, sample.clouds(simd, &centres)) {
-            Some(clouds) => divide(simd, matrix, rows, &sample.frame, &centres, clouds),
+        let centres = vectorised!(simd, sample.centres(simd, PARTS_MAX));
+        let (rule, axes) = match vectorised!(simd, sample.clouds(simd, &centres)) {
+            Some(clouds) => (Rule::Nearest(centres, clouds), None),
             None if rows.len() <= CELL_MAX => return None,
-            None => {
-                let count = rows.len().div_ceil(CELL_TARGET).min(CENTRES_MAX);
-                let centres = vectorised!(simd, sample.centres(simd, count));
-                divide(simd, matrix, rows, &sample.frame, &centres, std::array::from_fn(|centre| centre))
-            }
+            None => vectorised!(simd, {
+                let axes =
+                    sample.frame.axes_of(Matrix { dim: matrix.dim, coords: &sample.original }, descent.axes);
+                let parts = rows.len().div_ceil(CELL_TARGET).min(PARTS_MAX);
+                let planes =
+                    Planes::through(Matrix { dim: matrix.dim, coords: &sample.coords }, &axes, parts);
+                (Rule::Planes(planes), Some(axes))
+            }),
         };
+        let parts = divide(simd, matrix, rows, &sample.frame, &rule);
         if parts.len() > 1 {
-            return Some(parts);
+            return Some((parts, axes));
         }
     }
     (rows.len() > CELL_MAX).then(|| {
@@ -45,22 +56,22 @@ pub(super) fn cut<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], depth: usize) 
         sorted.par_sort_unstable_by(|&a, &b| {
             matrix.row(a).partial_cmp(matrix.row(b)).expect("vectors are finite")
         });
-        sorted.chunks(rows.len().div_ceil(2)).map(<[u32]>::to_vec).collect()
+        (sorted.chunks(rows.len().div_ceil(2)).map(<[u32]>::to_vec).collect(), None)
     })
 }
 
-/// Puts each row in the part of its nearest centre, and drops empty parts.
-fn divide<S: Simd>(
-    simd: S,
-    matrix: Matrix,
-    rows: &[u32],
-    frame: &Frame,
-    centres: &[Centre],
-    part_of: [usize; CENTRES_MAX],
-) -> Vec<Vec<u32>> {
+/// Which part a vector goes to.
+enum Rule {
+    /// The one that is listed for its nearest centre.
+    Nearest(Vec<Centre>, [usize; PARTS_MAX]),
+    Planes(Planes),
+}
+
+/// Puts each row in its part, and drops empty parts.
+fn divide<S: Simd>(simd: S, matrix: Matrix, rows: &[u32], frame: &Frame, rule: &Rule) -> Vec<Vec<u32>> {
     let assign = |rows: &[u32]| {
         vectorised!(simd, {
-            let mut parts = vec![Vec::new(); CENTRES_MAX];
+            let mut parts = vec![Vec::new(); PARTS_MAX];
             let (mut tile, mut centred) =
                 (vec![Floats::default(); matrix.dim], vec![Floats::default(); matrix.dim]);
             for (index, tile_rows) in rows.chunks(LANES).enumerate() {
@@ -69,22 +80,28 @@ fn divide<S: Simd>(
                     prefetch_row(simd, matrix.coords, matrix.dim, ahead);
                 }
                 frame.centre_tile(simd, &tile, &mut centred);
-                for (nearest, &row) in two_nearest(simd, &centred, centres)[0].into_iter().zip(tile_rows) {
-                    parts[part_of[label(nearest)]].push(row);
-                }
+                let chosen = match rule {
+                    Rule::Nearest(centres, parts) => {
+                        two_nearest(simd, &centred, centres)[0].map(|nearest| parts[label(nearest)])
+                    }
+                    Rule::Planes(planes) => planes.parts(simd, &centred),
+                };
+                chosen.iter().zip(tile_rows).for_each(|(&part, &row)| parts[part].push(row));
             }
             parts
         })
     };
     let pieces: Vec<_> = rows.par_chunks(8192).map(assign).collect();
     let join = |part: usize| pieces.iter().map(|piece| &piece[part][..]).collect::<Vec<_>>().concat();
-    (0..CENTRES_MAX).into_par_iter().map(join).filter(|part| !part.is_empty()).collect()
+    (0..PARTS_MAX).into_par_iter().map(join).filter(|part| !part.is_empty()).collect()
 }
 
 /// Some of the rows, in the steps of a frame around them, which keeps squares far from overflow.
 struct Sample {
     frame: Frame,
     dim: usize,
+    /// As they were given.
+    original: Vec<f32>,
     coords: Vec<f32>,
     tiles: Vec<Floats>,
 }
@@ -97,13 +114,14 @@ impl Sample {
         let mut coords = vec![0.0; chosen.len() * dim];
         matrix.copy_rows(simd, &chosen, &mut coords);
         let frame = Frame::around(simd, Matrix { dim, coords: &coords });
+        let original = coords.clone();
         coords.chunks_exact_mut(dim).for_each(|vector| frame.centre_vector(vector));
         let mut tiles = vec![Floats::default(); chosen.len().div_ceil(LANES) * dim];
         let all: Vec<u32> = (0..chosen.len() as u32).collect();
         for (tile, rows) in tiles.chunks_exact_mut(dim).zip(all.chunks(LANES)) {
             gather_tile(simd, &coords, rows, tile);
         }
-        Self { frame, dim, coords, tiles }
+        Self { frame, dim, original, coords, tiles }
     }
 
     /// Lloyd's iterations.
@@ -133,12 +151,12 @@ impl Sample {
     /// Numbers the centres by the cloud that they are in, unless one cloud has nearly everything.
     /// Two centres are in one cloud if each has a vector close to the plane between them.
     #[inline(always)]
-    fn clouds<S: Simd>(&self, simd: S, centres: &[Centre]) -> Option<[usize; CENTRES_MAX]> {
+    fn clouds<S: Simd>(&self, simd: S, centres: &[Centre]) -> Option<[usize; PARTS_MAX]> {
         let apart = |a: &Centre| {
             centres.iter().map(|b| squared_distance(&a.vector, &b.vector) as f32).collect::<Vec<_>>()
         };
         let apart: Vec<_> = centres.iter().map(apart).collect();
-        let (mut borders, mut sizes) = ([0u16; CENTRES_MAX], [0; CENTRES_MAX]);
+        let (mut borders, mut sizes) = ([0u16; PARTS_MAX], [0; PARTS_MAX]);
         for tile in self.tiles.chunks_exact(self.dim) {
             let [first, second] = two_nearest(simd, tile, centres);
             for (first, second) in first.into_iter().zip(second) {
@@ -149,7 +167,7 @@ impl Sample {
                 sizes[own] += 1;
             }
         }
-        let mut clouds: [usize; CENTRES_MAX] = std::array::from_fn(|centre| centre);
+        let mut clouds: [usize; PARTS_MAX] = std::array::from_fn(|centre| centre);
         for (own, &others) in borders.iter().enumerate() {
             for other in set_bits(others).filter(|&other| borders[other] >> own & 1 == 1) {
                 let (from, to) = (clouds[other], clouds[own]);
@@ -159,7 +177,7 @@ impl Sample {
         let size = |cloud: usize| {
             sizes.iter().zip(clouds).filter(|entry| entry.1 == cloud).map(|entry| entry.0).sum()
         };
-        let largest: usize = (0..CENTRES_MAX).map(size).max()?;
+        let largest: usize = (0..PARTS_MAX).map(size).max()?;
         (10 * largest <= 9 * sizes.iter().sum::<usize>()).then_some(clouds)
     }
 }
@@ -205,7 +223,7 @@ fn two_nearest<S: Simd>(simd: S, tile: &[Floats], centres: &[Centre]) -> [[u32; 
 
 #[inline(always)]
 fn label(labelled: u32) -> usize {
-    labelled as usize % CENTRES_MAX
+    labelled as usize % PARTS_MAX
 }
 
 #[inline(always)]
