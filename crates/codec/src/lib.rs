@@ -8,8 +8,10 @@ mod counts;
 mod floats;
 mod packing;
 mod sketch;
+mod slots;
 mod walk;
 
 pub use counts::{read_counts, write_counts};
 pub use packing::{pack, unpack};
 pub use sketch::{Grid, Sketches, read_sketches, write_details, write_sketches};
+pub use slots::{read_slots, write_slots};

@@ -1,6 +1,6 @@
 //! What things cost, in CPU seconds of one recent server core and in bytes. `journal/forecast.md` says how well they hold.
 
-use kestrel_task::JobSpec;
+use kestrel_task::{Exchange, JobSpec};
 
 /// A search examines about as many candidates as lie within this many radii.
 pub const SEARCHED_RADII: f64 = 2.4;
@@ -13,10 +13,12 @@ pub const FETCH_SECONDS: f64 = 200e-6;
 pub const TASK_SECONDS: f64 = 5e-3;
 /// Drafting and forecasting one region, while every other worker waits.
 pub const PLANNING_SECONDS: f64 = 0.7e-3;
+/// Writing one byte for another node, and its reading there.
+pub const BYTE_SECONDS: f64 = 3e-9;
 /// An id and two floats, for each point in another region's lists.
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
-pub const LOAN_SHARE: f64 = 0.82;
+const LOAN_SHARE: f64 = 0.82;
 /// Each id, in the check for repeated ids.
 pub const ID_BYTES: f64 = 8.0;
 
@@ -24,14 +26,22 @@ pub fn point_bytes(spec: &JobSpec) -> f64 {
     8.0 + 4.0 * spec.dim as f64
 }
 
-pub fn sketch_bytes(spec: &JobSpec) -> f64 {
+fn sketch_bytes(spec: &JobSpec) -> f64 {
     1.5 + 0.7 * spec.dim as f64
 }
 
-/// The rough distances that answer these visits, and the requests that follow. The more that one visit finds,
-/// the smaller the steps between them.
-pub fn distance_bytes(visits: f64, distances: f64) -> f64 {
-    0.2 * visits + 0.125 * distances + 0.65 * (visits * distances).sqrt()
+/// Sketches, the rough distances that answer them, requests and loans. `packed` is the bytes of a packed point.
+/// The more distances that one visit finds, the smaller the steps between them.
+pub fn frugal_bytes(spec: &JobSpec, packed: f64, visits: f64, distances: f64, loans: f64) -> f64 {
+    let replies = 0.2 * visits + 0.125 * distances + 0.65 * (visits * distances).sqrt();
+    visits * sketch_bytes(spec) + replies + LOAN_SHARE * loans * packed
+}
+
+/// Whole queries, which have a limit in place of an id, and their answers: a slot and a distance for each
+/// neighbour, and its id once. An exact query finds fewer than its sketch would.
+pub fn direct_bytes(spec: &JobSpec, packed: f64, visits: f64, distances: f64, loans: f64) -> f64 {
+    let answers = (0.75 * distances).min(visits * spec.list_length() as f64);
+    visits * (packed - 4.0) + answers * 10.0 + 1.3 * loans * ID_BYTES
 }
 
 pub fn row_bytes(spec: &JobSpec) -> f64 {
@@ -84,6 +94,11 @@ pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
     // Being open at all costs another search. Most visits beyond the first only graze a corner.
     let open = visits / (visits + 0.7);
     width(spec) * (1e-6 * visits + open * 9e-8 * crowd.sqrt()) + open * home_seconds(spec)
+}
+
+/// The share of [`boundary_seconds`] that an exchange spends.
+pub fn later_share(exchange: Exchange) -> f64 {
+    if exchange == Exchange::Direct { 0.5 } else { 1.0 }
 }
 
 /// The barriers, fetches and syncs of a job, however small.

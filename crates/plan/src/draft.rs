@@ -1,6 +1,6 @@
 //! A plan for one number of regions: weigh the sample, grow a tree over it, and deal its cells to regions.
 
-use kestrel_task::JobSpec;
+use kestrel_task::{Exchange, JobSpec};
 
 use crate::bundles::{LOAD_MAX, deal_longest_first, taper};
 use crate::costs;
@@ -87,8 +87,8 @@ fn with_cuts(spec: &JobSpec, terrain: &Terrain, request: &Request, cuts: &[Cut],
                 let visits = costs::cut_visits(*reach, (sum(&last, rows) / unit).max(2.0));
                 for &row in rows {
                     let site = &terrain.sites[row as usize];
-                    work[row as usize] =
-                        home[row as usize] + site.points * costs::boundary_seconds(spec, site.crowd, visits);
+                    let later = site.points * costs::boundary_seconds(spec, site.crowd, visits);
+                    work[row as usize] = home[row as usize] + costs::later_share(Exchange::Direct) * later;
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! What a plan will cost: in bytes exchanged, time, memory and disk.
 
-use kestrel_task::{Forecast, JobSpec};
+use kestrel_task::{Exchange, Forecast, JobSpec};
 
 use crate::bundles::deal_longest_first;
 use crate::costs;
@@ -19,7 +19,7 @@ pub struct Outlook {
     pub forecast: Forecast,
     /// For each region.
     pub home_seconds: Vec<f64>,
-    pub boundary_seconds: Vec<f64>,
+    pub later_seconds: Vec<f64>,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
     /// The part of replication that tiles cause by reading each other.
@@ -44,27 +44,35 @@ struct Load {
     boundary_seconds: f64,
 }
 
-pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
-    let (plan, count) = (&draft.plan, spec.points as f64);
+/// The outlooks of the frugal exchange and of the direct one.
+pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2] {
+    let plan = &draft.plan;
     let cells = plan.assign(&terrain.vectors);
     let mut loads = home_loads(spec, terrain, draft, &cells);
     if loads.len() > 1 {
-        add_traffic(&mut loads, &play(spec, terrain, plan), count);
+        add_traffic(&mut loads, &play(spec, terrain, plan), spec.points as f64);
     }
-    let total = |part: fn(&Load) -> f64| loads.iter().map(part).sum::<f64>();
+    let packed = packed_bytes(spec, terrain, plan, &cells, |_| true);
+    let tiling = loads.iter().map(|load| load.tiled).sum::<f64>()
+        * packed_bytes(spec, terrain, plan, &cells, |region| loads[region as usize].tiled > 0.0);
+    [Exchange::Frugal, Exchange::Direct].map(|exchange| outlook(spec, &loads, exchange, packed, tiling))
+}
+
+/// `packed` is the bytes of one packed point, and `tiling` all that tiles read from each other.
+fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tiling: f64) -> Outlook {
+    let (count, total) = (spec.points as f64, |part: fn(&Load) -> f64| loads.iter().map(part).sum::<f64>());
     let (moved, tiled) = (total(|load| load.points), total(|load| load.tiled));
     let (visits, loans) = (total(|load| load.visits), total(|load| load.loans));
-
-    let packed = packed_bytes(spec, terrain, plan, &cells, |_| true);
-    let tiling =
-        tiled * packed_bytes(spec, terrain, plan, &cells, |region| loads[region as usize].tiled > 0.0);
+    let exchanged = |load: &Load| match exchange {
+        Exchange::Frugal => costs::frugal_bytes(spec, packed, load.visits, load.distances, load.loans),
+        Exchange::Direct => costs::direct_bytes(spec, packed, load.visits, load.distances, load.loans),
+    };
     let used = total(|load| load.points.min(1.0));
     // Two regions that meet at all exchange four letters, and a thousand visits or so.
     let sections = (f64::from(spec.shards) * used).min(moved) + 4.0 * (used * used).min(visits / 1000.0);
     let scored = if spec.scores.is_some() { loans + tiled.min(moved * spec.k as f64) } else { 0.0 };
-    let written = (moved + costs::LOAN_SHARE * loans) * packed
-        + visits * costs::sketch_bytes(spec)
-        + costs::distance_bytes(visits, total(|load| load.distances))
+    let written = moved * packed
+        + loads.iter().map(exchanged).sum::<f64>()
         + count * costs::ID_BYTES
         + sections * costs::SECTION_BYTES
         + scored * costs::SCORING_BYTES;
@@ -73,38 +81,42 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> Outlook {
     let results = count * costs::row_bytes(spec) * if spec.workers > 1 { 2.0 } else { 1.0 };
 
     let memory = |load: &Load| {
-        costs::task_bytes(spec, load.points, load.visits, load.loans + load.tiled.min(load.points))
+        let borrowed = load.loans + load.tiled.min(load.points);
+        costs::task_bytes(spec, load.points, load.visits, borrowed) + exchanged(load)
     };
     let peak = loads.iter().max_by(|a, b| memory(a).total_cmp(&memory(b))).expect("there is a region");
-    let input_bytes = spec.input_bytes().max(1) as f64;
+    let later = |load: &Load| {
+        costs::later_share(exchange) * load.boundary_seconds + costs::BYTE_SECONDS * exchanged(load)
+    };
+    let home_seconds = Vec::from_iter(loads.iter().map(|load| load.home_seconds));
+    let later_seconds = Vec::from_iter(loads.iter().map(later));
+    let (input_bytes, all_later) = (spec.input_bytes().max(1) as f64, later_seconds.iter().sum::<f64>());
     Outlook {
         forecast: Forecast {
-            regions: plan.regions(),
+            regions: loads.len() as u32,
+            exchange,
             replication: (written + tiling) / input_bytes,
-            seconds: seconds(spec, &loads),
+            seconds: seconds(spec, &home_seconds, &later_seconds),
             task_memory_bytes: memory(peak) as u64,
             disk_bytes: (written + indexed + open + results) as u64,
         },
         peak_points: peak.points,
         tiling: tiling / input_bytes,
-        boundary_share: total(|load| load.boundary_seconds)
-            / total(|load| load.home_seconds + load.boundary_seconds).max(f64::MIN_POSITIVE),
-        home_seconds: loads.iter().map(|load| load.home_seconds).collect(),
-        boundary_seconds: loads.iter().map(|load| load.boundary_seconds).collect(),
+        boundary_share: all_later / (all_later + total(|load| load.home_seconds)).max(f64::MIN_POSITIVE),
+        home_seconds,
+        later_seconds,
     }
 }
 
 /// Each round waits for its slowest worker.
-fn seconds(spec: &JobSpec, loads: &[Load]) -> f64 {
-    let makespan = |part: &dyn Fn(&Load) -> f64| {
-        let (_, totals) = deal_longest_first(&Vec::from_iter(loads.iter().map(part)), spec.workers as usize);
-        totals.into_iter().fold(0.0, f64::max)
+fn seconds(spec: &JobSpec, home: &[f64], later: &[f64]) -> f64 {
+    let makespan = |seconds: &[f64]| {
+        deal_longest_first(seconds, spec.workers as usize).1.into_iter().fold(0.0, f64::max)
     };
     let routing =
         spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
-    let home = makespan(&|load| load.home_seconds + costs::region_seconds(spec));
-    costs::fixed_seconds(spec)
-        + (routing + home + makespan(&|load| load.boundary_seconds)) / f64::from(spec.worker_threads.max(1))
+    let home = makespan(&Vec::from_iter(home.iter().map(|seconds| seconds + costs::region_seconds(spec))));
+    costs::fixed_seconds(spec) + (routing + home + makespan(later)) / f64::from(spec.worker_threads.max(1))
 }
 
 /// The probes together give the job's totals. Each region's share of them comes from its own probes,
@@ -121,7 +133,7 @@ fn add_traffic(loads: &mut [Load], traffic: &[Traffic], points: f64) {
                 pooled / (probes.len() as f64 + PRIOR_PROBES)
             };
             let shares: Vec<f64> = loads.iter().zip(&by_region).map(share).collect();
-            let scale = mean * points / shares.iter().sum::<f64>().max(1.0);
+            let scale = mean * points / shares.iter().sum::<f64>().max(f64::MIN_POSITIVE);
             loads.iter_mut().zip(shares).for_each(|(load, share)| *field(load) = share * scale);
         };
     share_out(|probe| probe.visits, |load| load.guessed_visits, |load| &mut load.visits);

@@ -41,6 +41,7 @@ mod wall;
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
 
 pub use plan::Plan;
+pub use storage::read_exchange;
 pub use visits::Visit;
 
 /// Runs one task of round 0.
@@ -54,7 +55,7 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
             let survey = survey::Survey::read(spec, files)?;
             let hits = survey::read_hits(&survey, files)?;
             let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, &hits));
-            plan.write(files)?;
+            plan.write(summary.chosen.exchange, files)?;
             facts.plan = Some(summary);
         }
         stage => panic!("{stage:?} is not a stage of round 0"),

@@ -23,6 +23,8 @@ const SMALL_REGIONS_BOUNDARY_MAX: f64 = 0.03;
 const LIMIT_SHARE: f64 = 0.95;
 /// And no farther under it than this: with very few regions, nothing would cover the loss of one.
 const LIMIT_SHARE_MIN: f64 = 0.88;
+/// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
+const DIRECT_LIMIT_SHARE: f64 = 0.75;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
 /// Polishing takes up to two seconds, so only a job longer than this is worth it.
@@ -123,7 +125,7 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
         chosen: outlook.forecast,
         alternatives,
         region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
-        region_later_seconds: outlook.boundary_seconds.iter().map(|&seconds| seconds as f32).collect(),
+        region_later_seconds: outlook.later_seconds.iter().map(|&seconds| seconds as f32).collect(),
         intrinsic_dimension: terrain.dimension,
         repeat_share: terrain.repeat_share,
     };
@@ -206,7 +208,10 @@ impl Planner<'_> {
             if spec.regions.is_some() {
                 draft.plan.regions = regions;
             }
-            Candidate { asked: regions, outlook: forecast(spec, self.terrain, &draft), plan: draft.plan }
+            let [frugal, direct] = forecast(spec, self.terrain, &draft);
+            let is_direct =
+                can_afford(spec, &direct.forecast) && direct.forecast.seconds <= frugal.forecast.seconds;
+            Candidate { asked: regions, outlook: if is_direct { direct } else { frugal }, plan: draft.plan }
         };
         let is_tapered = spec.regions.is_none() && spec.workers > 1 && regions > spec.workers;
         let mut request = Request {
@@ -259,6 +264,13 @@ fn excess(spec: &JobSpec, forecast: &Forecast) -> f64 {
     let share = if spec.workers > 1 { 0.99 * regions / (regions + 1.0) } else { LIMIT_SHARE };
     let limit = spec.max_replication.unwrap_or(f64::INFINITY);
     forecast.replication - share.clamp(LIMIT_SHARE_MIN, LIMIT_SHARE) * limit
+}
+
+/// Whether there are bytes to spare for the direct exchange. Fixed regions override the limit, and so leave
+/// nothing to measure that by.
+fn can_afford(spec: &JobSpec, direct: &Forecast) -> bool {
+    let is_ample = |limit| spec.regions.is_none() && direct.replication <= DIRECT_LIMIT_SHARE * limit;
+    spec.max_replication.is_none_or(is_ample) && fits_memory(spec, direct) && fits_disk(spec, direct)
 }
 
 fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {

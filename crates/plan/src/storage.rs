@@ -1,7 +1,7 @@
 //! The plan as an Arrow file: a few flat arrays, node after node.
 
-use kestrel_task::columns::{F32, F64, U8, U16, U32, joined, list, malformed, spread};
-use kestrel_task::{Files, Kind, Result};
+use kestrel_task::columns::{F32, F64, U8, U16, U32, joined, list, malformed, spread_by_key};
+use kestrel_task::{Exchange, Files, Kind, Result};
 
 use crate::diagram::Diagram;
 use crate::frame::Frame;
@@ -15,8 +15,21 @@ const HASH: u8 = 0;
 const SPHERE: u8 = 1;
 const DIAGRAM: u8 = 2;
 
+/// The file's keys.
+const TREE: u32 = 0;
+const EXCHANGE: u32 = 1;
+
+/// The exchange that the plan chose, without its tree.
+pub fn read_exchange(files: &dyn Files) -> Result<Exchange> {
+    match joined::<U8>(&files.read(Kind::Plan, EXCHANGE)?, "is_direct")?[..] {
+        [0] => Ok(Exchange::Frugal),
+        [1] => Ok(Exchange::Direct),
+        _ => Err(malformed("plan")),
+    }
+}
+
 impl Plan {
-    pub(crate) fn write(&self, files: &dyn Files) -> Result<()> {
+    pub(crate) fn write(&self, exchange: Exchange, files: &dyn Files) -> Result<()> {
         let (mut rules, mut sizes, mut centres) = (Vec::new(), Vec::new(), Vec::new());
         let (mut pivots, mut biases) = (Vec::new(), Vec::new());
         for node in &self.nodes {
@@ -38,22 +51,27 @@ impl Plan {
             Child::Cell(cell) => cell,
         });
         let columns = [
-            ("regions", list::<U32>(vec![self.regions])),
-            ("cell_regions", list::<U32>(self.cell_regions.clone())),
-            ("child_counts", list::<U32>(self.nodes.iter().map(|node| node.children.len() as u32).collect())),
-            ("children", list::<U32>(children.collect())),
-            ("rules", list::<U8>(rules)),
-            ("sizes", list::<F64>(sizes)),
-            ("centres", list::<F32>(centres)),
-            ("pivots", list::<U16>(pivots)),
-            ("biases", list::<F32>(biases)),
+            (TREE, "regions", list::<U32>(vec![self.regions])),
+            (TREE, "cell_regions", list::<U32>(self.cell_regions.clone())),
+            (
+                TREE,
+                "child_counts",
+                list::<U32>(self.nodes.iter().map(|node| node.children.len() as u32).collect()),
+            ),
+            (TREE, "children", list::<U32>(children.collect())),
+            (TREE, "rules", list::<U8>(rules)),
+            (TREE, "sizes", list::<F64>(sizes)),
+            (TREE, "centres", list::<F32>(centres)),
+            (TREE, "pivots", list::<U16>(pivots)),
+            (TREE, "biases", list::<F32>(biases)),
+            (EXCHANGE, "is_direct", list::<U8>(vec![u8::from(exchange == Exchange::Direct)])),
         ];
-        files.write(Kind::Plan, spread(0, columns))
+        files.write(Kind::Plan, spread_by_key(columns))
     }
 
     /// Reads the job's plan. Costs about as much as copying its pivots.
     pub fn read(files: &dyn Files) -> Result<Plan> {
-        let sections = files.read(Kind::Plan, 0)?;
+        let sections = files.read(Kind::Plan, TREE)?;
         let (words, floats) = (|name| joined::<U32>(&sections, name), |name| joined::<F32>(&sections, name));
         let (rules, sizes) = (joined::<U8>(&sections, "rules")?, joined::<F64>(&sections, "sizes")?);
         let (children, centres, biases) = (words("children")?, floats("centres")?, floats("biases")?);

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use kestrel_plan::Plan;
 use kestrel_search::{Index, Kernel, Points};
-use kestrel_task::JobSpec;
+use kestrel_task::{Exchange, JobSpec};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
 const DIM: usize = 24;
@@ -134,20 +134,21 @@ fn a_cluster_that_leaves_its_worker_no_time_for_a_second_region_is_cut() {
 
 #[test]
 fn pieces_of_a_cut_cluster_are_smaller_and_forecast_to_owe_the_later_rounds() {
-    let is_dense = |row: usize| row.is_multiple_of(3);
+    let is_dense = |row: usize| row.is_multiple_of(6);
     let points =
         points(600_000, |row, dice| in_cluster(if is_dense(row) { 0 } else { 1 + row % 97 }, 6, 0.2, dice));
     let Planned { plan, summary, .. } = plan_job(&job(&points, 8), &points);
     let (mut pieces, mut others) = (Vec::new(), Vec::new());
-    for (rows, &later) in members(&plan, &points).iter().zip(&summary.region_later_seconds) {
+    let seconds = summary.region_seconds.iter().zip(&summary.region_later_seconds);
+    for (rows, (&home, &later)) in members(&plan, &points).iter().zip(seconds) {
         match rows.iter().filter(|&&row| is_dense(row as usize)).count() {
-            0 => others.push((rows.len(), later)),
-            dense if dense == rows.len() => pieces.push((rows.len(), later)),
+            0 => others.push((home, later)),
+            dense if dense == rows.len() => pieces.push((home, later)),
             _ => {}
         }
     }
-    let largest = |regions: &[(usize, f32)]| regions.iter().map(|region| region.0).max().unwrap();
-    assert!(3 * largest(&pieces) < 2 * largest(&others), "{pieces:?} {others:?}");
+    let longest = |regions: &[(f32, f32)]| regions.iter().map(|region| region.0).fold(0.0, f32::max);
+    assert!(pieces.len() > 4 && longest(&pieces) < 0.8 * longest(&others), "{pieces:?} {others:?}");
     assert!(pieces.iter().all(|piece| others.iter().all(|other| piece.1 > other.1)), "{pieces:?} {others:?}");
 }
 
@@ -186,6 +187,20 @@ fn the_limit_is_kept_by_using_fewer_regions() {
     assert!(1 < limited.chosen.regions && limited.chosen.regions < free.chosen.regions);
     assert!(free.chosen.seconds < limited.chosen.seconds);
     assert_eq!((limited.warning, free.warning), (None, None));
+}
+
+#[test]
+fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
+    let points = points(400_000, |_, dice| cloud(4, dice));
+    let chosen =
+        |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 8) }, &points).summary.chosen;
+    let free = chosen(None);
+    let (ample, tight) = (chosen(Some(1.4 * free.replication)), chosen(Some(1.2 * free.replication)));
+    assert_eq!(
+        [free.exchange, ample.exchange, tight.exchange],
+        [Exchange::Direct, Exchange::Direct, Exchange::Frugal]
+    );
+    assert!(tight.replication < ample.replication && tight.seconds > ample.seconds, "{tight:?} {ample:?}");
 }
 
 #[test]

@@ -25,5 +25,5 @@ pub fn finish(context: Context) -> Result<Facts> {
     let mut wants = Wants::default();
     wants.add(context, &sections, adopted, |lender| lender)?;
     wants.send(context, Kind::FinishWants)?;
-    settle(context, Kind::FinishRows, &points, &lists, &rows)
+    settle(context, Kind::FinishRows, &points.ids, &lists, &rows)
 }

@@ -1,9 +1,9 @@
 //! Round 1, second half: a region searches itself, stores what is settled, and asks about the rest.
 
-use kestrel_plan::Plan;
+use kestrel_plan::{Plan, read_exchange};
 use kestrel_search::{Index, Kernel, Points};
 use kestrel_task::columns::{U8, joined, list, malformed, spread};
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_task::{Exchange, Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::lists::Neighbourhoods;
@@ -46,10 +46,15 @@ pub fn home(context: Context) -> Result<Facts> {
     let mut facts = settle_home(context, &points, &lists, &open, &settled)?;
 
     if !open.is_empty() {
-        let grid = |row: usize| is_open[row].then(|| grid_of(points.vector(row), limits[row])).flatten();
+        let sketches = read_exchange(files)? == Exchange::Frugal;
+        let grid = |row: usize| {
+            (sketches && is_open[row]).then(|| grid_of(points.vector(row), limits[row])).flatten()
+        };
         let grids: Vec<_> = (0..points.len()).into_par_iter().map(grid).collect();
         questions::send(context, &points, &limits, &grids, &mut questions)?;
-        save_sketched(context, &questions, &grids)?;
+        if sketches {
+            save_sketched(context, &questions, &grids)?;
+        }
         facts.copies =
             questions.iter().filter(|question| grids[question.row as usize].is_some()).count() as u64;
         Open::select(&points, &lists, &open, questions).save(context)?;
@@ -106,7 +111,7 @@ fn settle_home(
     let mut bits = vec![u8::MAX; points.len().div_ceil(8)];
     open.iter().for_each(|&row| bits[row as usize / 8] &= !(1 << (row % 8)));
     context.files.write(Kind::Settled, spread(0, [("settled", list::<U8>(bits))]))?;
-    settle(context, Kind::HomeRows, points, lists, settled)
+    settle(context, Kind::HomeRows, &points.ids, lists, settled)
 }
 
 /// When a region is redone but its settled rows survive on two hosts, only its open points need a search.

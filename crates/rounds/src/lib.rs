@@ -10,11 +10,15 @@
 //!    scores   if asked for, the Local Outlier Factor                     scores/
 //! ```
 //!
+//! That is the *frugal* exchange. Where the limit on replication leaves room, the plan chooses the *direct* one in
+//! direct.rs instead, which sends no sketches and lends no points.
+//!
 //! Why the answer is exact: a point's radius is never less than its k-th distance among some real points,
 //! so it bounds the true one. The plan names every region that the ball of that radius can touch, and each
 //! of them lends all of its points that can be among the asker's nearest. Sketches and rough distances only
 //! ever rule points out. Lists are ranked by the contract's distance, between points that travelled losslessly.
 
+mod direct;
 mod finish;
 mod home;
 mod ids;
@@ -30,16 +34,22 @@ mod state;
 mod support;
 mod tighten;
 
-use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
+use kestrel_plan::read_exchange;
+use kestrel_task::{Exchange, Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
 
 /// Runs one task of any stage.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
     let context = Context { index: task.index, spec, files };
+    let is_direct = || read_exchange(files).map(|exchange| exchange == Exchange::Direct);
     match task.stage {
         Stage::Route => route::route(context),
         Stage::CheckIds => ids::check(context),
         Stage::Home => home::home(context),
         Stage::Repeats => repeats::answer(context),
+        Stage::Support if is_direct()? => Ok(Facts::default()),
+        Stage::Tighten if is_direct()? => direct::ask(context),
+        Stage::Reach if is_direct()? => direct::answer(context),
+        Stage::Finish if is_direct()? => direct::merge(context),
         Stage::Support => support::support(context),
         Stage::Tighten => tighten::tighten(context),
         Stage::Reach => reach::reach(context),

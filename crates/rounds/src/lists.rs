@@ -33,13 +33,13 @@ impl Neighbourhoods {
     pub fn select(&self, rows: &[u32]) -> Self {
         let k = self.lists.k;
         let mut chosen = Self { lists: Lists::empty(rows.len(), k), ids: Vec::new() };
-        let mut renumbered = vec![UNUSED; self.ids.len()];
+        let mut adopter = Adopter::new(&self.ids);
         for (at, &row) in rows.iter().enumerate() {
             let (slots, squared) = self.row(row as usize);
             chosen.lists.lengths[at] = slots.len() as u32;
             chosen.lists.squared[at * k..][..slots.len()].copy_from_slice(squared);
             for (new, &old) in chosen.lists.positions[at * k..].iter_mut().zip(slots) {
-                *new = adopt(&mut renumbered, old, &self.ids, &mut chosen.ids);
+                *new = adopter.slot(old, &mut chosen.ids);
             }
         }
         chosen
@@ -60,14 +60,14 @@ impl Neighbourhoods {
         }
         let index = context.search(|stop| Index::build_with(foreign, Kernel::chosen(), stop))?;
         let (k, known) = (self.lists.k, self.ids.len());
-        let mut slots = vec![UNUSED; index.points().len()];
+        let mut adopter = Adopter::new(&index.points().ids);
         for rows in rows.chunks(queries_at_once(k, points.dim)) {
             let limits: Vec<f64> = rows.iter().map(|&row| limits[row as usize]).collect();
             let queries = points.select(rows).coords;
             let mut found = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
             for (positions, &length) in found.positions.chunks_exact_mut(k).zip(&found.lengths) {
                 for position in &mut positions[..length as usize] {
-                    *position = adopt(&mut slots, *position, &index.points().ids, &mut self.ids);
+                    *position = adopter.slot(*position, &mut self.ids);
                 }
             }
             self.merge(rows, &found);
@@ -87,45 +87,72 @@ impl Neighbourhoods {
             .into_par_iter()
             .with_min_len(1024)
             .filter(|(at, ..)| **at != UNUSED)
-            .for_each_init(Vec::new, |merged, (&at, length, slots, squared)| {
-                let old = (&slots[..*length as usize], &squared[..*length as usize]);
-                if found.lengths[at as usize] > 0 {
-                    merge_two(old, found.row(at as usize), ids, k, merged);
-                    *length = merged.len() as u32;
-                    for (rank, &entry) in merged.iter().enumerate() {
-                        (slots[rank], squared[rank]) = entry;
-                    }
-                }
+            .for_each(|(&at, length, slots, squared)| {
+                merge_into(length, slots, squared, found.row(at as usize), ids);
             });
     }
-}
 
-/// The first `k` of two ascending lists.
-fn merge_two(a: (&[u32], &[f64]), b: (&[u32], &[f64]), ids: &[u64], k: usize, merged: &mut Vec<(u32, f64)>) {
-    merged.clear();
-    let (mut i, mut j) = (0, 0);
-    while merged.len() < k && (i < a.0.len() || j < b.0.len()) {
-        let order = match (a.1.get(i), b.1.get(j)) {
-            (Some(x), Some(y)) => {
-                x.total_cmp(y).then_with(|| ids[a.0[i] as usize].cmp(&ids[b.0[j] as usize]))
-            }
-            (Some(_), None) => std::cmp::Ordering::Less,
-            _ => std::cmp::Ordering::Greater,
-        };
-        merged.push(if order.is_le() { (a.0[i], a.1[i]) } else { (b.0[j], b.1[j]) });
-        i += usize::from(order.is_le());
-        j += usize::from(order.is_gt());
+    /// Lets an ascending list of new slots compete for a place in one row.
+    pub fn admit(&mut self, row: usize, found: (&[u32], &[f64])) {
+        let Lists { k, lengths, positions, squared } = &mut self.lists;
+        let places = row * *k..(row + 1) * *k;
+        merge_into(&mut lengths[row], &mut positions[places.clone()], &mut squared[places], found, &self.ids);
     }
 }
 
-/// The slot in `ids` of `source[position]`, which is added when first asked for.
-fn adopt(slots: &mut [u32], position: u32, source: &[u64], ids: &mut Vec<u64>) -> u32 {
-    let slot = &mut slots[position as usize];
-    if *slot == UNUSED {
-        *slot = u32::try_from(ids.len()).expect("a region has fewer than 2^32 neighbours");
-        ids.push(source[position as usize]);
+/// Merges two ascending lists into the places of the first. It goes from the far end, so that the near end,
+/// which seldom changes, is never touched.
+fn merge_into(
+    length: &mut u32,
+    slots: &mut [u32],
+    squared: &mut [f64],
+    found: (&[u32], &[f64]),
+    ids: &[u64],
+) {
+    let (mut old, mut new) = (*length as usize, found.0.len());
+    *length = (old + new).min(slots.len()) as u32;
+    while new > 0 {
+        let (place, mut last) = (old + new - 1, (found.0[new - 1], found.1[new - 1]));
+        let by_id = || ids[slots[old - 1] as usize].cmp(&ids[last.0 as usize]);
+        if old > 0 && squared[old - 1].total_cmp(&last.1).then_with(by_id).is_gt() {
+            old -= 1;
+            last = (slots[old], squared[old]);
+        } else {
+            new -= 1;
+        }
+        if place < slots.len() {
+            (slots[place], squared[place]) = last;
+        }
     }
-    *slot
+}
+
+/// Copies ids to a dictionary, each when it is first asked for.
+pub struct Adopter<'a> {
+    source: &'a [u64],
+    slots: Vec<u32>,
+    adopted: Vec<u32>,
+}
+
+impl<'a> Adopter<'a> {
+    pub fn new(source: &'a [u64]) -> Self {
+        Self { source, slots: vec![UNUSED; source.len()], adopted: Vec::new() }
+    }
+
+    /// The slot in `ids` of the source's id at `position`.
+    pub fn slot(&mut self, position: u32, ids: &mut Vec<u64>) -> u32 {
+        let slot = &mut self.slots[position as usize];
+        if *slot == UNUSED {
+            *slot = u32::try_from(ids.len()).expect("a region has fewer than 2^32 neighbours");
+            ids.push(self.source[position as usize]);
+            self.adopted.push(position);
+        }
+        *slot
+    }
+
+    /// Gets ready for another dictionary.
+    pub fn forget(&mut self) {
+        self.adopted.drain(..).for_each(|position| self.slots[position as usize] = UNUSED);
+    }
 }
 
 /// Keeps the queries in flight, and their lists, to about 64 MiB.

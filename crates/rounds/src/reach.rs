@@ -25,7 +25,9 @@ pub fn reach(context: Context) -> Result<Facts> {
             lent.extend(positions.iter().filter(|&&at| !std::mem::replace(&mut is_lent[at as usize], true)));
         };
         lend_requested(context, asker, letter, &mut lend)?;
-        lend_nearest(context, &index, letter, &mut lend)?;
+        search_queries(context, &index, letter, &joined::<F64>(letter, "limits")?, |nearest, _| {
+            lend(nearest)
+        })?;
         if !lent.is_empty() {
             copies += lent.len() as u64;
             mail.extend(write_loan(context, asker, index.points(), lent, &mut is_lent)?);
@@ -55,20 +57,21 @@ fn lend_requested(
     Ok(())
 }
 
-/// At most k points for each whole query.
-fn lend_nearest(
+/// Passes on, for each whole query of a letter, the positions and squared distances of at most k points.
+pub fn search_queries(
     context: Context,
     index: &Index,
     letter: &[Section],
-    lend: &mut impl FnMut(&[u32]),
+    limits: &[f64],
+    mut each: impl FnMut(&[u32], &[f64]),
 ) -> Result<()> {
-    let (k, dim, limits) = (context.spec.list_length(), context.spec.dim, joined::<F64>(letter, "limits")?);
+    let (k, dim) = (context.spec.list_length(), context.spec.dim);
     let mut queries = vec![0.0; limits.len() * dim];
     unpack(&joined::<U8>(letter, "queries")?, dim, &mut queries).ok_or_else(|| malformed("queries"))?;
     let step = queries_at_once(k, dim);
     for (queries, limits) in queries.chunks(step * dim).zip(limits.chunks(step)) {
         let found = context.search(|stop| index.neighbours_of(queries, limits, k, stop))?;
-        (0..limits.len()).for_each(|at| lend(found.row(at).0));
+        (0..limits.len()).map(|at| found.row(at)).for_each(|(positions, squared)| each(positions, squared));
     }
     Ok(())
 }

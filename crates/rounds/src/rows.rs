@@ -1,6 +1,5 @@
 //! Writing finished lists as result rows.
 
-use kestrel_search::Points;
 use kestrel_tables::{ResultWriter, Rows, encode_group};
 use kestrel_task::{Facts, Kind, Result, TaskError};
 use rayon::prelude::*;
@@ -24,7 +23,7 @@ pub fn group_rows(k: usize) -> usize {
 pub fn settle(
     context: Context,
     kind: Kind,
-    points: &Points,
+    ids: &[u64],
     lists: &Neighbourhoods,
     rows: &[u32],
 ) -> Result<Facts> {
@@ -33,7 +32,7 @@ pub fn settle(
     let groups: Vec<_> = rows.chunks(group_rows(k)).collect();
     write_groups(context, kind, &lists.ids, &groups, |rows| {
         let mut group = Group {
-            ids: rows.iter().map(|&row| points.ids[row as usize]).collect(),
+            ids: rows.iter().map(|&row| ids[row as usize]).collect(),
             slots: Vec::with_capacity(rows.len() * k),
             distances: Vec::with_capacity(rows.len() * k),
         };

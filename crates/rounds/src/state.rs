@@ -2,12 +2,17 @@
 
 use kestrel_codec::Grid;
 use kestrel_search::{Index, Lists, Points};
-use kestrel_task::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread};
-use kestrel_task::{Kind, Result, Section};
+use kestrel_task::columns::{F32, F64, U8, U32, U64, joined, list, malformed, spread, spread_by_key};
+use kestrel_task::{Kind, Result};
 
 use crate::Context;
 use crate::lists::Neighbourhoods;
 use crate::questions::{Question, by_region};
+
+/// The keys of the open points' file, so that a task reads only the parts that it needs.
+const QUESTIONS: u32 = 0;
+const BALLS: u32 = 1;
+const LISTS: u32 = 2;
 
 pub fn save_index(context: Context, points: Points, skeleton: Vec<u8>) -> Result<()> {
     let Points { ids, coords, .. } = points;
@@ -22,16 +27,10 @@ pub fn load_index(context: Context) -> Result<Option<Index>> {
     if sections.is_empty() {
         return Ok(None);
     }
-    let index = Index::restore(load_points(context, &sections)?, &joined::<U8>(&sections, "skeleton")?);
+    let (ids, coords) = (joined::<U64>(&sections, "ids")?, joined::<F32>(&sections, "coords")?);
+    let index =
+        Index::restore(Points { dim: context.spec.dim, ids, coords }, &joined::<U8>(&sections, "skeleton")?);
     index.map(Some).ok_or_else(|| malformed("index"))
-}
-
-fn load_points(context: Context, sections: &[Section]) -> Result<Points> {
-    Ok(Points {
-        dim: context.spec.dim,
-        ids: joined::<U64>(sections, "ids")?,
-        coords: joined::<F32>(sections, "coords")?,
-    })
 }
 
 /// Remembers which positions of the index were sketched for each region, and on which grids.
@@ -73,35 +72,57 @@ impl Open {
     }
 
     pub fn save(self, context: Context) -> Result<()> {
+        let limits = (0..self.points.len()).map(|row| self.lists.limit_squared(row)).collect();
         let Self { points, lists: Neighbourhoods { lists, ids }, questions } = self;
         let columns = [
-            ("ids", list::<U64>(points.ids)),
-            ("coords", list::<F32>(points.coords)),
-            ("lengths", list::<U32>(lists.lengths)),
-            ("slots", list::<U32>(lists.positions)),
-            ("squared", list::<F64>(lists.squared)),
-            ("dictionary", list::<U64>(ids)),
-            ("rows", list::<U32>(questions.iter().map(|question| question.row).collect())),
-            ("regions", list::<U32>(questions.iter().map(|question| question.region).collect())),
-            ("bounds", list::<F32>(questions.iter().map(|question| question.bound).collect())),
+            (QUESTIONS, "rows", list::<U32>(questions.iter().map(|question| question.row).collect())),
+            (QUESTIONS, "regions", list::<U32>(questions.iter().map(|question| question.region).collect())),
+            (QUESTIONS, "bounds", list::<F32>(questions.iter().map(|question| question.bound).collect())),
+            (BALLS, "coords", list::<F32>(points.coords)),
+            (BALLS, "limits", list::<F64>(limits)),
+            (LISTS, "ids", list::<U64>(points.ids)),
+            (LISTS, "lengths", list::<U32>(lists.lengths)),
+            (LISTS, "slots", list::<U32>(lists.positions)),
+            (LISTS, "squared", list::<F64>(lists.squared)),
+            (LISTS, "dictionary", list::<U64>(ids)),
         ];
-        context.files.write(Kind::Open, spread(0, columns))
+        context.files.write(Kind::Open, spread_by_key(columns))
     }
 
     pub fn load(context: Context) -> Result<Self> {
-        let sections = &context.files.read(Kind::Open, 0)?;
-        let lists = Lists {
-            k: context.spec.list_length(),
-            lengths: joined::<U32>(sections, "lengths")?,
-            positions: joined::<U32>(sections, "slots")?,
-            squared: joined::<F64>(sections, "squared")?,
-        };
-        let (rows, regions) = (joined::<U32>(sections, "rows")?, joined::<U32>(sections, "regions")?);
-        let questions = rows.into_iter().zip(regions).zip(joined::<F32>(sections, "bounds")?);
+        let ((ids, lists), (coords, _)) = (load_lists(context)?, load_balls(context)?);
         Ok(Self {
-            points: load_points(context, sections)?,
-            lists: Neighbourhoods { lists, ids: joined::<U64>(sections, "dictionary")? },
-            questions: questions.map(|((row, region), bound)| Question { row, region, bound }).collect(),
+            points: Points { dim: context.spec.dim, ids, coords },
+            lists,
+            questions: load_questions(context)?,
         })
     }
+}
+
+pub fn load_questions(context: Context) -> Result<Vec<Question>> {
+    let sections = &context.files.read(Kind::Open, QUESTIONS)?;
+    let (rows, regions) = (joined::<U32>(sections, "rows")?, joined::<U32>(sections, "regions")?);
+    let questions = rows.into_iter().zip(regions).zip(joined::<F32>(sections, "bounds")?);
+    Ok(questions.map(|((row, region), bound)| Question { row, region, bound }).collect())
+}
+
+/// The open points' vectors, and their squared radii.
+pub fn load_balls(context: Context) -> Result<(Vec<f32>, Vec<f64>)> {
+    let sections = &context.files.read(Kind::Open, BALLS)?;
+    Ok((joined::<F32>(sections, "coords")?, joined::<F64>(sections, "limits")?))
+}
+
+/// The open points' ids, and their lists.
+pub fn load_lists(context: Context) -> Result<(Vec<u64>, Neighbourhoods)> {
+    let sections = &context.files.read(Kind::Open, LISTS)?;
+    let lists = Lists {
+        k: context.spec.list_length(),
+        lengths: joined::<U32>(sections, "lengths")?,
+        positions: joined::<U32>(sections, "slots")?,
+        squared: joined::<F64>(sections, "squared")?,
+    };
+    Ok((
+        joined::<U64>(sections, "ids")?,
+        Neighbourhoods { lists, ids: joined::<U64>(sections, "dictionary")? },
+    ))
 }

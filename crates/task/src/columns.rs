@@ -38,6 +38,15 @@ pub fn spread<const N: usize>(key: u32, lists: [(&str, ArrayRef); N]) -> Vec<(u3
         .collect()
 }
 
+/// Lists that are each read under their own key; keys ascend. A file has one schema, so under other keys a list is empty.
+pub fn spread_by_key<const N: usize>(lists: [(u32, &str, ArrayRef); N]) -> Vec<(u32, RecordBatch)> {
+    let under = |key: u32| {
+        let cut = |values: &ArrayRef, is_here: bool| values.slice(0, if is_here { values.len() } else { 0 });
+        spread(key, lists.each_ref().map(|(own, name, values)| (*name, cut(values, *own == key))))
+    };
+    lists.chunk_by(|a, b| a.0 == b.0).flat_map(|lists| under(lists[0].0)).collect()
+}
+
 /// The lists of one column, end to end.
 pub fn joined<T: ArrowPrimitiveType>(sections: &[Section], name: &str) -> Result<Vec<T::Native>> {
     let pieces: Result<Vec<_>> = sections.iter().map(|section| column::<T>(&section.batch, name)).collect();

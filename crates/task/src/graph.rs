@@ -26,11 +26,11 @@ pub enum Stage {
     Repeats,
     /// Tells other regions roughly how far this one's points are from their sketches.
     Support,
-    /// Shrinks radii by those distances, and requests the points that still matter.
+    /// Shrinks radii by those distances, and requests the points that still matter. In a direct exchange, sends whole queries.
     Tighten,
-    /// Lends the requested points, and the nearest to each query that no sketch could settle.
+    /// Lends the requested points, and the nearest to each query that no sketch could settle. Or answers whole queries.
     Reach,
-    /// Searches the borrowed points, and stores the last lists.
+    /// Searches the borrowed points, or merges the answers, and stores the last lists.
     Finish,
     /// With scores only: tells other regions the k-th distances of the points that they borrowed.
     Radii,
@@ -188,11 +188,13 @@ impl Stage {
             Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
                                 &[K::HomeRows, K::Settled, K::Index, K::Open, K::Sketches, K::Sketched, K::Piles, K::HomeWants], None),
             Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows, K::RepeatScores], Some(K::Surplus)),
-            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches)],    &[K::Distances, K::Pairs, K::Heard], Some(K::Sketches)),
-            Stage::Tighten  => (3, Regions,   &[Own(K::Open), Mail(K::Distances)],    &[K::Requests, K::Limits], Some(K::Open)),
-            Stage::Reach    => (3, Regions,   &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests)],
+            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches), Every(K::Plan)],
+                                &[K::Distances, K::Pairs, K::Heard],                                    Some(K::Sketches)),
+            Stage::Tighten  => (3, Regions,   &[Own(K::Open), Mail(K::Distances), Every(K::Plan)],
+                                &[K::Requests, K::Limits],                                              Some(K::Open)),
+            Stage::Reach    => (3, Regions,   &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests), Every(K::Plan)],
                                 &[K::Loans],                                                            Some(K::Requests)),
-            Stage::Finish   => (4, Regions,   &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans)],
+            Stage::Finish   => (4, Regions,   &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans), Every(K::Plan)],
                                 &[K::FinishRows, K::FinishWants],                                       Some(K::Open)),
             Stage::Radii    => (4, Regions,   &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::HomeWants), Mail(K::FinishWants)],
                                 &[K::Radii, K::OwnRadii],                                               Some(K::HomeWants)),

@@ -17,4 +17,4 @@ pub use files::{BATCH_BYTES_MAX, Files, RowsFile, Section};
 pub use glimpse::{GLIMPSE_STRIDE, glimpse_of, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use scoring::{PileFinding, Scoring};
-pub use spec::{Facts, Forecast, JobSpec, PlanSummary};
+pub use spec::{Exchange, Facts, Forecast, JobSpec, PlanSummary};

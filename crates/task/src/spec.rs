@@ -87,9 +87,22 @@ pub struct PlanSummary {
     pub warning: Option<String>,
 }
 
+/// How regions complete each other's lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Exchange {
+    /// Sketches, rough distances and loans: the fewest bytes.
+    #[default]
+    Frugal,
+    /// Whole queries, answered with ids and distances: the least time.
+    Direct,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     pub regions: u32,
+    #[serde(default)]
+    pub exchange: Exchange,
     pub replication: f64,
     pub seconds: f64,
     /// The peak of the largest task.

@@ -204,6 +204,7 @@ impl Model {
             let (regions, seconds) = (self.regions, 10.0);
             facts.plan = Some(PlanSummary {
                 chosen: Forecast {
+                    exchange: kestrel_task::Exchange::Frugal,
                     regions,
                     replication: 1.0,
                     seconds,

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
 use kestrel_task::{
-    Facts, FileId, Files, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId, Width,
+    Facts, FileId, Files, Forecast, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId, Width,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -144,10 +144,12 @@ impl Job {
             Width::Fixed(count) => count,
             Width::Shards => self.spec.shards,
             Width::IdBuckets => self.spec.id_buckets(),
-            Width::Regions => {
-                self.facts.values().find_map(|facts| facts.plan.as_ref()).unwrap().chosen.regions
-            }
+            Width::Regions => self.forecast().regions,
         }
+    }
+
+    pub fn forecast(&self) -> &Forecast {
+        &self.facts.values().find_map(|facts| facts.plan.as_ref()).unwrap().chosen
     }
 
     fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {

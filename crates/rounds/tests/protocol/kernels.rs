@@ -36,8 +36,10 @@ fn print_fingerprints() {
         (Shape::Knots, 12, 1_300_000, None, Stage::Route),
     ];
     let mut kinds = BTreeSet::new();
-    for (shape, dim, rows, regions, last) in fixed.chain(chosen) {
-        let spec = JobSpec { workers: 4, scores: Some(Scoring::Robust), ..spec(7, regions) };
+    // Without a limit the exchange is direct.
+    let limits = [Some(2.0), Some(2.0), None].into_iter().cycle();
+    for ((shape, dim, rows, regions, last), max_replication) in fixed.chain(chosen).zip(limits) {
+        let spec = JobSpec { workers: 4, max_replication, scores: Some(Scoring::Robust), ..spec(7, regions) };
         let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
         job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));

@@ -8,7 +8,7 @@ mod kernels;
 mod shapes;
 
 use kestrel_search::Points;
-use kestrel_task::{FileId, Kind, Stage};
+use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
 
 use job::{Job, deal, spec};
 
@@ -16,7 +16,14 @@ const DIM: usize = 4;
 const SHARDS: u32 = 3;
 
 fn run(points: &Points, regions: u32) -> Job {
-    Job::run(deal(points, SHARDS), spec(5, Some(regions)))
+    run_by(Exchange::Frugal, points, regions)
+}
+
+fn run_by(exchange: Exchange, points: &Points, regions: u32) -> Job {
+    let max_replication = (exchange == Exchange::Frugal).then_some(2.0);
+    let job = Job::run(deal(points, SHARDS), JobSpec { max_replication, ..spec(5, Some(regions)) });
+    assert_eq!(job.forecast().exchange, exchange);
+    job
 }
 
 /// 3,000 points in a unit cube, and a bot of the given width in its middle.
@@ -35,7 +42,12 @@ fn cloud_with_bot(bot: usize, width: f32) -> Points {
 
 #[test]
 fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
-    let job = run(&cloud_with_bot(3000, 1e-4), 6);
+    for exchange in [Exchange::Frugal, Exchange::Direct] {
+        redo_every_task(&run_by(exchange, &cloud_with_bot(3000, 1e-4), 6));
+    }
+}
+
+fn redo_every_task(job: &Job) {
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::FinishRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
@@ -54,6 +66,26 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     assert_eq!(job.digest(), whole.digest());
     assert!(job.total(Stage::Tighten, |facts| facts.copies) > 0, "no sketch was too crowded");
     assert!(job.total(Stage::Reach, |facts| facts.copies) < 60_000);
+}
+
+/// The hard shapes have ties across walls, and limits that are subnormal, huge or infinite.
+#[test]
+fn whole_queries_get_the_answer_of_one_region_without_a_sketch() {
+    for (seed, shape) in (0..).zip(shapes::SHAPES) {
+        for (rows, regions) in [(30, 9), (2000, 7)] {
+            let points = shape.points(&mut shapes::Random(seed), rows, DIM);
+            let job = Job::run(deal(&points, SHARDS), spec(5, Some(regions)));
+            assert_eq!(job.digest(), run(&points, 1).digest(), "{shape:?}");
+            assert!(
+                job.forecast().exchange == Exchange::Direct
+                    || job.total(Stage::Tighten, |facts| facts.copies) == 0,
+                "{shape:?}"
+            );
+        }
+    }
+    let job = run_by(Exchange::Direct, &cloud_with_bot(0, 0.0), 6);
+    assert_eq!(job.total(Stage::Home, |facts| facts.copies), 0);
+    assert!(job.total(Stage::Tighten, |facts| facts.copies) > 1000);
 }
 
 #[test]
