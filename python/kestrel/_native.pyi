@@ -111,6 +111,7 @@ class Worker:
     def cancel(self, folder: str, attempt: int | None = None) -> None:
         """Stop one attempt, even one that has yet to begin, or all that are running in ``folder``."""
     def computing_seconds(self) -> float: ...
+    def trim(self, at_once: bool) -> None: ...
     def give_up_on(self, node: str, address: str, is_down: bool) -> None:
         """Fail the calls that wait for that node; if it is only slow, just those sending it a second copy."""
 

@@ -9,6 +9,10 @@ use pyo3::prelude::*;
 
 use crate::store::{StoreClient, on_disk};
 
+/// Long enough for the next task to reuse the last one's memory. Faulting it in again took a tenth of the CPU.
+/// Large blocks stay four times as long.
+const FREED_MEMORY_KEPT_MS: std::ffi::c_long = 6_000;
+
 #[pyclass(frozen, module = "kestrel._native")]
 struct Worker(kestrel_job::worker::Worker);
 
@@ -23,6 +27,7 @@ impl Worker {
         client: &StoreClient,
         threads: usize,
     ) -> PyResult<Self> {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
         let folder = on_disk(py, || Folder::open(path))?;
         Ok(Self(kestrel_job::worker::Worker::new(
             node,
@@ -41,6 +46,11 @@ impl Worker {
 
     fn computing_seconds(&self) -> f64 {
         self.0.computing_seconds()
+    }
+
+    /// Returns to the system the memory that has long been free, or with `at_once` all that is free.
+    fn trim(&self, py: Python<'_>, at_once: bool) {
+        py.detach(|| mimalloc::collect(at_once));
     }
 
     fn give_up_on(&self, node: String, address: String, is_down: bool) {

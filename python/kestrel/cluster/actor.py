@@ -18,6 +18,7 @@ from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any
+from kestrel.cluster.services import keep_running
 from kestrel.errors import ConflictError, UnavailableError
 
 log = logging.getLogger(__name__)
@@ -28,6 +29,7 @@ SERVICES_MODULE = "kestrel.node"
 CALLS_MAX = 4
 #: Giving up on a busy etcd would only add the start of another process to the load.
 JOIN_PATIENCE_SECONDS = 60
+TRIM_SECONDS = 1.0
 
 
 @ray.remote(
@@ -78,8 +80,14 @@ class NodeWorker:
         if not joined.succeeded and [entry.lease for entry in joined.reads[0]] != [session.id]:
             raise ConflictError(f"{node.name} or the head of Ray has changed meanwhile")
         etcd.patience = PATIENCE_SECONDS
-        services.serve_in_worker(Context(config, node, etcd, session))
+        context = Context(config, node, etcd, session)
+        keep_running("trim", lambda: self._trim(node), context.stop, pause=TRIM_SECONDS)
+        services.serve_in_worker(context)
         return joined.revision
+
+    def _trim(self, node: Node) -> None:
+        """Tasks keep freed memory for each other, but not once half of the node's is in use."""
+        self._worker.trim(at_once=Process.of(os.getpid()).private_bytes > node.memory / 2)
 
     def run(self, assignment: str) -> str:
         """Runs one task, from its assignment to its receipt, both in JSON."""
