@@ -130,7 +130,10 @@ impl Pace {
         let stage = &self.stages[task.stage as usize];
         let long = stage.services_per_weight.quantile(0.8).map(|seconds| seconds * self.weight(task));
         let transfers = stage.transfers.quantile(0.5).unwrap_or(0.0);
-        long.unwrap_or(self.forecast(task)) - transfers - SLACK_SECONDS
+        // The first tasks to finish are the quickest, and say little about the rest.
+        let is_known = 4 * stage.services.0.len() >= self.region_seconds.len();
+        let floor = if is_known { 0.0 } else { self.forecast(task) };
+        long.unwrap_or(0.0).max(floor) - transfers - SLACK_SECONDS
     }
 
     /// Whether this share of a core is far below the usual. It becomes part of the usual, so that a
