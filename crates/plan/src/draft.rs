@@ -4,12 +4,15 @@ use kestrel_task::{Exchange, JobSpec};
 
 use crate::bundles::{LOAD_MAX, deal_longest_first, taper};
 use crate::costs;
-use crate::grow::{Blob, Cut, Grower, Tree};
+use crate::grow::{Blob, Cut, Seams, Tree, grow};
 use crate::plan::{Child, Plan};
 use crate::terrain::Terrain;
 
 /// Of one worker's work. A cluster may cost twice its forecast, and its worker has another region queued.
 const WORKER_SHARE_MAX: f64 = 0.35;
+/// The share of the differences among a cloud's probes that is real, and how many probes show half of that.
+const PROBE_TRUST_MAX: f64 = 0.45;
+const HALF_TRUSTED_PROBES: f64 = 256.0;
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -20,6 +23,8 @@ pub struct Request {
     pub tiles_max: u32,
     /// With this, the number of regions is only a guide, and the last are made small to suit so many workers.
     pub taper_for: Option<u32>,
+    /// Whether regions are sized by their work in all rounds, and not just at home.
+    pub small_pieces: bool,
     pub polish: bool,
 }
 
@@ -42,22 +47,22 @@ pub struct Draft {
 
 /// Regions carry equal work, as nearly as the data's shape allows. A first tree shows where the blobs
 /// and the cuts are, and so what they cost; a second allows for that.
-pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request) -> Draft {
+pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request, seams: &mut Seams) -> Draft {
     let home = Vec::from_iter(terrain.sites.iter().map(|site| site.seconds));
-    let mut grower = Grower::new(terrain, request);
-    let mut tree = grower.tree(loads(terrain, request, &home));
+    let mut tree = grow(terrain, request, seams, &loads(terrain, request, &home));
     let mut seconds = home.clone();
+    level_clouds(terrain, &tree.cuts, &mut seconds);
     for blob in &tree.blobs {
         let each = costs::blob_seconds(spec.dim, blob.points);
         blob.rows.iter().for_each(|&row| seconds[row as usize] = each * terrain.sites[row as usize].points);
     }
-    let mut weights = match request.taper_for {
-        Some(_) => with_cuts(spec, terrain, request, &tree.cuts, &seconds),
-        None => seconds.clone(),
+    let mut weights = match request.small_pieces {
+        true => with_cuts(spec, terrain, request, &tree.cuts, &seconds),
+        false => seconds.clone(),
     };
     cap_blobs(request, &tree.blobs, &mut weights);
     if weights != home {
-        tree = grower.tree(loads(terrain, request, &weights));
+        tree = grow(terrain, request, seams, &loads(terrain, request, &weights));
     }
     let mut visits = vec![0.0; home.len()];
     for cut in &tree.cuts {
@@ -70,6 +75,19 @@ pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request) -> Draft {
 
 fn sum(values: &[f64], rows: &[u32]) -> f64 {
     rows.iter().map(|&row| values[row as usize]).sum()
+}
+
+/// Draws the cost of each point of a cut cloud towards their mean. Its probes differ more by chance than its parts do.
+fn level_clouds(terrain: &Terrain, cuts: &[Cut], seconds: &mut [f64]) {
+    let points = |row: u32| terrain.sites[row as usize].points;
+    for Cut { rows, .. } in cuts {
+        let probes = (rows.len() * terrain.probes.len()) as f64 / terrain.sites.len() as f64;
+        let trust = PROBE_TRUST_MAX * probes / (probes + HALF_TRUSTED_PROBES);
+        let each = sum(seconds, rows) / rows.iter().copied().map(points).sum::<f64>();
+        for &row in rows {
+            seconds[row as usize] = trust * seconds[row as usize] + (1.0 - trust) * each * points(row);
+        }
+    }
 }
 
 /// Each site's work in all rounds. The pieces of a dense cluster owe more after `home` than in it, and that

@@ -53,13 +53,15 @@ pub struct Tree {
     pub cuts: Vec<Cut>,
 }
 
-/// Grows trees over one terrain. Knots and gaps do not depend on the loads, so each is sought only once.
-pub struct Grower<'a> {
+/// Knots and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
+#[derive(Default)]
+pub struct Seams(HashMap<u64, Option<Parting>>);
+
+struct Grower<'a> {
     terrain: &'a Terrain,
     request: &'a Request,
-    /// By the hash of the rows that they part.
-    seams: HashMap<u64, Option<Parting>>,
-    loads: Vec<f64>,
+    seams: &'a mut Seams,
+    loads: &'a [f64],
     tree: Tree,
 }
 
@@ -71,20 +73,16 @@ struct Parting {
     clean: bool,
 }
 
-impl<'a> Grower<'a> {
-    pub fn new(terrain: &'a Terrain, request: &'a Request) -> Self {
-        Self { terrain, request, seams: HashMap::new(), loads: Vec::new(), tree: Tree::default() }
+pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, loads: &[f64]) -> Tree {
+    let mut grower = Grower { terrain, request, seams, loads, tree: Tree::default() };
+    let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
+    if grower.tree.nodes.is_empty() {
+        grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
     }
+    Tree { bundles, ..grower.tree }
+}
 
-    pub fn tree(&mut self, loads: Vec<f64>) -> Tree {
-        self.loads = loads;
-        let (root, bundles) = self.grow((0..self.loads.len() as u32).collect(), 0);
-        if self.tree.nodes.is_empty() {
-            self.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
-        }
-        Tree { bundles, ..std::mem::take(&mut self.tree) }
-    }
-
+impl Grower<'_> {
     fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
         let cell = self.tree.cells;
         self.tree.cells += 1;
@@ -139,7 +137,7 @@ impl<'a> Grower<'a> {
             let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
             Some(Parting::new(rule, biases.len(), clean, vectors, rows))
         };
-        self.seams.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
+        self.seams.0.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
     }
 
     /// Cuts a connected cloud. `None` if no wall through it would prune.

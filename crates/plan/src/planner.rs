@@ -3,11 +3,12 @@
 //! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast is under the
 //! limit on replication. If none is, take the one that copies least, and warn.
 
-use kestrel_task::{Forecast, JobSpec, PlanSummary};
+use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary};
 
 use crate::costs;
 use crate::draft::{Request, draft};
 use crate::forecast::{Outlook, forecast};
+use crate::grow::Seams;
 use crate::plan::Plan;
 use crate::terrain::Terrain;
 
@@ -25,6 +26,8 @@ const LIMIT_SHARE: f64 = 0.95;
 const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 const DIRECT_LIMIT_SHARE: f64 = 0.75;
+/// Large pieces bring replication down to about this share of what small ones need.
+const LARGE_PIECES_SHARE: f64 = 0.92;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
 /// Polishing takes up to two seconds, so only a job longer than this is worth it.
@@ -37,6 +40,8 @@ struct Candidate {
     asked: u32,
     plan: Plan,
     outlook: Outlook,
+    /// What the direct exchange would copy, whether or not it was chosen.
+    direct_replication: f64,
 }
 
 /// The memory that one task may use.
@@ -93,15 +98,17 @@ fn ladder(spec: &JobSpec, fewest: u32, most: u32) -> Vec<u32> {
 struct Planner<'a> {
     spec: &'a JobSpec,
     terrain: &'a Terrain,
+    seams: Seams,
     tried: Vec<Candidate>,
 }
 
 pub fn choose(spec: &JobSpec, terrain: &Terrain) -> (Plan, PlanSummary) {
     let limit = spec.max_replication.filter(|_| spec.regions.is_none()).unwrap_or(f64::INFINITY);
-    let mut planner = Planner { spec, terrain, tried: Vec::new() };
+    let mut planner = Planner { spec, terrain, seams: Seams::default(), tried: Vec::new() };
     if let Some(regions) = spec.regions {
         let seconds: f64 = terrain.sites.iter().map(|site| site.seconds).sum();
-        planner.tried.push(planner.candidate(regions.max(1), seconds > 8.0 * POLISHED_SECONDS_MIN));
+        let fixed = planner.candidate(regions.max(1), seconds > 8.0 * POLISHED_SECONDS_MIN);
+        planner.tried.push(fixed);
     } else {
         planner.search();
     }
@@ -162,7 +169,8 @@ impl Planner<'_> {
                 && self.tried[self.best()].outlook.forecast.seconds > POLISHED_SECONDS_MIN
             {
                 // Better walls often bring the next rung under the limit.
-                self.tried.insert(0, self.candidate(ladder[lean], true));
+                let polished = self.candidate(ladder[lean], true);
+                self.tried.insert(0, polished);
             }
         } else if first.boundary_share > BOUNDARY_SHARE_SMALL
             && first.forecast.seconds > 50.0 * costs::PLANNING_SECONDS * f64::from(most)
@@ -195,24 +203,32 @@ impl Planner<'_> {
     fn attempt(&mut self, regions: u32) -> &Outlook {
         let known = self.tried.iter().position(|tried| tried.asked == regions);
         let at = known.unwrap_or_else(|| {
-            self.tried.push(self.candidate(regions, false));
+            let candidate = self.candidate(regions, false);
+            self.tried.push(candidate);
             self.tried.len() - 1
         });
         &self.tried[at].outlook
     }
 
-    fn candidate(&self, regions: u32, polish: bool) -> Candidate {
+    /// Drafts a plan, and gives it the faster exchange that it can afford.
+    fn make(&mut self, request: Request) -> Candidate {
         let spec = self.spec;
-        let make = |request: Request| {
-            let mut draft = draft(spec, self.terrain, &request);
-            if spec.regions.is_some() {
-                draft.plan.regions = regions;
-            }
-            let [frugal, direct] = forecast(spec, self.terrain, &draft);
-            let is_direct =
-                can_afford(spec, &direct.forecast) && direct.forecast.seconds <= frugal.forecast.seconds;
-            Candidate { asked: regions, outlook: if is_direct { direct } else { frugal }, plan: draft.plan }
-        };
+        let mut draft = draft(spec, self.terrain, &request, &mut self.seams);
+        if spec.regions.is_some() {
+            draft.plan.regions = request.regions;
+        }
+        let [frugal, direct] = forecast(spec, self.terrain, &draft);
+        let direct_replication = direct.forecast.replication;
+        let is_direct = direct_replication <= direct_budget(spec)
+            && fits_memory(spec, &direct.forecast)
+            && fits_disk(spec, &direct.forecast)
+            && direct.forecast.seconds <= frugal.forecast.seconds;
+        let outlook = if is_direct { direct } else { frugal };
+        Candidate { asked: request.regions, plan: draft.plan, outlook, direct_replication }
+    }
+
+    fn candidate(&mut self, regions: u32, polish: bool) -> Candidate {
+        let spec = self.spec;
         let is_tapered = spec.regions.is_none() && spec.workers > 1 && regions > spec.workers;
         let mut request = Request {
             regions,
@@ -220,14 +236,23 @@ impl Planner<'_> {
                 .clamp(easy_room(spec), room(spec)),
             tiles_max: spec.regions.unwrap_or(spec.workers),
             taper_for: is_tapered.then_some(spec.workers),
+            small_pieces: is_tapered,
             polish,
         };
-        let mut made = make(request);
+        let mut made = self.make(request);
+        // Larger pieces have fewer walls, which may be all that the direct exchange lacks.
+        let spare = direct_budget(spec) / made.direct_replication;
+        if request.small_pieces && (LARGE_PIECES_SHARE..1.0).contains(&spare) {
+            let large = self.make(Request { small_pieces: false, ..request });
+            if large.outlook.forecast.exchange == Exchange::Direct {
+                (made, request.small_pieces) = (large, false);
+            }
+        }
         // Only now is it known how much memory each point's visits and loans add.
         if !fits_memory(spec, &made.outlook.forecast) {
             let fitting = task_memory(spec) / made.outlook.forecast.task_memory_bytes as f64;
             request.region_points = request.region_points.min(FILL * fitting * made.outlook.peak_points);
-            made = make(request);
+            made = self.make(request);
         }
         // Tiles are a second dial: fewer of them copy less, and leave the rest of the data as finely cut.
         // So they keep to the limit even when the count of regions is fixed, unless the blob is most of the data.
@@ -235,8 +260,8 @@ impl Planner<'_> {
         let others =
             f64::from(made.plan.tile_groups().map(|group| group.len() as u32 - 1).max().unwrap_or(0));
         if 0.0 < excess && excess < tiling && (spec.regions.is_none() || tiling < 0.4 * others) {
-            made =
-                make(Request { tiles_max: 1 + (0.98 * others * (1.0 - excess / tiling)) as u32, ..request });
+            made = self
+                .make(Request { tiles_max: 1 + (0.98 * others * (1.0 - excess / tiling)) as u32, ..request });
         }
         made
     }
@@ -266,11 +291,10 @@ fn excess(spec: &JobSpec, forecast: &Forecast) -> f64 {
     forecast.replication - share.clamp(LIMIT_SHARE_MIN, LIMIT_SHARE) * limit
 }
 
-/// Whether there are bytes to spare for the direct exchange. Fixed regions override the limit, and so leave
-/// nothing to measure that by.
-fn can_afford(spec: &JobSpec, direct: &Forecast) -> bool {
-    let is_ample = |limit| spec.regions.is_none() && direct.replication <= DIRECT_LIMIT_SHARE * limit;
-    spec.max_replication.is_none_or(is_ample) && fits_memory(spec, direct) && fits_disk(spec, direct)
+/// The replication that the direct exchange may reach. Fixed regions override a limit, and so leave none to spare.
+fn direct_budget(spec: &JobSpec) -> f64 {
+    let share = if spec.regions.is_none() { DIRECT_LIMIT_SHARE } else { 0.0 };
+    spec.max_replication.map_or(f64::INFINITY, |limit| share * limit)
 }
 
 fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
