@@ -6,7 +6,7 @@ use crate::lists::RowWriter;
 use crate::simd::{Ints, LANES, Simd};
 
 /// The most candidates that are ranked in registers.
-const FEW: usize = 2 * LANES;
+const FEW: usize = 4 * LANES;
 
 /// One query's points in their final order.
 pub(super) struct Ranking<'a> {
@@ -48,9 +48,14 @@ impl<'a> Ranking<'a> {
         keep: usize,
     ) {
         self.len = entries.len();
-        let plain =
-            entries.len() <= FEW && entries.iter().fold(0, |flags, entry| flags | entry) & REPEATED == 0;
-        if !(entries.is_empty() || plain && self.rank_few(simd, query, entries)) {
+        let plain = entries.iter().fold(0, |flags, entry| flags | entry) & REPEATED == 0;
+        let ranked = match entries.len().div_ceil(LANES) {
+            0 => true,
+            1 | 2 => plain && self.rank_few::<S, 2>(simd, query, entries),
+            3 | 4 => plain && self.rank_few::<S, 4>(simd, query, entries),
+            _ => false,
+        };
+        if !ranked {
             self.best_entries(simd, query, entries, keep);
             self.expand(keep);
         }
@@ -63,23 +68,24 @@ impl<'a> Ranking<'a> {
     /// The usual case. A candidate's rank is the number of others that are nearer, judged by the high
     /// half of each distance's bits. Fails if two of those are equal.
     #[inline(always)]
-    fn rank_few<S: Simd>(&mut self, simd: S, query: &[f32], entries: &[u32]) -> bool {
-        let mut squared = [[0.0; 8]; FEW / 8];
-        for (squared, rows) in squared.iter_mut().zip(entries.chunks(8)) {
+    fn rank_few<S: Simd, const VECTORS: usize>(&mut self, simd: S, query: &[f32], entries: &[u32]) -> bool {
+        let mut squared = [[[0.0; 8]; 2]; VECTORS];
+        for (squared, rows) in squared.as_flattened_mut().iter_mut().zip(entries.chunks(8)) {
             *squared = self.points.squared_distances(simd, query, rows);
         }
-        let squared = squared.as_flattened();
-        let mut keys = [Ints::default(); 2];
+        let squared = squared.as_flattened().as_flattened();
+        let mut keys = [Ints::default(); VECTORS];
         for (key, squared) in bytemuck::cast_slice_mut::<_, i32>(&mut keys).iter_mut().zip(squared) {
             *key = (squared.to_bits() >> 32) as i32;
         }
-        let mut ranks = [simd.splat_int(0); 2];
+        let mut ranks = [simd.splat_int(0); VECTORS];
         for &key in &bytemuck::cast_slice(&keys)[..entries.len()] {
-            let key = simd.splat_int(key);
-            ranks = [simd.count_below(ranks[0], key, keys[0]), simd.count_below(ranks[1], key, keys[1])];
+            for (ranks, &keys) in ranks.iter_mut().zip(&keys) {
+                *ranks = simd.count_below(*ranks, simd.splat_int(key), keys);
+            }
         }
         let (positions, ranked) = (&mut self.positions[..FEW], &mut self.squared[..FEW]);
-        let mut taken = 0u32;
+        let mut taken = 0u64;
         for ((&entry, &squared), &rank) in
             entries.iter().zip(squared).zip(bytemuck::cast_slice::<_, u32>(&ranks))
         {
