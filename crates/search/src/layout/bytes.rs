@@ -3,8 +3,9 @@
 //! # Bytes lose nothing
 //!
 //! A coordinate `x` in steps becomes `clamp(round((x − centre)·f), ±bound)`. Clamping never lengthens a
-//! difference, and rounding adds at most ½ to each side's. So over `n` coordinates, two images at distance
-//! `d` have bytes `p` and `q` at distance at most `d·f + √n`. With `L` the square of that, the sieve tests
+//! difference. Rounding moves each image by its *error*, a length that is measured rather than assumed: it is
+//! under 0.6 of the worst case on average. So two images at distance `d` have bytes `p` and `q` at most
+//! `d·f` apart, plus the query's error and the group's greatest. With `L` the square of that, the sieve tests
 //! `⌊|p|²/2⌋ − q·p ≤ ⌊(L − |q|²)/2⌋`, which is `|q − p|² ≤ L` halved and rounded down on both sides.
 //!
 //! *Narrow* kernels compute the left side modulo 2¹⁶. It is at least `−|q|²/2 − ½`, so while `|q|² < 2¹⁶`
@@ -12,10 +13,12 @@
 //! everything. A longer `q` is given that limit. A value that did wrap may pass, which costs only time.
 //! Halving `|p|²` needs all its bits, so `f` keeps it below 2¹⁶.
 
-use crate::simd::{Floats, Ints, Simd, each_byte, each_half, halves, pair};
+use crate::simd::{Ints, Simd, each_byte, each_half, halves, pair};
 
 /// `f` is a whole number of these parts.
 const FACTOR_UNITS: f32 = 32768.0;
+/// Errors are measured in these parts of a byte's unit, each coordinate's to within one part.
+const ERROR_UNITS: f32 = 2048.0;
 /// Bytes span this many times a group's own width, so that few of the queries around it are clamped.
 const SPAN: f32 = 1.15;
 /// The longest `p` on a narrow kernel, before rounding adds up to 16. It leaves room for longer queries.
@@ -26,6 +29,8 @@ pub(crate) struct ByteFrame {
     centre: Vec<i32>,
     /// `f` times [`FACTOR_UNITS`].
     factor: i16,
+    /// For each number of leading words less one, the greatest error of a vector, in [`ERROR_UNITS`].
+    errors: Vec<f32>,
 }
 
 /// Two products of `bound` and twice `bound` must fit an `i16` on a narrow kernel.
@@ -46,7 +51,7 @@ impl ByteFrame {
     pub fn around<'a, S: Simd>(
         simd: S,
         corners: impl Iterator<Item = [i32; 2]>,
-        tiles: impl Iterator<Item = &'a [Ints]>,
+        tiles: impl Iterator<Item = &'a [Ints]> + Clone,
     ) -> Self {
         let (mut centre, mut width) = (Vec::new(), 1);
         for [low, high] in corners.map(|corners| corners.map(halves)) {
@@ -56,7 +61,7 @@ impl ByteFrame {
         let mut scale = 2.0 * f32::from(bound::<S>()) / (SPAN * width as f32);
         if S::NARROW_SUMS {
             let mut longest = simd.splat(1.0);
-            for words in tiles {
+            for words in tiles.clone() {
                 // In floats, as a corner of the box can be far longer than any vector in it.
                 let mut norms = simd.splat(0.0);
                 for (&word, &centre) in words.iter().zip(&centre) {
@@ -68,7 +73,29 @@ impl ByteFrame {
             }
             scale = scale.min(NARROW_NORM / longest.0.into_iter().fold(0.0, f32::max).sqrt());
         }
-        Self { centre, factor: (scale * FACTOR_UNITS) as i16 }
+        let mut frame = Self { centre, factor: (scale * FACTOR_UNITS) as i16, errors: Vec::new() };
+        let mut greatest = vec![Ints::default(); frame.centre.len()];
+        for words in tiles {
+            let mut errors = simd.splat_int(0);
+            for (at, (&word, greatest)) in words.iter().zip(&mut greatest).enumerate() {
+                errors = frame.add_errors(simd, errors, at, word);
+                *greatest = simd.max_ints(*greatest, errors);
+            }
+        }
+        for squared in greatest {
+            frame.errors.push((squared.0.into_iter().fold(0, i32::max) as f32).sqrt());
+        }
+        frame
+    }
+
+    /// `sums` plus the squared errors of word `at` of some images.
+    #[inline(always)]
+    pub fn add_errors<S: Simd>(&self, simd: S, sums: Ints, at: usize, words: Ints) -> Ints {
+        // What rounding drops is the product's low 15 bits, read as a signed number.
+        let errors = each_half(words, simd.splat_int(self.centre[at]), |half, centre| {
+            half.wrapping_sub(centre).wrapping_mul(self.factor.wrapping_mul(2)) >> 5
+        });
+        simd.dot_pairs(sums, errors, errors)
     }
 
     /// Word `at` of some images, with a byte's value in each half.
@@ -78,13 +105,16 @@ impl ByteFrame {
         simd.coarsen_pairs(offsets, self.factor, bound::<S>())
     }
 
-    /// The right side of the test, given the limits in squared steps and `|q|²` over `width` words.
+    /// The right side of the test, given the limits in squared steps, and `|q|²` and the squared errors
+    /// over `width` words.
     #[inline(always)]
-    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, norms: Ints, width: usize) -> Ints {
-        // A hundredth covers the rounding here.
-        let (scale, margin) = (f32::from(self.factor) / FACTOR_UNITS, (2.0 * width as f32).sqrt() + 0.01);
-        let reach: Floats =
-            simd.mul_add(simd.root(simd.to_floats(limits)), simd.splat(scale), simd.splat(margin));
+    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, [norms, errors]: [Ints; 2], width: usize) -> Ints {
+        // Over 1,024 coordinates, both errors together are within 1/32. The rest covers the rounding here.
+        let margin = simd.splat(self.errors[width - 1] / ERROR_UNITS + 0.05);
+        let margins =
+            simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin);
+        let scale = simd.splat(f32::from(self.factor) / FACTOR_UNITS);
+        let reach = simd.mul_add(simd.root(simd.to_floats(limits)), scale, margins);
         let limits = simd.halve_ints(simd.sub_ints(simd.truncate(simd.mul(reach, reach)), norms));
         if !S::NARROW_SUMS {
             return limits;

@@ -18,9 +18,9 @@ use crate::simd::{Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialis
 /// Box tests skip trailing words in which leaves lie apart by less than this share of a squared reach.
 const BOX_TAIL: f32 = 0.06;
 /// The sieve skips trailing words whose mean squared norm is under this share of a squared reach.
-const SIEVE_TAIL: f32 = 0.05;
+const SIEVE_TAIL: f32 = 0.04;
 /// Until one of them has this many finds, a tile of queries keeps its limits to the end of the cell.
-const FINDS_WORTH_ABSORBING: usize = 6;
+const FINDS_WORTH_ABSORBING: usize = 8;
 
 /// Scratch space for scanning.
 pub(super) struct Scanner {
