@@ -70,18 +70,21 @@ fn time_foreign_queries(points: &Points, lists: &Lists) {
 
 /// The kernel's limit: how many pairs it could compare if it did nothing but their dot products.
 fn pairs_per_nanosecond<S: Simd>(simd: S, dim: usize) -> f64 {
-    const STEPS: usize = 20_000_000;
-    // As many as hide the latency, and still fit the registers.
-    let (start, chains) = (cpu_time::ThreadTime::now(), S::QUERIES * if S::NARROW_SUMS { 3 } else { 4 });
+    const STEPS: usize = 50_000_000;
+    let start = cpu_time::ThreadTime::now();
+    let vectors = if S::NARROW_SUMS { 2 } else { 4 };
     vectorised!(simd, {
-        let (mut sums, factor) = (black_box([simd.splat_int(1); 16]), black_box(simd.splat_int(1)));
+        let (mut sums, operands) = ([[simd.splat_int(0); 4]; 4], [simd.splat_int(1); 8]);
         for _ in 0..STEPS {
-            for sum in &mut sums[..S::QUERIES * if S::NARROW_SUMS { 3 } else { 4 }] {
-                *sum = simd.dot_bytes(*sum, *sum, factor);
+            let (queries, points) = black_box(&operands).split_at(4);
+            for (sums, query) in sums.iter_mut().zip(queries).take(S::QUERIES) {
+                for (sum, &points) in sums.iter_mut().zip(points).take(vectors) {
+                    *sum = simd.dot_bytes(*sum, simd.splat_int(query.0[0]), points);
+                }
             }
         }
         black_box(sums);
     });
-    let products = STEPS * chains * LANES * 4;
+    let products = STEPS * S::QUERIES * vectors * LANES * 4;
     products as f64 / dim as f64 / start.elapsed().as_nanos() as f64
 }

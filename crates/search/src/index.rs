@@ -4,7 +4,7 @@ use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED, copies};
 use crate::layout::{Arranged, Matrix, arrange};
-use crate::query::{Batch, Search, batch_rows};
+use crate::query::{Batch, Partners, Search, batch_rows};
 use crate::simd::{Simd, with_simd};
 use crate::{Kernel, Lists, Points};
 
@@ -13,7 +13,7 @@ pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// The points of one region, fewer than 2³¹, arranged for exact search.
 ///
-/// Beside the points themselves (`8 + 4 * dim` bytes each) it holds `2 * dim + 10` bytes for each
+/// Beside the points themselves (`8 + 4 * dim` bytes each) it holds `3 * dim + 14` bytes for each
 /// distinct vector in a cell that has been searched. Building needs a second copy of the points and
 /// 4 bytes more for each. A search needs its [`Lists`], 16 bytes a query and about 2 MiB a thread.
 ///
@@ -87,7 +87,12 @@ impl Index {
             queries.chunks(batch_rows(k, points.dim)).map(batch).collect::<Vec<_>>()
         };
         let batches = self.cells.par_iter().enumerate().flat_map_iter(batches_of).collect();
-        self.search(batches, self.points.len(), k, cancelled)
+        let mut partners = Partners::default();
+        if wanted.is_none() {
+            partners =
+                with_simd!(self.kernel, simd => Partners::find(simd, self.search(&partners, cancelled), k))?;
+        }
+        self.answer(self.search(&partners, cancelled), batches, self.points.len(), k)
     }
 
     /// For each row of `queries`, the first `k` points by (squared distance, id) whose squared distance
@@ -104,14 +109,22 @@ impl Index {
         let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
         let batches = arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
-        self.search(batches, queries.len(), k, cancelled)
+        self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
     }
 
-    fn search(&self, batches: Vec<Batch>, rows: usize, k: usize, cancelled: Cancelled) -> Option<Lists> {
+    fn search<'a>(&'a self, partners: &'a Partners, cancelled: Cancelled<'a>) -> Search<'a> {
+        Search {
+            points: matrix(&self.points),
+            ids: &self.points.ids,
+            cells: &self.cells,
+            partners,
+            cancelled,
+        }
+    }
+
+    fn answer(&self, search: Search, batches: Vec<Batch>, rows: usize, k: usize) -> Option<Lists> {
         let mut lists = Lists::empty(rows, k);
         if k > 0 {
-            let search =
-                Search { points: matrix(&self.points), ids: &self.points.ids, cells: &self.cells, cancelled };
             with_simd!(self.kernel, simd => search.run(simd, &batches, &mut lists))?;
         }
         Some(lists)

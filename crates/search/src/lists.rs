@@ -63,20 +63,46 @@ impl<'a, 'b> RowWriter<'a, 'b> {
         Self { k, stripes, held: None }
     }
 
-    /// Sets a row to the first `k` of the given neighbours.
+    /// A row's stripe, locked, and its number there.
     #[inline(always)]
-    pub fn write(&mut self, row: u32, positions: &[u32], squared: &[f64]) {
-        let (number, row, length) =
-            (row as usize / STRIPE, row as usize % STRIPE, positions.len().min(self.k));
+    fn lock(&mut self, row: u32) -> (&mut Stripe<'a>, usize) {
+        let number = row as usize / STRIPE;
         // Letting go first means that no thread ever waits while it holds a lock.
         self.held.take_if(|held| held.0 != number);
         let lock = || (number, self.stripes[number].lock().expect("no writer panics"));
-        let stripe = &mut self.held.get_or_insert_with(lock).1;
+        (&mut self.held.get_or_insert_with(lock).1, row as usize % STRIPE)
+    }
+
+    /// Lets a neighbour that is new to a full row compete for a place. Returns the row's last squared distance.
+    #[inline]
+    pub fn insert(&mut self, row: u32, position: u32, squared: f64, ids: &[u64]) -> f64 {
+        let k = self.k;
+        let (stripe, row) = self.lock(row);
+        assert_eq!(stripe.lengths[row] as usize, k);
+        let (positions, distances) =
+            (&mut stripe.positions[row * k..][..k], &mut stripe.squared[row * k..][..k]);
+        let rank = |position: u32| (ids[position as usize], position);
+        let precedes = |at: usize| {
+            squared < distances[at] || squared == distances[at] && rank(position) < rank(positions[at])
+        };
+        if let Some(place) = (0..k).rev().take_while(|&at| precedes(at)).last() {
+            positions.copy_within(place..k - 1, place + 1);
+            distances.copy_within(place..k - 1, place + 1);
+            (positions[place], distances[place]) = (position, squared);
+        }
+        distances[k - 1]
+    }
+
+    /// Sets a row to the first `k` of the given neighbours.
+    #[inline(always)]
+    pub fn write(&mut self, row: u32, positions: &[u32], squared: &[f64]) {
+        let (k, length) = (self.k, positions.len().min(self.k));
+        let (stripe, row) = self.lock(row);
         stripe.lengths[row] = length as u32;
         // For the tuned k, copies of a known size need no call.
         specialised!(length in [20], {
-            stripe.positions[row * self.k..][..length].copy_from_slice(&positions[..length]);
-            stripe.squared[row * self.k..][..length].copy_from_slice(&squared[..length]);
+            stripe.positions[row * k..][..length].copy_from_slice(&positions[..length]);
+            stripe.squared[row * k..][..length].copy_from_slice(&squared[..length]);
         })
     }
 }

@@ -128,6 +128,34 @@ fn searches_across_many_cells_are_exact() {
     }
 }
 
+/// No box rules anything out here, so cells are compared in full, each pair serving both its points.
+#[test]
+fn pairs_used_both_ways_give_the_same_rows() {
+    for (shape, dim) in [(Shape::Noise, 21), (Shape::Lattice, 26)] {
+        let mut random = Random(5);
+        let mut points = shape.points(&mut random, 66_000, dim);
+        for pile in 0..400 {
+            let vector = points.vector(pile).to_vec();
+            (0..1 + pile % 25).for_each(|_| points.push(points.len() as u64, &vector));
+        }
+        let indexes = indexes(&points);
+        let all: Vec<Lists> =
+            indexes.iter().map(|(_, index)| index.self_neighbours(20, None, &|| false).unwrap()).collect();
+        assert!(all.iter().all(|lists| *lists == all[0]), "the kernels differ on {shape:?}");
+
+        // Naming the wanted rows makes a search go one way only.
+        let index = &indexes[0].1;
+        assert!(index.self_neighbours(20, Some(&vec![true; points.len()]), &|| false).unwrap() == all[0]);
+        for row in (0..points.len()).step_by(997) {
+            let expected =
+                brute_force(index.points(), index.points().vector(row), Some(row), f64::INFINITY, 20);
+            let (positions, squared) = all[0].row(row);
+            let ids = positions.iter().map(|&position| index.points().ids[position as usize]);
+            assert!(squared.iter().copied().zip(ids).eq(expected), "row {row} of {shape:?}");
+        }
+    }
+}
+
 #[test]
 fn the_largest_dimension_and_k_are_exact() {
     for (seed, shape) in SHAPES.into_iter().enumerate() {

@@ -12,7 +12,11 @@
 //! a value that should pass cannot have wrapped, unless the right side is 2¹⁵ − 1 or more, which passes
 //! everything. A longer `q` is given that limit. A value that did wrap may pass, which costs only time.
 //! Halving `|p|²` needs all its bits, so `f` keeps it below 2¹⁶.
+//!
+//! Where a pair serves both its points, the test is `⌊|p|²/2⌋ − q·p + ⌊|q|²/2⌋ ≤ ⌊L/2⌋` with the greater `L`
+//! of the two. Its left side is at least −1, so again a value that should pass cannot have wrapped.
 
+use super::LEAF_TILES;
 use crate::simd::{Ints, Simd, each_byte, each_half, halves, pair};
 
 /// `f` is a whole number of these parts.
@@ -124,6 +128,25 @@ impl ByteFrame {
         let limits = simd.if_above(simd.to_floats(norms), simd.splat(65535.0), most.as_floats(), limits);
         simd.make_pairs(limits.as_ints(), limits.as_ints())
     }
+
+    /// `⌊L/2⌋` for a leaf's own points, against any query, in the order of their sums.
+    #[inline(always)]
+    pub fn limits_of_points<S: Simd>(
+        &self,
+        simd: S,
+        mut limits: [Ints; LEAF_TILES],
+        width: usize,
+    ) -> [Ints; LEAF_TILES] {
+        let worst = simd.splat_int(2 * width as i32 * (ERROR_UNITS as i32 / 2).pow(2));
+        for limits in &mut limits {
+            *limits = self.limits(simd, *limits, [simd.splat_int(0), worst], width);
+        }
+        if S::NARROW_SUMS {
+            let [a, b, c, d] = limits;
+            [limits[0], limits[1]] = [narrow([a, b], |word| word), narrow([c, d], |word| word)];
+        }
+        limits
+    }
 }
 
 /// One lane of signed bytes from two coarsened words.
@@ -132,14 +155,20 @@ pub(crate) fn four_bytes(first: Ints, second: Ints) -> Ints {
     each_half(first, second, |first, second| first & 0xFF | second << 8)
 }
 
-/// One coarsened word of each of two tiles as 32 halves, in the order that [`Simd::halves_at_most`] undoes.
+/// One coarsened word of each of two tiles, as two bytes for each point.
 #[inline(always)]
 pub(crate) fn two_bytes(tiles: [Ints; 2]) -> Ints {
+    narrow(tiles, |word| word & 0xFF | word >> 8 & 0xFF00)
+}
+
+/// 16 bits for each lane of two tiles, in the order that [`Simd::halves_at_most`] undoes.
+#[inline(always)]
+fn narrow(tiles: [Ints; 2], bits: impl Fn(i32) -> i32) -> Ints {
     let mut packed = [[[0u16; 8]; 2]; 2];
     for (half, packed) in packed.iter_mut().enumerate() {
         for (packed, tile) in packed.iter_mut().zip(&tiles) {
             for (packed, &word) in packed.iter_mut().zip(&tile.0[8 * half..]) {
-                *packed = (word & 0xFF | word >> 8 & 0xFF00) as u16;
+                *packed = bits(word) as u16;
             }
         }
     }

@@ -1,6 +1,6 @@
 //! One integer for each query of a batch, which can be read by the tile or singly.
 
-use crate::simd::{Ints, LANES, Simd};
+use crate::simd::{Ints, LANES, Lanes, Simd};
 
 /// The most queries in a batch. A power of two, so that a remainder stands in for a bounds check.
 pub(super) const BATCH_MAX: usize = 1024;
@@ -12,7 +12,12 @@ const TILES_MAX: usize = BATCH_MAX / LANES;
 pub(super) struct Column([Ints; TILES_MAX + 1]);
 
 impl Column {
-    pub const ZERO: Self = Self([crate::simd::Lanes([0; LANES]); TILES_MAX + 1]);
+    pub const ZERO: Self = Self([Lanes([0; LANES]); TILES_MAX + 1]);
+
+    /// `0, 1, 2, ...`
+    pub fn indices() -> Self {
+        Self(std::array::from_fn(|tile| Lanes(Ints::INDICES.0.map(|lane| (tile * LANES) as i32 + lane))))
+    }
 
     #[inline(always)]
     pub fn tile(&self, tile: usize) -> Ints {

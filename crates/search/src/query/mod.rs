@@ -5,7 +5,7 @@
 //! through the cells from nearest to farthest:
 //!
 //! 1. [`probes`] puts the queries that may reach a cell into the cell's frame, as 16-bit integers.
-//! 2. [`scan`] narrows them down by the boxes of the cell's groups and leaves, and runs each leaf
+//! 2. [`scan`] narrows them down by the [`boxes`] of the cell's groups and leaves, and runs each leaf
 //!    through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
 //! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
 //!    index's own points starts from a [`seed`]. Queries too [`far`] for the frame take another way here.
@@ -13,10 +13,14 @@
 //!
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
 //! limit, so neither the kernel nor the order of the work can change a result.
+//!
+//! Cells between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 
+mod both_ways;
 mod boxes;
 mod column;
 mod far;
+mod partners;
 mod probes;
 mod queries;
 mod scan;
@@ -34,6 +38,7 @@ use crate::layout::Matrix;
 use crate::lists::{RowWriter, Stripe};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
+pub(crate) use partners::Partners;
 use probes::Probes;
 use queries::Queries;
 use scan::Scanner;
@@ -68,6 +73,7 @@ pub(crate) struct Search<'a> {
     pub points: Matrix<'a>,
     pub ids: &'a [u64],
     pub cells: &'a [Cell],
+    pub partners: &'a Partners,
     pub cancelled: Cancelled<'a>,
 }
 
@@ -78,6 +84,8 @@ struct Worker<'a> {
     probes: Probes,
     scanner: Scanner,
     shortlists: Shortlists<'a>,
+    /// Each cell that the last batch scanned, and how many of its leaves were sieved for a query.
+    sieved: Vec<(usize, usize)>,
 }
 
 impl<'a> Search<'a> {
@@ -91,7 +99,9 @@ impl<'a> Search<'a> {
             worker.answer(simd, batch, k, &stripes)?;
             idle.lock().expect("only pushed to and popped").push(worker);
             Some(())
-        })
+        })?;
+        drop((stripes, idle));
+        if self.partners.pairs.is_empty() { Some(()) } else { both_ways::complete(simd, self, lists) }
     }
 }
 
@@ -103,6 +113,7 @@ impl<'a> Worker<'a> {
             probes: Probes::new(search.points.dim),
             scanner: Scanner::new(search.points.dim.div_ceil(2)),
             shortlists: Shortlists::new(search.points, search.ids),
+            sieved: Vec::new(),
         }
     }
 
@@ -116,12 +127,7 @@ impl<'a> Worker<'a> {
         let points = self.search.points;
         match *batch {
             Batch::Own { home, ref entries, wanted } => {
-                let rows: Vec<u32> = entries.iter().map(|entry| entry & !REPEATED).collect();
-                vectorised!(simd, self.queries.load(simd, points, &rows));
-                // A point finds itself too.
-                vectorised!(simd, self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY));
-                vectorised!(simd, seed::from_home(simd, self, &self.search.cells[home], entries));
-                self.visit_cells(simd, Some(home))?;
+                self.search_own(simd, home, entries, k)?;
                 let mut writer = RowWriter::new(k, stripes);
                 vectorised!(simd, {
                     for (query, &entry) in entries.iter().enumerate() {
@@ -150,33 +156,47 @@ impl<'a> Worker<'a> {
         Some(())
     }
 
-    /// Offers the shortlists every point that may be within reach: `home` first, then outwards.
+    /// Fills the shortlists of some entries of cell `home`.
+    fn search_own<S: Simd>(&mut self, simd: S, home: usize, entries: &[u32], k: usize) -> Option<()> {
+        let rows: Vec<u32> = entries.iter().map(|entry| entry & !REPEATED).collect();
+        vectorised!(simd, self.queries.load(simd, self.search.points, &rows));
+        // A point finds itself too.
+        vectorised!(simd, self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY));
+        vectorised!(simd, seed::from_home(simd, self, &self.search.cells[home], entries));
+        self.visit_cells(simd, Some(home))
+    }
+
+    /// Offers the shortlists every point that may be within reach: `home` first, then outwards, but
+    /// for its partners.
     fn visit_cells<S: Simd>(&mut self, simd: S, home: Option<usize>) -> Option<()> {
-        let Search { cells, cancelled, .. } = self.search;
+        let Search { cells, partners, cancelled, .. } = self.search;
+        self.sieved.clear();
         let reaches = self.shortlists.reaches();
         vectorised!(simd, self.queries.fit_hulls(0..reaches.len(), reaches));
         if let Some(home) = home {
-            self.visit(simd, &cells[home]);
+            self.visit(simd, home);
         }
         for cell in vectorised!(simd, self.queries.nearby_cells(simd, cells)) {
             if cancelled() {
                 return None;
             }
-            if Some(cell) != home {
-                self.visit(simd, &cells[cell]);
+            if home.is_none_or(|home| cell != home && !partners.are(home, cell)) {
+                self.visit(simd, cell);
             }
         }
         Some(())
     }
 
-    fn visit<S: Simd>(&mut self, simd: S, cell: &Cell) {
-        let Self { search, queries, probes, scanner, shortlists } = self;
+    fn visit<S: Simd>(&mut self, simd: S, number: usize) {
+        let Self { search, queries, probes, scanner, shortlists, sieved } = self;
+        let cell = &search.cells[number];
         probes.aim(simd, &cell.frame, queries, shortlists.reaches());
         for &query in &probes.far {
             vectorised!(simd, far::offer(simd, search.points, cell, query as usize, shortlists));
         }
         if !probes.near.is_empty() {
             scanner.scan(simd, cell.tiles(simd, search.points), probes, shortlists);
+            sieved.push((number, scanner.leaves_sieved));
         }
         let visitors = probes
             .near

@@ -10,7 +10,7 @@ use super::column::{BATCH_MAX, Column};
 use super::probes::Probes;
 use super::shortlist::Shortlists;
 use super::sieve::Sieve;
-use crate::cell::{Level, Tiles};
+use crate::cell::{Level, Tile, Tiles};
 use crate::layout::LEAF_TILES;
 use crate::layout::bytes::words_in_row;
 use crate::simd::{Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
@@ -32,6 +32,8 @@ pub(super) struct Scanner {
     sieved: Vec<[u16; LANES]>,
     /// The masks of the whole group that were not empty, numbered as if every leaf had [`BATCH_MAX`] tags.
     hits: Vec<i32>,
+    /// Pairs of a query and a leaf, in the last cell scanned.
+    pub leaves_sieved: usize,
 }
 
 /// How many leading words the box tests and the sieve read. Any choice gives the same answers.
@@ -49,6 +51,7 @@ impl Scanner {
             tags: Box::new([Column::ZERO; LANES]),
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
             hits: Vec::new(),
+            leaves_sieved: 0,
         }
     }
 
@@ -59,10 +62,10 @@ impl Scanner {
         probes: &mut Probes,
         shortlists: &mut Shortlists,
     ) {
-        let squared_reach = probes.typical_limit() as f32;
-        let sieve = tiles.width_leaving(SIEVE_TAIL * squared_reach);
-        let sieve = sieve.next_multiple_of(words_in_row::<S>()).min(tiles.width);
-        let widths = Widths { boxes: tiles.box_width_leaving(BOX_TAIL * squared_reach).min(sieve), sieve };
+        let sieve = sieve_width::<S>(tiles, probes);
+        let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
+        let widths = Widths { boxes, sieve };
+        self.leaves_sieved = 0;
 
         for group in vectorised!(simd, nearest_groups(simd, tiles, probes, widths.boxes)) {
             let boxes = &tiles.boxes(Level::Group, group / LANES).0[..widths.boxes];
@@ -100,12 +103,20 @@ impl Scanner {
         let bytes = |leaf: usize| tiles.bytes::<S>(group * LANES + leaf, widths.sieve);
         let mut ahead = set_bits(reached);
         prefetch(simd, ahead.next().map_or(&[], bytes));
-        self.sieve.load(simd, tiles.byte_frame(group), &self.visitors, widths.sieve);
+        let Visitors { words, limits, count, .. } = &self.visitors;
+        self.sieve.load::<S, false>(simd, tiles.byte_frame(group), &words[..widths.sieve], limits, *count);
+        self.leaves_sieved += counts.iter().take(present.count_ones() as usize).sum::<usize>();
         for leaf in set_bits(reached) {
             prefetch(simd, ahead.next().map_or(&[], bytes));
             // Whatever follows the tags will do as padding: its masks are ignored.
             let tags = &self.tags[leaf].values()[..counts[leaf].next_multiple_of(S::QUERIES)];
-            self.sieve.run(simd, bytes(leaf), tags, bytemuck::cast_slice_mut(&mut self.sieved));
+            self.sieve.run::<S, false>(
+                simd,
+                bytes(leaf),
+                &[],
+                tags,
+                bytemuck::cast_slice_mut(&mut self.sieved),
+            );
             for part in set_bits(self.list_hits(simd, leaf, counts[leaf] * LEAF_TILES, &mut hits)) {
                 prefetch(simd, tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines());
             }
@@ -129,6 +140,23 @@ impl Scanner {
         }
         (any | any >> 4 | any >> 8 | any >> 12) as u8 % 16
     }
+}
+
+/// How many leading words the sieve should read.
+pub(super) fn sieve_width<S: Simd>(tiles: &Tiles, probes: &Probes) -> usize {
+    let width = tiles.width_leaving(SIEVE_TAIL * probes.typical_limit() as f32);
+    width.next_multiple_of(words_in_row::<S>()).min(tiles.width)
+}
+
+/// The squared distances between the images of a query and of a tile's points.
+#[inline(always)]
+pub(super) fn squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query: usize) -> Ints {
+    // Two chains, so that neither waits long for its own last sum.
+    let mut sums = [tile.norms(), simd.splat_int(probes.norms.get(query))];
+    for (&words, column) in tile.words().iter().zip(&probes.words[..tile.words().len()]) {
+        sums = [sums[1], simd.dot_pairs(sums[0], words, simd.splat_int(column.get(query)))];
+    }
+    simd.add_ints(sums[0], sums[1])
 }
 
 #[inline(always)]
@@ -165,18 +193,13 @@ fn measure<S: Simd>(
     vectorised!(
         simd,
         specialised!(width in [TUNED_DIM / 2], {
-            let (group, columns, mut inbox) = (tiles.group(group), &probes.words[..width], shortlists.inbox());
+            let (group, mut inbox) = (tiles.group(group), shortlists.inbox());
             let (mut rest, mut full) = (hits.clone(), None);
             for &hit in &mut rest {
                 let (place, part) = (hit as u32 as usize / LEAF_TILES, hit as usize % LEAF_TILES);
                 let tag = Tag(tags[place / BATCH_MAX % LANES].get(place));
                 let (query, tile) = (tag.query(), group.tile(tag.leaf() * LEAF_TILES + part, width));
-                // Two chains, so that neither waits long for its own last sum.
-                let mut sums = [tile.norms(), simd.splat_int(probes.norms.get(query))];
-                for (&words, column) in tile.words().iter().zip(columns) {
-                    sums = [sums[1], simd.dot_pairs(sums[0], words, simd.splat_int(column.get(query)))];
-                }
-                let squared = simd.add_ints(sums[0], sums[1]);
+                let squared = squared_steps(simd, tile, probes, query);
                 let within = simd.at_most(squared, simd.splat_int(probes.limits.get(query)));
                 if inbox.add(simd, query, within, tile.entries(), squared) {
                     full = Some(query);

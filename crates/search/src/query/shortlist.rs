@@ -295,7 +295,7 @@ fn lane_mut<T>(tiles: &mut [Lanes<T>], query: usize) -> &mut T {
 
 /// The floats just below and just above the root of an exact squared distance.
 #[inline(always)]
-fn bounds(squared: f64) -> [f32; 2] {
+pub(super) fn bounds(squared: f64) -> [f32; 2] {
     let distance = squared.sqrt() as f32;
     [distance.next_down(), distance.next_up()]
 }

@@ -1,0 +1,167 @@
+//! Comparing all the points of two [`Partners`](super::Partners), each pair once for both its points.
+//!
+//! This follows the ordinary search, which has skipped the partners but left every row full. A pair is
+//! sieved and measured against the longer of its two reaches. The few that pass get the contract's distance
+//! and are inserted into the rows, so no state is needed beside the rows and a reach for each. A reach that
+//! another thread has since shortened is still a reach, and the order of insertions cannot change a row.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use rayon::prelude::*;
+
+use super::Search;
+use super::column::{BATCH_MAX, Column};
+use super::probes::Probes;
+use super::queries::Queries;
+use super::scan::{sieve_width, squared_steps};
+use super::shortlist::bounds;
+use super::sieve::Sieve;
+use crate::Lists;
+use crate::cell::{Cell, REPEATED, Tiles, copies};
+use crate::layout::{GROUP, LEAF_TILES};
+use crate::lists::{RowWriter, Stripe};
+use crate::simd::{Floats, Ints, LANES, Simd, first_lanes, set_bits, vectorised};
+use crate::squared_distance;
+
+/// What all the threads share.
+struct Rows<'a> {
+    search: Search<'a>,
+    k: usize,
+    stripes: Vec<Mutex<Stripe<'a>>>,
+    /// For each position, the bits of an f32.
+    reaches: Vec<AtomicU32>,
+}
+
+/// One thread's state, reused from batch to batch.
+struct Worker<'a> {
+    rows: &'a Rows<'a>,
+    queries: Queries<'a>,
+    probes: Probes,
+    sieve: Sieve,
+    /// `0, 1, 2, ...`: every query is sieved against every leaf.
+    tags: Box<Column>,
+    sieved: Vec<[u16; LANES]>,
+    /// The entries of the pairs that were within a limit.
+    found: Vec<[u32; 2]>,
+}
+
+/// Completes the rows of the partners' points. `None` if cancelled.
+pub(super) fn complete<'a, S: Simd>(simd: S, search: Search<'a>, lists: &'a mut Lists) -> Option<()> {
+    let reach = |row: usize| lists.row(row).1.get(lists.k - 1).map_or(f32::INFINITY, |&last| bounds(last)[1]);
+    let reaches =
+        (0..lists.lengths.len()).into_par_iter().map(|row| AtomicU32::new(reach(row).to_bits())).collect();
+    let rows = Rows { search, k: lists.k, stripes: lists.stripes(), reaches };
+    let batches = search.partners.pairs.iter().flat_map(|&[from, to]| {
+        let entries = search.cells[from].tiles(simd, search.points).entries();
+        entries.chunks(BATCH_MAX).map(move |entries| (entries, &search.cells[to]))
+    });
+    // A bridge hands batches out in order.
+    batches.par_bridge().try_for_each_init(
+        || Worker::new(&rows),
+        |worker, (entries, cell)| (!(search.cancelled)()).then(|| worker.compare(simd, entries, cell)),
+    )
+}
+
+impl Rows<'_> {
+    /// Of up to 16 entries; 0 in the spare lanes.
+    #[inline(always)]
+    fn reaches_of(&self, entries: &[u32]) -> Floats {
+        let mut reaches = Floats::default();
+        for (reach, &entry) in reaches.0.iter_mut().zip(entries) {
+            *reach = self.reach(entry);
+        }
+        reaches
+    }
+
+    #[inline(always)]
+    fn reach(&self, entry: u32) -> f32 {
+        f32::from_bits(self.reaches[(entry & !REPEATED) as usize].load(Relaxed))
+    }
+
+    /// Offers the copies of each of two entries to the rows of the other's.
+    fn offer(&self, [a, b]: [u32; 2]) {
+        let Search { points, ids, .. } = self.search;
+        let squared = squared_distance(points.row(a & !REPEATED), points.row(b & !REPEATED));
+        let mut writer = RowWriter::new(self.k, &self.stripes);
+        for (to, from) in [(a, b), (b, a)].into_iter().filter(|&(to, _)| bounds(squared)[0] <= self.reach(to))
+        {
+            for row in copies(points, to) {
+                for position in copies(points, from).take(self.k) {
+                    // The row's lock is held until the next insertion, so reaches are stored in order.
+                    let last = writer.insert(row, position, squared, ids);
+                    self.reaches[row as usize].store(bounds(last)[1].to_bits(), Relaxed);
+                }
+            }
+        }
+    }
+}
+
+impl<'a> Worker<'a> {
+    fn new(rows: &'a Rows<'a>) -> Self {
+        let dim = rows.search.points.dim;
+        Self {
+            rows,
+            queries: Queries::default(),
+            probes: Probes::new(dim),
+            sieve: Sieve::new(dim.div_ceil(2)),
+            tags: Box::new(Column::indices()),
+            sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
+            found: Vec::new(),
+        }
+    }
+
+    /// Compares some entries with all those of another cell.
+    fn compare<S: Simd>(&mut self, simd: S, entries: &[u32], cell: &Cell) {
+        let points = self.rows.search.points;
+        let (tiles, positions) = (cell.tiles(simd, points), entries.iter().map(|entry| entry & !REPEATED));
+        let endless = vec![simd.splat(f32::INFINITY); entries.len().div_ceil(LANES)];
+        vectorised!(simd, {
+            self.queries.load(simd, points, &positions.collect::<Vec<_>>());
+            self.queries.fit_hulls(0..endless.len(), &endless);
+        });
+        self.probes.aim(simd, &cell.frame, &self.queries, &endless);
+        assert!(
+            self.probes.far.is_empty() && self.probes.near.len() == endless.len(),
+            "partners are near each other"
+        );
+        for group in 0..tiles.count.div_ceil(GROUP) {
+            vectorised!(simd, self.compare_group(simd, entries, tiles, group));
+            self.found.drain(..).for_each(|pair| self.rows.offer(pair));
+        }
+    }
+
+    #[inline(always)]
+    fn compare_group<S: Simd>(&mut self, simd: S, entries: &[u32], tiles: &Tiles, group: usize) {
+        let (probes, frame) = (&mut self.probes, tiles.byte_frame(group));
+        for (tile, entries) in entries.chunks(LANES).enumerate() {
+            probes.limits.set_tile(tile, probes.ruler.limits(simd, self.rows.reaches_of(entries)));
+        }
+        let width = sieve_width::<S>(tiles, probes);
+        self.sieve.load::<S, true>(simd, frame, &probes.words[..width], &probes.limits, entries.len());
+        let tags = &self.tags.values()[..entries.len().next_multiple_of(S::QUERIES)];
+        for leaf in group * LANES..tiles.leaf_count().min((group + 1) * LANES) {
+            let mut limits = [Ints::default(); LEAF_TILES];
+            for (limits, entries) in
+                limits.iter_mut().zip(tiles.entries()[leaf * LEAF_TILES * LANES..].chunks(LANES))
+            {
+                *limits = probes.ruler.limits(simd, self.rows.reaches_of(entries));
+            }
+            let (bytes, coarse) =
+                (tiles.bytes::<S>(leaf, width), frame.limits_of_points(simd, limits, width));
+            self.sieve.run::<S, true>(simd, bytes, &coarse, tags, bytemuck::cast_slice_mut(&mut self.sieved));
+
+            let count = entries.len() * LEAF_TILES;
+            for (chunk, masks) in self.sieved[..count.div_ceil(LANES)].iter().enumerate() {
+                for hit in set_bits(simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES)) {
+                    let (query, part) = ((chunk * LANES + hit) / LEAF_TILES, hit % LEAF_TILES);
+                    let tile = tiles.tile(leaf * LEAF_TILES + part);
+                    let limits = simd.max_ints(limits[part], simd.splat_int(probes.limits.get(query)));
+                    for lane in set_bits(simd.at_most(squared_steps(simd, tile, probes, query), limits)) {
+                        self.found.push([entries[query], tile.entries().0[lane] as u32]);
+                    }
+                }
+            }
+        }
+    }
+}
