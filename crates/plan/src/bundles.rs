@@ -8,13 +8,41 @@ use crate::balance::Cloud;
 /// A cell up to this heavy is left whole.
 pub const LOAD_MAX: f64 = 1.15;
 /// No region is made lighter than this on purpose.
-const TAPER_MIN: f64 = 0.25;
+const TAPER_MIN: f64 = 0.2;
+/// Regions begin to shrink when each worker has this much left.
+const TAPERED_LOAD: f64 = 1.7;
+/// A bundle up to this many times the size that the taper wants is left whole.
+const OVERSIZE: f64 = 1.3;
 
 /// Cells that are to share a region.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Bundle {
-    pub cells: Vec<u32>,
+    /// Each with its load. Near ones tend to be adjacent.
+    pub cells: Vec<(u32, f64)>,
     pub load: f64,
+}
+
+impl Bundle {
+    pub fn of(cell: u32, load: f64) -> Self {
+        Self { cells: vec![(cell, load)], load }
+    }
+
+    fn absorb(&mut self, other: &Self) {
+        self.cells.extend_from_slice(&other.cells);
+        self.load += other.load;
+    }
+
+    /// It must have two cells or more.
+    fn halves(&self) -> [Self; 2] {
+        let mut wanted = 0.5 * self.load;
+        let taken = self.cells.iter().take_while(|&&(_, load)| {
+            wanted -= load;
+            wanted > -0.5 * load
+        });
+        let (first, second) = self.cells.split_at(taken.count().clamp(1, self.cells.len() - 1));
+        [first, second]
+            .map(|cells| Self { cells: cells.to_vec(), load: cells.iter().map(|cell| cell.1).sum() })
+    }
 }
 
 /// Merges light bundles that lie near each other into full ones, and at most a few remainders.
@@ -28,9 +56,9 @@ pub fn gather(dim: usize, bundles: &[Bundle], places: &[f32]) -> Vec<Bundle> {
     while let Some(mut members) = pending.pop() {
         let load: f64 = members.iter().map(|&at| loads[at as usize]).sum();
         if load <= LOAD_MAX {
-            let cells: Vec<u32> =
-                members.iter().flat_map(|&at| &bundles[at as usize].cells).copied().collect();
-            gathered.extend((!cells.is_empty()).then_some(Bundle { cells, load }));
+            let mut bundle = Bundle::default();
+            members.iter().for_each(|&at| bundle.absorb(&bundles[at as usize]));
+            gathered.extend((!members.is_empty()).then_some(bundle));
             continue;
         }
         cloud.sort_lengthwise(&mut members);
@@ -66,35 +94,65 @@ pub fn deal_longest_first(loads: &[f64], bins: usize) -> (Vec<u32>, Vec<f64>) {
     (dealt, totals)
 }
 
-/// Each item's bin, where bins shrink with the load that is left (guided self-scheduling).
+/// Packs bundles into regions that shrink steadily towards the last (trapezoid self-scheduling).
 ///
 /// Workers take the longest region first. Equal regions would let the forecast's errors add up to a
 /// straggler, whereas small ones at the end go to whoever is early.
-pub fn taper(loads: &[f64], workers: u32) -> Vec<u32> {
-    let (mut dealt, mut waiting) = (vec![0; loads.len()], heaviest_first(loads));
-    let (mut left, mut bin) = (loads.iter().sum::<f64>(), 0);
-    while let Some(&first) = waiting.first() {
-        let mut room = (left / (1.5 * f64::from(workers))).clamp(TAPER_MIN, 1.0);
-        waiting.retain(|&item| {
+pub fn taper(mut waiting: Vec<Bundle>, workers: u32) -> Vec<Bundle> {
+    // Heavy cells cannot be halved, so they go while there is room for them.
+    let rank = |bundle: &Bundle| (bundle.cells.len() == 1 && bundle.load > 0.5, bundle.load.to_bits());
+    waiting.sort_by_cached_key(|bundle| Reverse(rank(bundle)));
+    let (mut left, mut regions) = (waiting.iter().map(|bundle| bundle.load).sum::<f64>(), Vec::new());
+    while !waiting.is_empty() {
+        let size = (left / (TAPERED_LOAD * f64::from(workers))).sqrt().clamp(TAPER_MIN, 1.0);
+        let mut region = waiting.remove(0);
+        if region.load > OVERSIZE * size && region.cells.len() > 1 {
+            for half in region.halves() {
+                waiting.insert(waiting.partition_point(|other| rank(other) >= rank(&half)), half);
+            }
+            continue;
+        }
+        left -= region.load;
+        waiting.retain(|other| {
             // The last crumbs go anywhere, so that they never make a region by themselves.
-            let fits = item == first || loads[item] <= room || left < 0.3 * TAPER_MIN;
+            let fits = region.load + other.load <= size || left < 0.3 * TAPER_MIN;
             if fits {
-                (dealt[item], room, left) = (bin, room - loads[item], left - loads[item]);
+                left -= other.load;
+                region.absorb(other);
             }
             !fits
         });
-        bin += 1;
+        regions.push(region);
     }
-    dealt
+    regions
 }
 
 #[cfg(test)]
 mod tests {
-    use super::taper;
+    use super::{Bundle, taper};
+
+    fn sizes(bundles: Vec<Bundle>, workers: u32) -> Vec<f64> {
+        taper(bundles, workers).iter().map(|region| region.load).collect()
+    }
 
     #[test]
-    fn the_last_bin_takes_crumbs_but_not_a_second_full_load() {
-        assert_eq!(taper(&[1.0; 4], 2), [0, 1, 2, 3]);
-        assert_eq!(taper(&[1.0, 1.0, 0.01], 32), [0, 1, 1]);
+    fn the_last_region_takes_crumbs_but_not_a_second_full_load() {
+        let cells = |loads: &[f64]| (0..).zip(loads).map(|(cell, &load)| Bundle::of(cell, load)).collect();
+        assert_eq!(sizes(cells(&[1.0; 4]), 2), [1.0; 4]);
+        assert_eq!(sizes(cells(&[1.0, 1.0, 0.03125]), 32), [1.0, 1.03125]);
+    }
+
+    #[test]
+    fn full_bundles_are_halved_to_make_a_tail_and_no_cell_is_lost() {
+        let full = |first: u32| Bundle {
+            cells: (first..first + 16).map(|cell| (cell, 0.0625)).collect(),
+            load: 1.0,
+        };
+        let regions = taper((0..60).map(|at| full(16 * at)).collect(), 20);
+        assert!(regions[..35].iter().all(|region| region.load == 1.0));
+        assert!(regions[regions.len() - 10..].iter().all(|region| region.load < 0.4), "{regions:?}");
+        let mut cells = Vec::from_iter(regions.iter().flat_map(|region| &region.cells).map(|cell| cell.0));
+        cells.sort_unstable();
+        assert!(cells.into_iter().eq(0..960));
     }
 }

@@ -163,13 +163,19 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
         cell_regions.extend(taken..taken + tiles);
         taken += tiles;
     }
-    let loads: Vec<f64> = tree.bundles.iter().map(|bundle| bundle.load).collect();
-    let bins = match request.taper_for {
-        Some(workers) => taper(&loads, workers),
-        None => deal_longest_first(&loads, (request.regions - taken) as usize).0,
+    let (bundles, bins) = match request.taper_for {
+        Some(workers) => {
+            let regions = taper(tree.bundles, workers);
+            let bins = (0..regions.len() as u32).collect();
+            (regions, bins)
+        }
+        None => {
+            let loads = Vec::from_iter(tree.bundles.iter().map(|bundle| bundle.load));
+            (tree.bundles, deal_longest_first(&loads, (request.regions - taken) as usize).0)
+        }
     };
-    for (bundle, bin) in tree.bundles.iter().zip(bins) {
-        bundle.cells.iter().for_each(|&cell| cell_regions[cell as usize] = taken + bin);
+    for (bundle, bin) in bundles.iter().zip(bins) {
+        bundle.cells.iter().for_each(|&(cell, _)| cell_regions[cell as usize] = taken + bin);
     }
     let regions = cell_regions.iter().max().map_or(1, |last| last + 1);
     Plan { nodes: tree.nodes, cell_regions, regions }

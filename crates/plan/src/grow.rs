@@ -86,7 +86,7 @@ impl Grower<'_> {
     fn leaf(&mut self, load: f64) -> (Child, Vec<Bundle>) {
         let cell = self.tree.cells;
         self.tree.cells += 1;
-        (Child::Cell(cell), vec![Bundle { cells: vec![cell], load }])
+        (Child::Cell(cell), vec![Bundle::of(cell, load)])
     }
 
     fn new_node(&mut self) -> usize {

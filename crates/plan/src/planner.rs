@@ -25,9 +25,9 @@ const LIMIT_SHARE: f64 = 0.95;
 /// And no farther under it than this: with very few regions, nothing would cover the loss of one.
 const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
-const DIRECT_LIMIT_SHARE: f64 = 0.75;
-/// Large pieces bring replication down to about this share of what small ones need.
-const LARGE_PIECES_SHARE: f64 = 0.92;
+const DIRECT_LIMIT_SHARE: f64 = 0.725;
+/// Replication may fall to this share if pieces are sized by `home` alone, and to this with a region less for each worker too.
+const COARSER_SHARES: [f64; 2] = [0.95, 0.87];
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
 /// Polishing takes up to two seconds, so only a job longer than this is worth it.
@@ -227,6 +227,19 @@ impl Planner<'_> {
         Candidate { asked: request.regions, plan: draft.plan, outlook, direct_replication }
     }
 
+    /// Larger pieces have fewer walls, which may be all that the direct exchange lacks.
+    fn coarsen_for_direct(&mut self, request: Request, fine: &Candidate) -> Option<(Request, Candidate)> {
+        let (workers, needed) = (request.taper_for?, direct_budget(self.spec) / fine.direct_replication);
+        let counts = [request.regions, request.regions - workers].into_iter().zip(COARSER_SHARES);
+        counts.filter(|&(regions, share)| regions > workers && (share..1.0).contains(&needed)).find_map(
+            |(regions, _)| {
+                let coarser = Request { regions, small_pieces: false, ..request };
+                let made = Candidate { asked: fine.asked, ..self.make(coarser) };
+                (made.outlook.forecast.exchange == Exchange::Direct).then_some((coarser, made))
+            },
+        )
+    }
+
     fn candidate(&mut self, regions: u32, polish: bool) -> Candidate {
         let spec = self.spec;
         let is_tapered = spec.regions.is_none() && spec.workers > 1 && regions > spec.workers;
@@ -240,13 +253,8 @@ impl Planner<'_> {
             polish,
         };
         let mut made = self.make(request);
-        // Larger pieces have fewer walls, which may be all that the direct exchange lacks.
-        let spare = direct_budget(spec) / made.direct_replication;
-        if request.small_pieces && (LARGE_PIECES_SHARE..1.0).contains(&spare) {
-            let large = self.make(Request { small_pieces: false, ..request });
-            if large.outlook.forecast.exchange == Exchange::Direct {
-                (made, request.small_pieces) = (large, false);
-            }
+        if let Some(coarser) = self.coarsen_for_direct(request, &made) {
+            (request, made) = coarser;
         }
         // Only now is it known how much memory each point's visits and loans add.
         if !fits_memory(spec, &made.outlook.forecast) {

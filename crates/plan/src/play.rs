@@ -15,7 +15,6 @@ use crate::visits::Walk;
 const LOAN_RADII: f64 = 1.045;
 /// Made-up neighbours reach out to this many times k.
 const RANKS_MADE: f64 = 2.4;
-const PROBES_MAX: usize = 2048;
 
 /// One probe's traffic with other regions.
 #[derive(Default)]
@@ -30,7 +29,7 @@ pub struct Traffic {
 }
 
 pub fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
-    let probes = Vec::from_iter(0..terrain.probes.len().min(PROBES_MAX) as u32);
+    let probes = Vec::from_iter(0..terrain.probes.len() as u32);
     let homes =
         plan.assign(&terrain.survey.sample.select(&probes)).into_iter().map(|cell| plan.region_of(cell));
     let probes: Vec<(usize, u32)> = homes.enumerate().collect();

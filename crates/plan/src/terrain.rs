@@ -7,11 +7,12 @@ use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
 use libm::{exp, log};
 
 use crate::diagram::voronoi_biases;
-use crate::lanes::Podium;
 use crate::plan::vector_hash;
-use crate::stats::median;
+use crate::stats::{grouped, median};
 use crate::survey::{HITS, Survey, reserve_stride};
 use crate::{costs, scan};
+
+const DISTRICT_PROBES: usize = 256;
 
 /// A probe's neighbourhood among all the job's points.
 #[derive(Clone, Debug)]
@@ -188,7 +189,7 @@ fn count_crowds(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &
 
 /// The radius and crowd at each of these rows: those of its two nearest probes, if they are near.
 fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64)> {
-    let (sample, dim) = (&survey.sample, survey.sample.dim);
+    let sample = &survey.sample;
     let searching: Vec<u32> =
         (0..probes.len() as u32).filter(|&at| probes[at as usize].radius > 0.0).collect();
     let typical = |value: fn(&Probe) -> f64| {
@@ -202,11 +203,7 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
         |probe: u32, row: u32| squared_distance(sample.vector(probe as usize), sample.vector(row as usize));
     let ranges: Vec<f64> =
         (0..).zip(&survey.neighbours).map(|(at, near)| 3.0 * square(at, near[near.len() - 1])).collect();
-    let pivots = survey.frame.place_rows(sample, &searching);
-    let podiums =
-        survey.frame.place_columns(sample, rows).podiums_among(&pivots, &voronoi_biases(dim, &pivots));
-    let blend = |(podium, &row): (Podium, &u32)| {
-        let near = [podium.first, podium.second].map(|at| searching[at as usize]);
+    let blend = |(near, &row): ([u32; 2], &u32)| {
         let near = near.map(|at| (square(at, row) <= ranges[at as usize]).then(|| &probes[at as usize]));
         match near {
             [Some(a), Some(b)] => ((a.radius * b.radius).sqrt(), (a.crowd * b.crowd).sqrt()),
@@ -214,5 +211,33 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
             [None, None] => typical,
         }
     };
-    podiums.into_iter().zip(rows).map(blend).collect()
+    near_pairs(survey, &searching, rows).into_iter().zip(rows).map(blend).collect()
+}
+
+/// Two probes near each row: the nearest of those that share its district. Trying them all took half of a large plan's time.
+fn near_pairs(survey: &Survey, probes: &[u32], rows: &[u32]) -> Vec<[u32; 2]> {
+    let Survey { sample, frame, .. } = survey;
+    let podiums = |rows: &[u32], among: &[u32]| {
+        let pivots = frame.place_rows(sample, among);
+        frame.place_columns(sample, rows).podiums_among(&pivots, &voronoi_biases(sample.dim, &pivots))
+    };
+    let capitals = &probes[..probes.len().div_ceil(DISTRICT_PROBES)];
+    let districts = |rows: &[u32]| {
+        grouped(
+            capitals.len(),
+            podiums(rows, capitals).into_iter().map(|podium| podium.first).zip(0..rows.len()),
+        )
+    };
+    let mut pairs = vec![[0; 2]; rows.len()];
+    for ((members, locals), &capital) in districts(rows).into_iter().zip(districts(probes)).zip(capitals) {
+        let mut among = Vec::from_iter(locals.into_iter().map(|at| probes[at]));
+        // Rounding can put a capital in another's district.
+        among.extend(among.is_empty().then_some(capital));
+        for (podium, &at) in
+            podiums(&Vec::from_iter(members.iter().map(|&at| rows[at])), &among).iter().zip(&members)
+        {
+            pairs[at] = [podium.first, podium.second].map(|rank| among[rank as usize]);
+        }
+    }
+    pairs
 }
