@@ -86,11 +86,13 @@ impl Pace {
     /// Tasks of a stage start in descending order of this. The regions with most later work come first, so
     /// that they land on different nodes.
     pub fn urgency(&self, task: TaskId) -> f64 {
-        let later = self
-            .region_later_seconds
-            .get(task.index as usize)
-            .filter(|_| task.stage.spec().width == Width::Regions);
-        self.weight(task) + later.map_or(0.0, |seconds| LATER_WORK_URGENCY * f64::from(*seconds))
+        let later =
+            if task.stage.spec().width == Width::Regions { self.later_seconds(task.index) } else { 0.0 };
+        self.weight(task) + LATER_WORK_URGENCY * f64::from(later)
+    }
+
+    pub fn later_seconds(&self, region: u32) -> f32 {
+        self.region_later_seconds.get(region as usize).copied().unwrap_or(0.0)
     }
 
     /// A task's size, comparable only within its stage.

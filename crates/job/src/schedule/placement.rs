@@ -23,6 +23,7 @@ const CANCEL_SECONDS: f64 = 1.0;
 /// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
 /// second slot may be behind the longest task of the stage.
 const REDO_PATIENCE_SECONDS: f64 = 0.1;
+const SHARD_PATIENCE_SECONDS: f64 = 0.6;
 /// A task that is quicker than this waits for a node that has its shard: fetching one would take longer.
 const WORTH_MOVING_SECONDS: f64 = 0.15;
 
@@ -173,31 +174,63 @@ impl Schedule {
             if spare == 0 || open.is_empty() {
                 continue;
             }
-            open.sort_by_key(|node| Reverse((self.started[*node as usize], *node)));
             movable.retain(|need| {
-                let holders = self.own_holders(need.task, |_| true).iter().copied();
-                let near = holders.filter(|node| spare > 0 && is_open(room, *node));
-                let Some(node) = near.min_by_key(|node| self.started[*node as usize]) else { return true };
-                self.start(need, node, false, room);
-                spare -= 1;
-                false
+                let near = self.beside_input(need.task, |node| spare > 0 && is_open(room, node));
+                if let Some(node) = near {
+                    self.start(need, node, false, room);
+                    spare -= 1;
+                }
+                near.is_none()
             });
             open.retain(|node| is_open(room, *node));
-            let may_move = |need: &mut &Need| {
-                let is_worth_moving =
-                    self.pace.expected(need.task).is_some_and(|seconds| seconds > WORTH_MOVING_SECONDS);
-                is_redo
-                    || is_worth_moving
-                    || !self
-                        .own_holders(need.task, |kind| kind == Kind::Shard)
-                        .iter()
-                        .any(|node| room.willing[*node as usize])
-            };
+            let may_move = |need: &mut &Need| self.may_leave_its_shard(need, room);
             let moving: Vec<_> = movable.extract_if(.., may_move).take(spare.min(open.len())).collect();
-            for need in moving {
-                self.start(need, open.pop().expect("as many nodes as tasks"), false, room);
+            if !moving.is_empty() {
+                let owed = self.later_work_by_node();
+                open.sort_by_key(|&node| (owed[node as usize].to_bits(), self.started[node as usize]));
+            }
+            for (need, node) in moving.into_iter().zip(open) {
+                self.start(need, node, false, room);
             }
         }
+    }
+
+    /// An open node that holds the task's own input, or else one on the host of such a node.
+    fn beside_input(&self, task: TaskId, is_open: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let holders = self.own_holders(task, |_| true);
+        let readable = holders.iter().filter(|node| self.nodes.is_readable(**node));
+        let open =
+            readable.flat_map(|node| self.nodes.host_mates(*node)).copied().filter(|node| is_open(*node));
+        let open = open.filter(|node| holders.contains(node) || self.is_worth_moving(task));
+        open.min_by_key(|node| (!holders.contains(node), self.started[*node as usize]))
+    }
+
+    fn is_worth_moving(&self, task: TaskId) -> bool {
+        self.pace.expected(task).is_some_and(|seconds| seconds > WORTH_MOVING_SECONDS)
+    }
+
+    /// A redo waits a little for its shard's host, since the network is at its busiest just after a loss.
+    fn may_leave_its_shard(&self, need: &Need, room: &Room) -> bool {
+        let holders = self.own_holders(need.task, |kind| kind == Kind::Shard);
+        let has_waited = |since| self.now >= since + SHARD_PATIENCE_SECONDS;
+        !holders.iter().any(|node| room.willing[*node as usize])
+            || if need.is_redo {
+                self.redo_waits_since.is_some_and(has_waited)
+            } else {
+                self.is_worth_moving(need.task)
+            }
+    }
+
+    /// The forecast seconds of the rounds after `home` that are pinned to each node, or soon will be.
+    fn later_work_by_node(&self) -> Vec<f32> {
+        let stored =
+            self.lineage.files(Kind::Index).filter_map(|(id, file)| Some((id.index, *file.holders.last()?)));
+        let homes = self.attempts.values().filter(|attempt| attempt.task.stage == Stage::Home);
+        let mut owed = vec![0.0; self.nodes.ids().len()];
+        for (region, node) in stored.chain(homes.map(|attempt| (attempt.task.index, attempt.node))) {
+            owed[node as usize] += self.pace.later_seconds(region);
+        }
+        owed
     }
 
     /// Starts another attempt at a late task, if a node has nothing better to do.

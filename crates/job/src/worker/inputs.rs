@@ -108,7 +108,7 @@ impl Attempt<'_> {
                 }
             } else {
                 let peer = self.peer(holder)?;
-                self.fetching(|| {
+                self.fetching(file.kind, || {
                     self.worker.client.get_blob(slice::from_ref(&peer), name, checksum, self.stop)
                 })
             };
@@ -158,7 +158,7 @@ impl Attempt<'_> {
             if by_asked.is_empty() && local.is_empty() {
                 break;
             }
-            self.fetch(by_asked, key)?;
+            self.fetch(kind, by_asked, key)?;
             for (way, file) in local {
                 let answer = self.worker.folder.read_sections(&file.name, key);
                 self.receive(file, way, answer)?;
@@ -175,7 +175,12 @@ impl Attempt<'_> {
         Ok(sections)
     }
 
-    fn fetch(&self, mut by_asked: BTreeMap<NodeId, Vec<(Way, &mut Wanted)>>, key: u32) -> Result<()> {
+    fn fetch(
+        &self,
+        kind: Kind,
+        mut by_asked: BTreeMap<NodeId, Vec<(Way, &mut Wanted)>>,
+        key: u32,
+    ) -> Result<()> {
         if by_asked.is_empty() {
             return Ok(());
         }
@@ -188,7 +193,7 @@ impl Attempt<'_> {
         for (asked, files) in &groups {
             requests.push((self.peer(*asked)?, files.iter().map(held).collect::<Result<_>>()?));
         }
-        let answers = self.fetching(|| self.worker.client.get_sections(&requests, key, self.stop));
+        let answers = self.fetching(kind, || self.worker.client.get_sections(&requests, key, self.stop));
         let answers = answers.map_err(|_| TaskError::Cancelled)?;
         for ((_, files), answers) in groups.into_iter().zip(answers) {
             for ((way, file), answer) in files.into_iter().zip(answers) {

@@ -20,7 +20,9 @@ use bytes::Bytes;
 use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
-use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId};
+use kestrel_task::{
+    Class, Facts, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId,
+};
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
@@ -160,9 +162,12 @@ impl Attempt<'_> {
         self.waiting(|waits| &mut waits.core, || self.turn.take(self.stop))
     }
 
-    /// Lets another task have the core while `fetch` waits for peers.
-    fn fetching<T>(&self, fetch: impl FnOnce() -> T) -> T {
-        self.turn.give();
+    /// Lets another task have the core while `fetch` waits for peers. A look at the plan is too brief for
+    /// that: the other task would keep the core for seconds, with this one half done.
+    fn fetching<T>(&self, kind: Kind, fetch: impl FnOnce() -> T) -> T {
+        if kind.class() != Class::Control {
+            self.turn.give();
+        }
         self.waiting(|waits| &mut waits.inputs, fetch)
     }
 
