@@ -69,7 +69,7 @@ class Execution:
                 if is_over(job):
                     return
                 publisher.offer(driver)
-                self._roster.is_hurried = driver.schedule.round() >= 2
+                self._roster.keep_pace(driver.schedule.round(), driver.now())
                 if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
                     relocated_at = driver.now()
                     driver.in_background(lambda: self._relocate(job, driver))

@@ -32,8 +32,11 @@ _HOSTS_LOST_AT_ONCE = 2
 _DOUBT = 4.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
-#: Late in a job every task is short and soon waits for a lost node, so a mistake costs less than a delay.
-_HURRY = 0.4
+#: Late in a job every task soon waits for a lost node, so a mistake costs less than a delay.
+_SILENCE_SECONDS_LATE = 0.4
+#: But the longer a job has run, the more a mistake throws away, and the less a second matters.
+_SILENCE_SHARE_OF_JOB = 0.015
+_SILENCE_SECONDS_LONG_JOB = 4.0
 #: Between jobs, pings only keep the connections open.
 _IDLE_INTERVAL_SECONDS = 2.0
 
@@ -57,7 +60,7 @@ class Roster:
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
-        self.is_hurried = False
+        self._usual_silence = _SILENCE_SECONDS
         self._listeners: list[Callable[[], None]] = []
         self._actors: dict[str, ActorHandle] = {}
         #: As (name, incarnation), so that a node that has come back starts with a clean record.
@@ -81,6 +84,10 @@ class Roster:
         since = self._cut_off_at
         return 0.0 if since is None else time.monotonic() - since
 
+    def keep_pace(self, job_round: int, job_seconds: float) -> None:
+        least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
+        self._usual_silence = min(max(least, _SILENCE_SHARE_OF_JOB * job_seconds), _SILENCE_SECONDS_LONG_JOB)
+
     def ping_now(self) -> None:
         self._ping_now.set()
 
@@ -92,7 +99,7 @@ class Roster:
             yield
         finally:
             self._listeners.remove(on_change)
-            self.is_hurried = False
+            self._usual_silence = _SILENCE_SECONDS
 
     def close(self) -> None:
         self._closed = True
@@ -136,7 +143,7 @@ class Roster:
     def _silence_seconds(self) -> float:
         limit, since = self._raised
         decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
-        return max(_SILENCE_SECONDS * (_HURRY if self.is_hurried else 1), decayed)
+        return max(self._usual_silence, decayed)
 
     def _ping(self, members: list[Member], patience: float = 1.0) -> set[tuple[str, int]]:
         """Those that did not answer."""

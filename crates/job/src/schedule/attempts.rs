@@ -178,7 +178,8 @@ impl Schedule {
             TaskError::Cancelled => {}
             TaskError::Unreadable { .. } if !receipt.unreachable.is_empty() => {
                 let holders: Vec<_> = receipt.unreachable.iter().map(|name| self.nodes.id(name)).collect();
-                if holders.iter().all(|holder| !self.nodes.is_readable(*holder)) {
+                // A node that is back must not be accused anew by the tasks that were told to give up on it.
+                if holders.iter().all(|holder| self.nodes.was_away_since(*holder, attempt.start)) {
                     return;
                 }
                 holders.into_iter().for_each(|holder| self.nodes.complain(attempt.node, holder));

@@ -38,6 +38,7 @@ pub struct Node {
     pub address: String,
     incarnation: u64,
     pub is_up: bool,
+    went_down_at: Option<f64>,
     works: bool,
     stores: bool,
     /// It could not store a file. What it has already can still be read.
@@ -116,7 +117,7 @@ impl Nodes {
 
     /// Its death explains every complaint by or about it.
     pub fn mark_down(&mut self, id: NodeId) {
-        self[id].is_up = false;
+        (self[id].is_up, self[id].went_down_at) = (false, Some(self.now));
         self[id].shunned = Penalty::default();
         self.complaints.retain(|(reader, holder), _| *reader != id && *holder != id);
     }
@@ -174,6 +175,11 @@ impl Nodes {
 
     pub fn is_readable(&self, id: NodeId) -> bool {
         self[id].is_up && !self[id].shunned.holds(self.now)
+    }
+
+    /// Whether it is known to have been out of reach at some time since `start`.
+    pub fn was_away_since(&self, id: NodeId, start: f64) -> bool {
+        !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start)
     }
 
     pub fn can_store(&self, id: NodeId) -> bool {
