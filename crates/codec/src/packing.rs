@@ -5,6 +5,8 @@
 //! width is a power of two. A value is then its bucket's number and its rank among the floats in that
 //! bucket. Unlike an offset between bit patterns, this does not pay 31 bits wherever a range spans zero.
 
+use kestrel_search::simd::widely;
+
 use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
 use crate::floats::{exponent_of, float, floor, power_of_two, rank};
 
@@ -15,7 +17,15 @@ const BUCKETS_MAX: usize = 1 << BUCKET_BITS_MAX;
 const EXPONENT_MIN: i32 = -149;
 
 /// Appends nothing about ids or counts: the caller stores those. Turns -0.0 into 0.0, which changes no distance.
-pub fn pack<'a>(dim: usize, mut vectors: impl Iterator<Item = &'a [f32]>) -> Vec<u8> {
+pub fn pack<'a>(dim: usize, vectors: impl Iterator<Item = &'a [f32]>) -> Vec<u8> {
+    widely(
+        #[inline(always)]
+        || write_runs(dim, vectors),
+    )
+}
+
+#[inline(always)]
+fn write_runs<'a>(dim: usize, mut vectors: impl Iterator<Item = &'a [f32]>) -> Vec<u8> {
     let mut out = BitWriter::default();
     let mut run: Vec<f32> = Vec::with_capacity(RUN_POINTS * dim);
     let (mut lows, mut highs) = (vec![0.0; dim], vec![0.0; dim]);
@@ -63,6 +73,14 @@ fn write_axis<'a>(grid: Grid, values: impl ExactSizeIterator<Item = &'a f32>, ou
 
 /// Fills `coords`, whose length says how many vectors were packed. `None` if the bytes run out.
 pub fn unpack(bytes: &[u8], dim: usize, coords: &mut [f32]) -> Option<()> {
+    widely(
+        #[inline(always)]
+        || read_runs(bytes, dim, coords),
+    )
+}
+
+#[inline(always)]
+fn read_runs(bytes: &[u8], dim: usize, coords: &mut [f32]) -> Option<()> {
     let mut input = BitReader::new(bytes);
     for run in coords.chunks_mut(RUN_POINTS * dim) {
         for axis in 0..dim {
@@ -110,6 +128,7 @@ impl Grid {
     }
 
     /// For each bucket, the rank of its first float and the bits that tell its floats apart.
+    #[inline(always)]
     fn buckets(&self) -> [(i32, u32); BUCKETS_MAX] {
         let step = power_of_two(self.exponent);
         let edge = |bucket: usize| rank(((self.first + bucket as i64) as f64 * step) as f32);

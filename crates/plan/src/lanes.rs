@@ -5,6 +5,7 @@
 
 use std::array::from_fn;
 
+pub use kestrel_search::simd::widely;
 use kestrel_search::simd::{Floats, Kernel, LANES, Lanes, Simd, gather_tile, vectorised, with_simd};
 
 /// Vectors in blocks of sixteen, each block stored axis by axis. Spare lanes repeat the last vector.
@@ -155,12 +156,6 @@ fn rank_blocks<S: Simd, const BLOCKS: usize, const RUNNER_UP: bool>(
             lead: lead[lane],
         }));
     }
-}
-
-/// Runs plain loops compiled for the widest instructions. `work` must be `#[inline(always)]`.
-#[inline]
-pub fn widely<R>(work: impl FnOnce() -> R) -> R {
-    with_simd!(Kernel::chosen(), simd => simd.enter(work))
 }
 
 /// The squared distances from `vector` to a block's vectors.

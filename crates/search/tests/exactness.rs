@@ -190,6 +190,24 @@ fn a_neighbour_exactly_on_the_limit_is_found() {
     }
 }
 
+/// In line with a point and the centre, a query has the greatest products, which may wrap in 16 bits.
+#[test]
+fn queries_in_line_with_a_point_find_it() {
+    for dim in [24, 32, 40] {
+        let indexes = indexes(&Shape::Noise.points(&mut Random(6), 1000, dim));
+        let points = indexes[0].1.points();
+        let stretched = |step: i16| points.coords.iter().map(move |x| x * (0.7 + 0.1 * f32::from(step)));
+        let queries: Vec<f32> = (0..20).flat_map(stretched).collect();
+        let nearest = |query| brute_force(points, query, None, f64::INFINITY, 1);
+        let expected: Vec<Row> = queries.par_chunks(dim).map(nearest).collect();
+        let limits: Vec<f64> = expected.iter().map(|row| 1.1 * row[0].0).collect();
+        for (kernel, index) in &indexes {
+            let lists = index.neighbours_of(&queries, &limits, 1, &|| false).unwrap();
+            assert_rows(index, &lists, &expected, &(dim, kernel));
+        }
+    }
+}
+
 #[test]
 fn a_query_whose_offset_from_the_centre_overflows_still_finds_its_neighbour() {
     let (points, query) = (Points { dim: 1, ids: vec![0, 1], coords: vec![-2.7e38, 0.3e38] }, [2.4e38]);

@@ -21,7 +21,7 @@ mod tests;
 use std::array::from_fn;
 
 pub(crate) use kernel::specialised;
-pub use kernel::{Choice, Kernel};
+pub use kernel::{Choice, Kernel, widely};
 pub(crate) use sort::{Eight, merge_into};
 
 use crate::squared_distance;

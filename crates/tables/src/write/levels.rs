@@ -47,6 +47,7 @@ pub(super) fn list_levels(rows: usize, length: usize) -> Vec<u8> {
 }
 
 /// The values of a dictionary-encoded page: a width, and one bit-packed run.
+#[inline(always)]
 pub(super) fn pack_indices(indices: &[u32], bit_width: u32, out: &mut Vec<u8>) {
     assert!((1..32).contains(&bit_width));
     out.push(bit_width as u8);

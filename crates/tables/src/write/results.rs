@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::sync::LazyLock;
 
 use bytemuck::cast_slice;
+use kestrel_search::simd::widely;
 use parquet::basic::Encoding;
 use parquet::schema::types::SchemaDescriptor;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -94,7 +95,10 @@ fn neighbours(rows: Rows, compressor: &mut Compressor) -> Chunk {
         }
         dictionary.look_up(page.slots, &mut indices);
         packed.clear();
-        pack_indices(&indices, dictionary.bit_width(), &mut packed);
+        widely(
+            #[inline(always)]
+            || pack_indices(&indices, dictionary.bit_width(), &mut packed),
+        );
         chunk.push_page(entries, Encoding::RLE_DICTIONARY, &[&levels, &packed]);
     }
     if !dictionary.ids.is_empty() {
@@ -108,18 +112,27 @@ fn distances(rows: Rows, compressor: &mut Compressor) -> Chunk {
     let encoding = if rows.k == 0 { Encoding::PLAIN } else { Encoding::BYTE_STREAM_SPLIT };
     let mut planes = Vec::new();
     for page in rows.pages() {
-        planes.clear();
-        let bits = || page.distances.iter().map(|distance| distance.to_bits());
-        planes.extend(bits().map(|bits| bits as u8));
-        planes.extend(bits().map(|bits| (bits >> 8) as u8));
-        planes.extend(bits().map(|bits| (bits >> 16) as u8));
-        planes.extend(bits().map(|bits| (bits >> 24) as u8));
+        planes.resize(4 * page.distances.len(), 0);
+        widely(
+            #[inline(always)]
+            || split_bytes(page.distances, &mut planes),
+        );
         // The low planes are noise. Together they are long enough for zstd to see that from a sample.
         let (noise, high) = planes.split_at(planes.len() / 2);
         let (levels, (middle, top)) = (list_levels(page.ids.len(), rows.k), high.split_at(high.len() / 2));
         chunk.push_page(entries(page.ids.len(), rows.k), encoding, &[&levels, noise, middle, top]);
     }
     chunk.finish(rows.ids.len())
+}
+
+/// Fills each quarter of `planes` with one byte of every value, lowest first.
+#[inline(always)]
+fn split_bytes(values: &[f32], planes: &mut [u8]) {
+    for (byte, plane) in planes.chunks_exact_mut(values.len().max(1)).enumerate() {
+        for (out, value) in plane.iter_mut().zip(values) {
+            *out = (value.to_bits() >> (8 * byte)) as u8;
+        }
+    }
 }
 
 fn digest(rows: Rows) -> Written {
