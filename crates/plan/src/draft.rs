@@ -177,6 +177,9 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
     for (bundle, bin) in bundles.iter().zip(bins) {
         bundle.cells.iter().for_each(|&(cell, _)| cell_regions[cell as usize] = taken + bin);
     }
+    for (lodger, host) in tree.lodgers {
+        cell_regions[lodger as usize] = cell_regions[host as usize];
+    }
     let regions = cell_regions.iter().max().map_or(1, |last| last + 1);
     Plan { nodes: tree.nodes, cell_regions, regions }
 }

@@ -13,7 +13,7 @@ use crate::diagram::Diagram;
 use crate::draft::Request;
 use crate::frame::Frame;
 use crate::gaps::{Clusters, find_clusters};
-use crate::knot::find_knot;
+use crate::knot::{fence, find_knot};
 use crate::plan::{Child, Node, Rule};
 use crate::polish::polish;
 use crate::stats::{grouped, median};
@@ -25,6 +25,8 @@ const DEPTH_MAX: usize = 64;
 const BLOB_REACH: f64 = 1.9;
 /// ... and under this many times, few balls do.
 const POLISHED_REACH: f64 = 0.1;
+/// Fewer say too little about how far a cluster extends.
+const FENCED_SITES_MIN: usize = 64;
 const BLOB_SITES_MIN: usize = 32;
 
 /// Sites that no bound can tell apart, and the node that will deal them to tiles.
@@ -51,6 +53,8 @@ pub struct Tree {
     pub blobs: Vec<Blob>,
     /// Each comes before those of its parts.
     pub cuts: Vec<Cut>,
+    /// The cell outside each fence, and the cell whose region it joins.
+    pub lodgers: Vec<(u32, u32)>,
 }
 
 /// Knots and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
@@ -62,6 +66,7 @@ struct Grower<'a> {
     request: &'a Request,
     seams: &'a mut Seams,
     loads: &'a [f64],
+    is_fenced: bool,
     tree: Tree,
 }
 
@@ -74,7 +79,7 @@ struct Parting {
 }
 
 pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, loads: &[f64]) -> Tree {
-    let mut grower = Grower { terrain, request, seams, loads, tree: Tree::default() };
+    let mut grower = Grower { terrain, request, seams, loads, is_fenced: false, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
         grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
@@ -94,10 +99,40 @@ impl Grower<'_> {
         self.tree.nodes.len() - 1
     }
 
+    /// The load and the points of these rows.
+    fn weigh(&self, rows: &[u32]) -> (f64, f64) {
+        let points = rows.iter().map(|&row| self.terrain.sites[row as usize].points).sum();
+        (rows.iter().map(|&row| self.loads[row as usize]).sum(), points)
+    }
+
+    /// An outlier's ball crosses the bisectors of many far clusters, and would ask all their regions. Every
+    /// region would then wait for any that is lost. So a cluster of several regions is put in a sphere, which
+    /// such a ball seldom touches, and one of its regions takes whatever lies outside.
+    fn grow_fenced(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
+        let (load, points) = self.weigh(&rows);
+        if self.request.may_stay_whole(load, points) || rows.len() < FENCED_SITES_MIN {
+            return self.grow(rows, depth);
+        }
+        let (at, sphere) = (self.new_node(), fence(&self.terrain.vectors, &rows));
+        self.is_fenced = true;
+        let (inside, bundles) = self.grow(rows, depth);
+        self.is_fenced = false;
+        // Among many cells an outlier finds near points, and the region has little else to do after `home`.
+        let varied = bundles.iter().max_by_key(|bundle| bundle.cells.len());
+        let host = varied.and_then(|bundle| bundle.cells.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
+        self.tree.nodes[at] = match host {
+            Some(&(host, _)) => {
+                self.tree.lodgers.push((self.tree.cells, host));
+                Node { rule: Rule::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] }
+            }
+            // The cluster is all tiles, and this node just passes its points on.
+            None => Node { rule: Rule::Hash, children: vec![inside] },
+        };
+        (Child::Node(at as u32), bundles)
+    }
+
     fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
-        let Terrain { vectors, sites, .. } = self.terrain;
-        let (count, load) = (rows.len(), rows.iter().map(|&row| self.loads[row as usize]).sum());
-        let points = rows.iter().map(|&row| sites[row as usize].points).sum();
+        let (vectors, count, (load, points)) = (&self.terrain.vectors, rows.len(), self.weigh(&rows));
         if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
@@ -113,7 +148,9 @@ impl Grower<'_> {
 
         let (at, mut bundles, mut places) = (self.new_node(), Vec::new(), Vec::new());
         for (part, rows) in parts.into_iter().enumerate() {
-            let (child, grown) = self.grow(rows, depth + 1);
+            let needs_fence = clean && !self.is_fenced && matches!(node.rule, Rule::Diagram(_));
+            let (child, grown) =
+                if needs_fence { self.grow_fenced(rows, depth + 1) } else { self.grow(rows, depth + 1) };
             node.children.push(child);
             if let Rule::Diagram(diagram) = &node.rule {
                 grown.iter().for_each(|_| places.extend_from_slice(diagram.pivot(part)));

@@ -1,8 +1,9 @@
-//! A tight knot inside a wider cloud, such as a bot inside a merchant, is walled off by a sphere.
-//!
-//! Flat walls cannot do that with few pivots, and one diagram cannot serve two scales in float32.
+//! Spheres. One walls off a tight knot inside a wider cloud, such as a bot inside a merchant: flat walls cannot
+//! do that with few pivots, and one diagram cannot serve two scales in float32. Another *fences* a whole cluster.
 
 use kestrel_search::{Points, squared_distance};
+
+use crate::lanes::square;
 
 /// Rows tried as the centre, and rows measured from each. The sample is in random order.
 const CENTRES: usize = 16;
@@ -10,6 +11,10 @@ const ROWS_MAX: usize = 256;
 const KNOT_ROWS_MIN: usize = 16;
 /// A knot ends where the distance must grow this many times over to take in a twentieth more rows.
 const CONTRAST: f64 = 8.0;
+/// A fence's centre is found from this many rows, in this many steps.
+const FENCE_ROWS: usize = 512;
+const FENCE_STEPS: usize = 24;
+const FENCE_MARGIN: f64 = 1.08;
 /// Covers the gap between a contract distance and the true one, many times over.
 const SLACK: f64 = 1e-9;
 
@@ -25,12 +30,24 @@ impl Sphere {
         squared_distance(vector, &self.centre).sqrt()
     }
 
+    /// Whether float32 suffices to tell that a ball is well inside, as nearly all are for a fence. Its error is
+    /// under 10⁻⁴ of the distance; what underflow loses is under 10⁻²⁰; and an overflow only says no.
+    #[inline(always)]
+    fn surely_holds(&self, centre: &[f32], radius: f64) -> bool {
+        f64::from(square(centre, &self.centre).sqrt()) + radius + 1e-20 < 0.999 * self.radius
+    }
+
+    #[inline(always)]
     pub fn part(&self, vector: &[f32]) -> u32 {
-        u32::from(self.distance(vector) > self.radius)
+        u32::from(!self.surely_holds(vector, 0.0) && self.distance(vector) > self.radius)
     }
 
     /// The parts that a ball may reach, by the triangle inequality. Both tests are strict.
+    #[inline(always)]
     pub fn parts_within(&self, query: &[f32], radius: f64) -> std::ops::Range<usize> {
+        if self.surely_holds(query, radius) {
+            return 0..1;
+        }
         let away = self.distance(query);
         let margin = radius + SLACK * (away + self.radius);
         usize::from(away - self.radius > margin)..2 - usize::from(self.radius - away > margin)
@@ -53,4 +70,20 @@ pub fn find_knot(points: &Points, rows: &[u32]) -> Option<Sphere> {
         Some((end, Sphere { centre: centre.to_vec(), radius: 0.4 * CONTRAST * distances[end] }))
     };
     rows.iter().take(CENTRES).filter_map(around).max_by_key(|knot| knot.0).map(|knot| knot.1)
+}
+
+/// A sphere that holds these rows with a little to spare, by Bădoiu and Clarkson's steps towards the farthest.
+pub fn fence(points: &Points, rows: &[u32]) -> Sphere {
+    let vectors = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| points.vector(row as usize)));
+    let few = vectors(&rows[..rows.len().min(FENCE_ROWS)]);
+    let mut centre = few[0].to_vec();
+    for step in 1..=FENCE_STEPS {
+        let squares = few.iter().map(|vector| (square(vector, &centre), vector));
+        let farthest = squares.max_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a row").1;
+        for (centre, &value) in centre.iter_mut().zip(*farthest) {
+            *centre = ((f64::from(*centre) * step as f64 + f64::from(value)) / (step + 1) as f64) as f32;
+        }
+    }
+    let squares = vectors(rows).into_iter().map(|vector| squared_distance(vector, &centre));
+    Sphere { radius: FENCE_MARGIN * squares.fold(0.0, f64::max).sqrt(), centre }
 }

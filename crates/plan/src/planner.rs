@@ -26,8 +26,12 @@ const LIMIT_SHARE: f64 = 0.95;
 const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 const DIRECT_LIMIT_SHARE: f64 = 0.725;
-/// Replication may fall to this share if pieces are sized by `home` alone, and to this with a region less for each worker too.
-const COARSER_SHARES: [f64; 2] = [0.95, 0.87];
+/// The share of a direct exchange's replication that sizing pieces by `home` alone saves.
+const LARGE_PIECES_SAVING: f64 = 0.04;
+/// The share that it saves for each share of the regions given up.
+const FEWER_REGIONS_SAVING: f64 = 0.28;
+/// With fewer regions than this share, their unevenness would cost more time than the direct exchange saves.
+const COARSER_SHARE_MIN: f64 = 0.65;
 /// Regions aim at this share of what would fit, since a sample gives their sizes only roughly.
 const FILL: f64 = 0.8;
 /// Polishing takes up to two seconds, so only a job longer than this is worth it.
@@ -227,17 +231,24 @@ impl Planner<'_> {
         Candidate { asked: request.regions, plan: draft.plan, outlook, direct_replication }
     }
 
-    /// Larger pieces have fewer walls, which may be all that the direct exchange lacks.
+    /// Larger pieces have fewer walls, which may be all that the direct exchange lacks. All workers wait
+    /// for each draft, so this estimates how much larger, and tries twice at most.
     fn coarsen_for_direct(&mut self, request: Request, fine: &Candidate) -> Option<(Request, Candidate)> {
-        let (workers, needed) = (request.taper_for?, direct_budget(self.spec) / fine.direct_replication);
-        let counts = [request.regions, request.regions - workers].into_iter().zip(COARSER_SHARES);
-        counts.filter(|&(regions, share)| regions > workers && (share..1.0).contains(&needed)).find_map(
-            |(regions, _)| {
-                let coarser = Request { regions, small_pieces: false, ..request };
-                let made = Candidate { asked: fine.asked, ..self.make(coarser) };
-                (made.outlook.forecast.exchange == Exchange::Direct).then_some((coarser, made))
-            },
-        )
+        let workers = request.taper_for?;
+        let saving = 1.0 - direct_budget(self.spec) / fine.direct_replication;
+        let likely = 1.0 - (saving - LARGE_PIECES_SAVING).max(0.0) / FEWER_REGIONS_SAVING;
+        for share in [likely, likely - 0.15] {
+            let regions = (share * f64::from(request.regions)) as u32;
+            if saving <= 0.0 || share < COARSER_SHARE_MIN || regions <= workers {
+                break;
+            }
+            let coarser = Request { regions, small_pieces: false, ..request };
+            let made = Candidate { asked: fine.asked, ..self.make(coarser) };
+            if made.outlook.forecast.exchange == Exchange::Direct {
+                return Some((coarser, made));
+            }
+        }
+        None
     }
 
     fn candidate(&mut self, regions: u32, polish: bool) -> Candidate {

@@ -86,12 +86,9 @@ impl<'a> Walk<'a> {
 
     #[inline(always)]
     fn descend<S: Simd>(&mut self, simd: S, query: &[f32], radius: f64, home: &Range<u32>) {
-        // While the ball lies in the haven of the last query's leader, looking would leave just that child.
         let mut top = 0;
-        while let Node { rule: Rule::Diagram(diagram), children } = &self.plan.nodes[top as usize]
-            && self.view.is_sheltered(diagram, self.leaders[top as usize], query, radius)
-        {
-            match children[self.leaders[top as usize]] {
+        while let Some(child) = self.only_child(top as usize, query, radius) {
+            match child {
                 Child::Node(node) => top = node,
                 Child::Cell(cell) if home.contains(&self.plan.region_of(cell)) => return,
                 Child::Cell(_) => break,
@@ -104,6 +101,23 @@ impl<'a> Walk<'a> {
         while let Some(node) = self.pending.pop() {
             std::mem::swap(&mut self.entry, &mut self.walls[self.pending.len()]);
             self.enter(simd, node as usize, query, radius, home);
+        }
+    }
+
+    /// The one child that entering a node would leave, if that is quickly told: as when the ball lies in the
+    /// haven of the last query's leader.
+    #[inline(always)]
+    fn only_child(&mut self, at: usize, query: &[f32], radius: f64) -> Option<Child> {
+        let (Node { rule, children }, leader) = (&self.plan.nodes[at], self.leaders[at]);
+        match rule {
+            Rule::Diagram(diagram) => {
+                self.view.is_sheltered(diagram, leader, query, radius).then(|| children[leader])
+            }
+            Rule::Sphere(sphere) => match children[sphere.parts_within(query, radius)] {
+                [child] => Some(child),
+                _ => None,
+            },
+            Rule::Hash => None,
         }
     }
 

@@ -154,6 +154,25 @@ proptest! {
     }
 }
 
+/// Only clusters of many sampled points and several regions are fenced.
+#[test]
+fn bounds_hold_on_both_sides_of_a_fence() {
+    for (dim, scale) in [(2, 1.0), (24, 1.0), (5, 1e-22), (5, 1e-39), (5, 1e19), (3, 1e31)] {
+        let data = Data { shape: Shape::Clusters, dim, count: 60_000, offset: 0.0, scale, seed: 3 };
+        let clusters = generate(&data);
+        let plan = plan_of(&clusters, 3, 40).plan;
+        // Each pair is bisected from between the clusters into one of them.
+        let (between, mut points) =
+            (generate(&Data { shape: Shape::Cloud, count: 100, ..data }), Points::with_capacity(dim, 200));
+        for row in 0..100 {
+            points.push(0, between.vector(row));
+            points.push(0, clusters.vector(row));
+        }
+        straddle(&plan, &mut points);
+        check_visits(&plan, &points).unwrap();
+    }
+}
+
 #[test]
 fn a_negative_radius_skips_its_row_and_an_infinite_one_visits_everything() {
     let points =

@@ -2,10 +2,11 @@
 
 mod support;
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use kestrel_plan::Plan;
-use kestrel_search::{Index, Kernel, Points};
+use kestrel_search::{Index, Kernel, Points, squared_distance};
 use kestrel_task::{Exchange, JobSpec};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
@@ -66,6 +67,24 @@ fn boundaries_run_through_gaps() {
     let plan = plan_of(&points, 20, 15).plan;
     assert_eq!(visits(&plan, &points), 0.0);
     assert!(fullest_over_mean(&plan, &points) < 1.4);
+}
+
+#[test]
+fn an_outlier_asks_only_one_region_of_a_cluster_whose_wall_it_crosses() {
+    let points = points(200_000, |row, dice| in_cluster(row % 20, 3, 0.1, dice));
+    let plan = plan_of(&points, 20, 160).plan;
+    let homes = Vec::from_iter(plan.assign(&points).into_iter().map(|cell| plan.region_of(cell)));
+    // Two fifths of the way from one cluster to another, with a ball that just reaches its own.
+    let (own, other) = (points.vector(0), points.vector(1));
+    let coords = Vec::from_iter(own.iter().zip(other).map(|(own, other)| 0.6 * own + 0.4 * other));
+    let (radius, outlier) = (squared_distance(&coords, own), Points { dim: DIM, ids: vec![0], coords });
+    let visits = plan.visits(plan.region_of(plan.assign(&outlier)[0]), &outlier, &[radius]);
+    let asked_of = |cluster: usize| {
+        let regions = BTreeSet::from_iter(homes.iter().skip(cluster).step_by(20));
+        visits.iter().filter(|visit| regions.contains(&visit.region)).count()
+    };
+    assert!(asked_of(0) > 1);
+    assert_eq!(asked_of(1), 1);
 }
 
 #[test]
