@@ -5,6 +5,8 @@ cloud nearly every point is near a border. Its ball touches five other regions, 
 neighbour. Whatever is spent on each *visit* is multiplied by five, and the limit for everything is 208 bytes
 a point, of which the move home already takes 98.
 
+This is now the *frugal* exchange. A job with bytes to spare takes the [direct one](direct-exchange.md).
+
 ## Options
 
 The first three were costed from sampled estimates before any code was written. The others were built and run.

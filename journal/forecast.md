@@ -66,7 +66,7 @@ It costs 12 to 22 ms for each shard, in parallel. We kept it.
 ## Round 0 is serial time
 
 CPU seconds on one core, from `crates/plan/examples/round_zero.rs`. The two large jobs were planned from real
-one-in-32 shares, and not run. Barriers and fetches are not included.
+one-in-32 shares, and not run. Barriers and fetches are not included. [full-load-plan.md](full-load-plan.md) has later figures.
 
 | | `sample` and `probe`, each node | `survey` | `plan` | Regions | Forecast | The plan's size |
 |---|---|---|---|---|---|---|

@@ -92,6 +92,8 @@ The longest search fell from 4.4 and 5.8 CPU s to 2.9 and 3.1, and the largest r
 more open points, so a lost node is likelier to hold some; we have not measured that on a cluster. One region can still cost
 1.5 times its forecast, relative to the rest, as the 0.5 row shows. Not tried: keeping the large clusters, and queueing nothing behind them.
 
+At 1.2 billion points the cap, the taper and the count of regions all changed again: see [full-load-plan.md](full-load-plan.md).
+
 ## What it costs
 
 On `cards` 50M, assignment takes 130 to 180 ns a point among 200 top pivots (270 to 420 ns with 1,000 regions or more).

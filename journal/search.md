@@ -113,8 +113,8 @@ to 2¹⁰⁰ 7.8; a bot with 70% of the points 3.0; one outlier in a thousand at
 3,000 knots of 100 points 5.1; piles of 30 copies 0.5. On 200,000 points of `cards`, k = 1, 100 and 1,000
 take 1.9, 23 and 265.
 
-Two cases are exact but slow. A query more than three radii from a cell that it still reaches measures
-all of that cell in f64. And where neighbours are farther apart than the largest f32, no reach is finite:
+A query more than three radii from a cell that it still reaches used to measure all of that cell in f64; it now prunes by its
+direction ([full-load-plan.md](full-load-plan.md)). One case is exact but slow. Where neighbours are farther apart than the largest f32, no reach is finite:
 30,000 points spread over the whole range took 1.2 ms each.
 
 ## The tests can fail

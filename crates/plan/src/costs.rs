@@ -15,6 +15,8 @@ pub const TASK_SECONDS: f64 = 5e-3;
 pub const PLANNING_SECONDS: f64 = 0.7e-3;
 /// Writing one byte for another node, and its reading there.
 pub const BYTE_SECONDS: f64 = 3e-9;
+/// A task holds all its mail at once, and some of it twice on the way in or out. A guess.
+pub const MAIL_COPIES: f64 = 1.5;
 /// An id and two floats, for each point in another region's lists.
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
@@ -91,14 +93,15 @@ pub fn cut_visits(reach: f64, parts: f64) -> f64 {
 
 /// Answering one point's sketches and merging the replies.
 pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
-    // Being open at all costs another search. Most visits beyond the first only graze a corner.
+    // Each visit is a search, though a short one, and being open at all costs another.
     let open = visits / (visits + 0.7);
-    width(spec) * (1e-6 * visits + open * 9e-8 * crowd.sqrt()) + open * home_seconds(spec)
+    let searches = visits * (2.5e-6 + 8e-9 * crowd.sqrt()) + open * 2.5e-8 * crowd.sqrt();
+    width(spec) * searches + open * home_seconds(spec)
 }
 
 /// The share of [`boundary_seconds`] that an exchange spends.
 pub fn later_share(exchange: Exchange) -> f64 {
-    if exchange == Exchange::Direct { 0.5 } else { 1.0 }
+    if exchange == Exchange::Direct { 0.6 } else { 1.0 }
 }
 
 /// The barriers, fetches and syncs of a job, however small.

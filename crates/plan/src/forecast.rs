@@ -82,7 +82,7 @@ fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tili
 
     let memory = |load: &Load| {
         let borrowed = load.loans + load.tiled.min(load.points);
-        costs::task_bytes(spec, load.points, load.visits, borrowed) + exchanged(load)
+        costs::task_bytes(spec, load.points, load.visits, borrowed) + costs::MAIL_COPIES * exchanged(load)
     };
     let peak = loads.iter().max_by(|a, b| memory(a).total_cmp(&memory(b))).expect("there is a region");
     let later = |load: &Load| {

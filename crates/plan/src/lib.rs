@@ -5,7 +5,7 @@
 //! terrain.rs   from those, each sampled point's radius and cost at full scale
 //! grow.rs      cut space into a tree of cells: around knots (knot.rs), along gaps (gaps.rs),
 //!              and last of all evenly (balance.rs, polish.rs)
-//! draft.rs     pack the cells into regions (bundles.rs)
+//! draft.rs     weigh the cuts, and pack the cells into regions (bundles.rs)
 //! forecast.rs  play the rounds for the probes (play.rs), and price that (costs.rs)
 //! planner.rs   choose among drafts
 //! ```
