@@ -17,6 +17,8 @@ from .history import Op, Outcome
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
 SCORED = {"scores": True, "scoring": "scikit-learn"}
+#: A job with a fixed count of regions uses the direct exchange only if it has no limit.
+UNLIMITED = {"max-replication": "inf"}
 
 
 class Workload:
@@ -73,7 +75,8 @@ class Workload:
         name = f"{self.client.dataset}-{rng.getrandbits(24):06x}"
         regions = rng.choice([{}, *({"regions": count} for count in (2, 3, 4, 5, 8))])
         scores = rng.choice([{}, {}, {}, SCORED])
-        self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **options}
+        limit = UNLIMITED if int(name[-1], 16) % 2 else {}
+        self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **limit, **options}
         return name
 
     def run(self, client: Client, job: str) -> Op:

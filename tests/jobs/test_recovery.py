@@ -28,8 +28,8 @@ def cluster(shared_cluster):
     return shared_cluster
 
 
-def start_job(cluster, points, job):
-    return cluster.popen("run", "cards", "--job", job, *points.options)
+def start_job(cluster, points, job, *options):
+    return cluster.popen("run", "cards", "--job", job, *points.options, *options)
 
 
 def finish(cluster, client, points, job, folder) -> dict:
@@ -63,6 +63,17 @@ def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points,
     report = finish(cluster, start_job(cluster, points, stage), points, stage, tmp_path)
     assert failpoints.wait(point)
     assert report["faults"]
+
+
+@pytest.mark.parametrize("stage", ["tighten", "reach", "finish"])
+def test_so_it_does_in_a_direct_exchange(cluster, failpoints, points, tmp_path, stage):
+    point, job = f"task.{stage}.end", f"direct-{stage}"
+    failpoints.arm(point, "crash")
+    client = start_job(cluster, points, job, "--max-replication=inf")
+    report = finish(cluster, client, points, job, tmp_path)
+    assert failpoints.wait(point)
+    assert report["faults"]
+    assert report["plan"]["chosen"]["exchange"] == "direct"
 
 
 def test_a_paused_node_is_not_waited_for(cluster, failpoints, points, tmp_path):

@@ -19,6 +19,8 @@ from kestrel.options import JobOptions
 
 F32 = np.finfo(np.float32)
 EXAMPLES = os.environ.get("KESTREL_EXAMPLES")
+#: With a fixed count of regions, the limit on replication decides the exchange.
+LIMITS = {"frugal": 2.0, "direct": None}
 
 
 def clusters(random, n, dim):
@@ -115,10 +117,10 @@ def distinct_ids(random, n):
     return random.permutation(ids - np.uint64(n // 2))
 
 
-def assert_exact(ids, vectors, k, regions=None, **resources) -> dict:
+def assert_exact(ids, vectors, k, regions=None, limit=2.0, **resources) -> dict:
     with tempfile.TemporaryDirectory() as folder:
         points = inputs.from_memory(vectors, ids)
-        report = local.run_job(points, Path(folder), JobOptions(k, regions), **resources)
+        report = local.run_job(points, Path(folder), JobOptions(k, regions, limit), **resources)
         result = pq.read_table(folder).sort_by("id")
     assert np.array_equal(result["id"], np.sort(ids))
     truth = brute_force.neighbors(ids, vectors, k, np.argsort(ids))
@@ -141,13 +143,15 @@ def assert_exact(ids, vectors, k, regions=None, **resources) -> dict:
     dim=st.sampled_from([1, 2, 3, 24]) | st.integers(1, 40) | st.sampled_from([24, 63, 64, 65, 129, 1024]),
     k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
     regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
+    limit=st.sampled_from(list(LIMITS.values())),
     shards=st.integers(1, 7),
     threads=st.integers(1, 4),
 )
-def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, shards, threads):
+def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, shards, threads):
     random, n = np.random.default_rng(seed), min(n, int(1500 * (24 / dim) ** 0.5))
     vectors = random.permutation(shape(random, n, dim).astype(np.float32))
-    assert_exact(distinct_ids(random, n), vectors, k, regions, threads=threads, shard_rows=-(-n // shards))
+    ids = distinct_ids(random, n)
+    assert_exact(ids, vectors, k, regions, limit, threads=threads, shard_rows=-(-n // shards))
 
 
 @pytest.mark.parametrize("kernel", _native.kernels()[1:])
@@ -182,10 +186,14 @@ def test_lists_are_shorter_when_there_are_too_few_points(n, regions):
 
 
 @pytest.mark.parametrize("shape", [sheet, lattice, slanted_line, piles, huge_offset, bot_and_outliers])
-def test_regions_large_enough_to_be_pruned_inside_are_exact(shape):
+@pytest.mark.parametrize("exchange", LIMITS)
+def test_regions_large_enough_to_be_pruned_inside_are_exact(shape, exchange):
     random, n = np.random.default_rng(5), 12_000
     vectors = random.permutation(shape(random, n, 6).astype(np.float32))
-    assert_exact(distinct_ids(random, n), vectors, 8, 5, threads=3, shard_rows=5000)
+    report = assert_exact(
+        distinct_ids(random, n), vectors, 8, 5, LIMITS[exchange], threads=3, shard_rows=5000
+    )
+    assert report["plan"]["chosen"]["exchange"] == exchange
 
 
 def test_only_the_speed_depends_on_threads_and_memory(tmp_path):
