@@ -5,7 +5,6 @@ Runs the job undisturbed and under each fault, in turn. The first run is verifie
 have its digest. Takes the options of main_job.py.
 """
 
-import json
 import os
 import re
 import signal
@@ -13,8 +12,8 @@ import subprocess
 import threading
 import time
 
-import kestrel
 from main_job import Cluster, fresh_cluster, parse_options, settle
+from trial import keep_report
 
 #: Each fault, and the round in which it strikes. In round one it waits until the search is under way.
 FAULTS = {"none": None, "kill": 3, "silence": 3, "slow": 1, "coordinator": 1, "head": 1}
@@ -77,8 +76,7 @@ def main() -> None:
         for job_id, fault in ((f"{fault}-{n}", fault) for n in range(options.repeats) for fault in FAULTS):
             settle(cluster)
             seconds = time_job(cluster, job_id, fault, calm_seconds, options.job_option)
-            report = kestrel.connect(cluster.folder / "cluster.toml").result(job_id).report
-            (options.work / f"{job_id}.json").write_text(json.dumps(report))
+            report = keep_report(cluster, job_id)
             if digest is None:
                 cluster.call("verify", job_id)
             digest, calm_seconds = digest or report["digest"], seconds if fault == "none" else calm_seconds

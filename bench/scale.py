@@ -8,7 +8,6 @@ Both are verified, and must have one digest. The cluster's folder is left behind
 
 import argparse
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -20,8 +19,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import kestrel
 from main_job import KESTREL, Cluster, settle
+from trial import headline, keep_report
 
 
 def timed(cluster: Cluster, *arguments) -> None:
@@ -86,12 +85,9 @@ def measure(cluster: Cluster, job_id: str, disk_before: int, input_bytes: int) -
     before = {name: cpu_and_megabytes(pid)[0] for name, pid in (pids | control).items()}
     with peaks(cluster.folder) as peak:
         seconds = run(cluster, job_id, last_host_groups(status) if job_id == "stormy" else [])
-    report = kestrel.connect(cluster.folder).result(job_id).report
-    cluster.folder.with_name(f"{job_id}.json").write_text(json.dumps(report))
+    report = keep_report(cluster, job_id)
     print(
-        f"{job_id}: {seconds:.1f} s, {report['cpu_seconds']:.0f} CPU s, {report['regions']} regions, "
-        f"replication {report['replication']:.3f}, {report['tasks_redone']}/{report['tasks_run']} redone, "
-        f"{len(report['faults'])} faults, digest {report['digest'][:8]}; peak {peak['threads']} threads, "
+        f"{headline(job_id, seconds, report)}; peak {peak['threads']} threads, "
         f"{peak['memory'] >> 30} GiB, disk {(peak['disk'] - disk_before) / input_bytes:.2f} x input"
     )
     for name, pid in ({report["coordinator"]: pids[report["coordinator"]]} | control).items():

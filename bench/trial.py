@@ -29,6 +29,22 @@ def peak_resident_bytes(process: Path) -> int:
     return 1024 * int(re.search(r"VmHWM:\s*(\d+)", (process / "status").read_text())[1])
 
 
+def keep_report(cluster: Cluster, job_id: str) -> dict:
+    """A committed job's report, which is also saved beside the cluster's folder."""
+    report = kestrel.connect(cluster.folder).result(job_id).report
+    cluster.folder.with_name(f"{job_id}.json").write_text(json.dumps(report))
+    return report
+
+
+def headline(job_id: str, seconds: float, report: dict) -> str:
+    return (
+        f"{job_id}: {seconds:.2f} s, {report['cpu_seconds']:.0f} CPU s, {report['regions']} regions, "
+        f"replication {report['replication']:.3f} (forecast {report['forecast_replication']:.3f}), "
+        f"{len(report['faults'])} faults, {report['tasks_redone']} of {report['tasks_run']} tasks redone, "
+        f"digest {report['digest'][:8]}"
+    )
+
+
 def trial(cluster: Cluster, dataset: str, job_id: str, *options: str) -> float:
     """Prints the job's figures, keeps its report, and returns the seconds from submit to commit."""
     settle(cluster)
@@ -40,14 +56,10 @@ def trial(cluster: Cluster, dataset: str, job_id: str, *options: str) -> float:
     peak = max(map(peak_resident_bytes, workers(cluster)))
 
     cluster.call("verify", job_id)
-    report = kestrel.connect(cluster.folder).result(job_id).report
-    cluster.folder.with_name(f"{job_id}.json").write_text(json.dumps(report))
+    report = keep_report(cluster, job_id)
     print(
-        f"{job_id}: {seconds:.2f} s, {report['cpu_seconds']:.0f} CPU s, {report['regions']} regions, "
-        f"replication {report['replication']:.3f} (forecast {report['forecast_replication']:.3f}), "
-        f"straggler ratio {report['straggler_ratio']:.2f}, largest worker {peak / 2**30:.2f} GiB, "
-        f"{len(report['faults'])} faults, {report['tasks_redone']} tasks redone, "
-        f"load {load:.0f}, digest {report['digest'][:8]}, verified",
+        f"{headline(job_id, seconds, report)}; straggler ratio {report['straggler_ratio']:.2f}, "
+        f"largest worker {peak / 2**30:.2f} GiB, load {load:.0f}, verified",
         flush=True,
     )
     return seconds
