@@ -3,14 +3,12 @@
 //! A sketch names a cell of a grid and stands for that cell's centre. Its *details*, the rank of each
 //! coordinate among the floats of the cell, complete it to the very point, so no bit need travel twice.
 
-use kestrel_search::squared_distance;
+use kestrel_search::{ROUND_UP, squared_distance};
 
 use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
 use crate::floats::{exponent_of, float, floor, power_of_two, rank};
 use crate::walk::Walk;
 
-/// Covers the rounding of a contract distance (under 2^-42 at 1,024 dimensions) and of our own few operations.
-const ROUND_UP: f64 = 1.0 + 1e-9;
 const CELL_MAX: f64 = (1 << 30) as f64;
 /// Distances are told in units of 2^-6 of the grid's scale.
 const UNIT_BITS: i32 = 6;

@@ -4,7 +4,7 @@
 //! within it would copy a third more points than will be needed once the asker has heard from everyone.
 
 use kestrel_codec::{Sketches, write_counts};
-use kestrel_search::Index;
+use kestrel_search::{Index, ROUND_UP};
 use kestrel_task::columns::{U8, U32, list, spread};
 use kestrel_task::{Facts, Kind, Result};
 
@@ -12,9 +12,6 @@ use crate::lists::queries_at_once;
 use crate::messages::by_sender;
 use crate::state::load_index;
 use crate::{Context, questions};
-
-/// Covers the rounding of a contract distance, which is under 2^-42 at 1,024 dimensions.
-const ROUND_UP: f64 = 1.0 + 1e-9;
 
 pub fn support(context: Context) -> Result<Facts> {
     let files = context.files;

@@ -24,5 +24,5 @@ pub mod simd;
 
 pub use index::{Cancelled, Index};
 pub use lists::Lists;
-pub use points::{Points, squared_distance};
+pub use points::{Points, ROUND_UP, squared_distance};
 pub use simd::Kernel;

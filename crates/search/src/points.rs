@@ -43,6 +43,10 @@ impl Points {
     }
 }
 
+/// A factor that covers the rounding of a contract distance, which is under 2⁻⁴² at 1,024 dimensions, and that
+/// of a few more operations.
+pub const ROUND_UP: f64 = 1.0 + 1e-9;
+
 /// The contract's squared distance: summed in index order, in f64, without fused multiply-add.
 ///
 /// Faster arithmetic may discard a candidate, but only this value may rank one.

@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 _SILENCE_SECONDS = 1.0
 _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
+#: More whole hosts than this falling silent together is likelier to be load than failure.
 _HOSTS_LOST_AT_ONCE = 2
 #: Nodes whose silence does not look like a failure are asked again, and given this many times as long.
 _DOUBT = 4.0
@@ -85,6 +86,7 @@ class Roster:
         return 0.0 if since is None else time.monotonic() - since
 
     def keep_pace(self, job_round: int, job_seconds: float) -> None:
+        """Suits the limit on silence to how far the running job has come."""
         least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
         self._usual_silence = min(max(least, _SILENCE_SHARE_OF_JOB * job_seconds), _SILENCE_SECONDS_LONG_JOB)
 

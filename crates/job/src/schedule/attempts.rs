@@ -49,7 +49,7 @@ impl Schedule {
         }
     }
 
-    /// See [`super::pace`].
+    /// The seconds since it started, or since its node's last success if that was later. See [`super::pace`].
     pub(super) fn service(&self, attempt: &Attempt) -> f64 {
         self.now - attempt.start.max(self.nodes[attempt.node].delivered_at)
     }

@@ -4,8 +4,8 @@
 //! drive the very same code. It knows of the method only what the stage table says.
 //!
 //! Each step surveys what is still needed ([`survey`]), stops what is not ([`attempts`]), fills the
-//! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), races late tasks ([`pace`]), and
-//! sees to second copies and the commit ([`custody`]).
+//! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), tells each attempt where its inputs
+//! lie ([`assignment`]), races late tasks ([`pace`]), and sees to second copies and the commit ([`custody`]).
 
 mod assignment;
 mod attempts;

@@ -1,3 +1,9 @@
+//! Handing a worker's only core from task to task.
+//!
+//! Left to the kernel, two tasks would share the core, hold their memory at once, finish together, and
+//! then wait for the network together while it idles. So a task fetches its input as soon as it
+//! arrives, computes only in its turn, and gives the turn up whenever it waits for a peer's points or mail.
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
