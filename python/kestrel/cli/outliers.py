@@ -92,7 +92,7 @@ def _print_piles(piles: list[dict]) -> None:
         line = f"  {pile['points']:,} points equal id {pile['id']}"
         if pile["farthest"]:
             distance, point = pile["farthest"]
-            line += f"; {pile['beside']:,} lie beside them, the farthest (id {point}) at {distance:.4g}"
+            line += f"; {pile['beside']:,} beside them, the farthest (id {point}) at {distance:.4g}"
         lines.append(line)
     if len(piles) > _PILES_SHOWN:
         lines.append(f"  and {len(piles) - _PILES_SHOWN} smaller ones, under `piles` in the job's report")
