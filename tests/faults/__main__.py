@@ -29,7 +29,7 @@ def seed_ranges(text: str) -> list[int]:
 def campaign(args: argparse.Namespace) -> bool:
     if not can_make_sandboxes():
         sys.exit("The fault runs need root, for namespaces and loop devices.")
-    seeds = iter(args.seeds) if args.seeds else itertools.count(secrets.randbelow(10**9))
+    seeds = iter(args.seeds) if args.seeds else map(secrets.randbelow, itertools.repeat(10**9))
     seconds = 60 * (args.minutes or (float("inf") if args.seeds else 5))
     return run_campaign(seeds, seconds, args.parallel, args.kestrel, args.out, args.keep)
 
@@ -98,7 +98,7 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("cluster", type=absolute, help="its cluster.toml")
     sub.add_argument("folder", type=absolute, help="a new folder for the history")
     sub.add_argument("--seconds", type=float, default=120, help="of load; heal all faults before they end")
-    sub.add_argument("--seed", type=int, default=1)
+    sub.add_argument("--seed", type=int, default=1, help="1001 makes wide jobs")
     sub.add_argument("--batch-points", type=int, default=2000)
     sub.add_argument("--patience", type=float, default=PATIENCE_SECONDS, help="seconds that make a hang")
     sub.add_argument("--one-at-a-time", action="store_true", help="faults do not overlap: no job may fail")

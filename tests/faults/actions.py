@@ -2,14 +2,17 @@
 
 import contextlib
 import os
+import re
+import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
-from .cluster import Cluster
-from .machines import CLIENTS_ADDRESS, Host, signal_all
+from .cluster import NODE, Cluster
+from .machines import CLIENTS_ADDRESS, Host, command_line, sh, signal_all
 
 
 @dataclass(frozen=True)
@@ -119,6 +122,40 @@ def old_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
     with disk_out(cluster, victim.hosts[0]):
         victim.hosts[0].disk.restore()
     yield
+
+
+@contextlib.contextmanager
+def folder_out(victim: Victim, rng: Random) -> Iterator[Path | None]:
+    """Empties the folder of one node, which is frozen, and killed at the end. Its host-mates go on serving."""
+    host = victim.hosts[0]
+    named = ((pid, re.search(r"--name (\S+)", command_line(pid))) for pid in host.pids(NODE))
+    names = {pid: name[1] for pid, name in named if name}
+    if not names:  # another fault has just ended them all
+        yield None
+        return
+    pid = victim.pid if victim.pid in names else rng.choice(sorted(names))
+    group, folder = group_of(Victim([host], pid)), host.disk.path / names[pid]
+    signal_all(group, signal.SIGSTOP)
+    for entry in folder.iterdir():
+        shutil.rmtree(entry, ignore_errors=True) if entry.is_dir() else entry.unlink(missing_ok=True)
+    yield folder
+    sh("sync", "--file-system", folder)  # or a later loss of power would be a second loss of data
+    signal_all(group, signal.SIGKILL)
+
+
+@action("empty folder")
+def empty_folder(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with folder_out(victim, rng):
+        yield
+
+
+@action("old folder")
+def old_folder(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with folder_out(victim, rng) as folder:
+        if folder:
+            with victim.hosts[0].disk.as_backed_up() as backup:
+                sh("cp", "--archive", backup / folder.name, folder.parent)
+        yield
 
 
 @action("flip bits")

@@ -15,7 +15,7 @@ import numpy as np
 from .history import History, Op, Outcome
 from .points import Points, Rows, batches_of, local_outlier_factor
 
-READS = ("export", "neighbors")
+READS = ("export", "neighbors", "verify")
 
 
 @dataclass(frozen=True)
@@ -91,7 +91,7 @@ class Checker:
         return [op for op in self.ops if op.kind in kinds]
 
     def violations(self) -> list[Violation]:
-        found = [*self.snapshots(), *self.nothing_lost(), *self.explicit_and_timely()]
+        found = [*self.snapshots(), *self.same_answers(), *self.nothing_lost(), *self.explicit_and_timely()]
         for job in self.jobs:
             for rule in (self.exact, self.atomic, self.repeatable, self.stays_stopped, self.finishes):
                 found += rule(job)
@@ -108,13 +108,15 @@ class Checker:
             counts["jobs cancelled"] += cancelled and failed
             counts["jobs that failed first"] += failed and not cancelled
             counts["exports compared"] += len(job.exports)
+            counts.update({f"jobs with {trait}" for op in job.exports for trait in op.got.get("traits", ())})
         return counts
 
     def exact(self, job: Job) -> Iterator[Violation]:
         """Every row that was read equals brute force over whole batches, and none is missing."""
         if not job.runs:
             return
-        for op in {op.got.get("rows"): op for op in job.exports}.values():
+        # What a failed export leaves in place must be whole too.
+        for op in {op.got.get("rows"): op for op in (*job.of("leftover"), *job.exports)}.values():
             if "malformed" in op.got:
                 yield Violation("exact", f"{op}: {op.got['malformed']}")
                 continue
@@ -219,6 +221,20 @@ class Checker:
         for op in self.of("batches"):
             if op.ok and len(set(op.got["batches"])) < len(op.got["batches"]):
                 yield Violation("once", f"{op} lists a batch twice: {op.got['batches']}")
+
+    def same_answers(self) -> Iterator[Violation]:
+        """The same question has the same rows, scores and digest to the bit, whatever the plan and the faults."""
+        answers = defaultdict(dict)
+        for job in self.jobs:
+            for op in job.exports[:1]:
+                if job.runs and "rows" in op.got:
+                    sent, batches = job.runs[0].sent, batches_of(self.history.rows(op.got["rows"]).ids)
+                    answers[batches, sent["k"], sent.get("scoring")][op.got["rows"], op.got.get("digest")] = (
+                        op
+                    )
+        for outputs in answers.values():
+            if len(outputs) > 1:
+                yield Violation("same answer", " differs from ".join(map(str, outputs.values())))
 
     def nothing_lost(self) -> Iterator[Violation]:
         """The faults never destroy both copies, so Kestrel may never say that they are gone."""

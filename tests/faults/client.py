@@ -74,17 +74,24 @@ class Client:
         def parse(_: str) -> dict:
             try:
                 report = json.loads((out / "_report.json").read_text())
-                return {"rows": self.history.keep_rows(read_rows(out)), "digest": report["digest"]}
+                rows = self.history.keep_rows(read_rows(out))
+                return {"rows": rows, "digest": report["digest"], "traits": traits(report)}
             except (OSError, ValueError, KeyError) as error:
                 return {"malformed": repr(error)}
 
         try:
-            return self._call("export", job, [job, str(out)], parse)
+            op = self._call("export", job, [job, str(out)], parse)
+            if not op.ok and out.exists():
+                self.history.note("leftover", job, op.start, **parse(""))
+            return op
         finally:
             shutil.rmtree(out.parent)
 
     def neighbors(self, job: str, point: int) -> Op:
         return self._call("neighbors", job, [job, str(point), "--json"], json.loads, sent={"id": point})
+
+    def verify(self, job: str) -> Op:
+        return self._call("verify", job, [job, "--rows=50"])
 
     def status(self) -> dict | None:
         """The whole reply. The history keeps what it says of this dataset's jobs."""
@@ -126,6 +133,15 @@ class Client:
             op.outcome = Outcome.CRASHED
         op.got = parse(done.stdout) if op.ok else {"exit": done.returncode}
         return self.history.add(op)
+
+
+def traits(report: dict) -> list[str]:
+    """What a job went through, by its own account. This is only counted, to show what the runs covered."""
+    exchange = report["plan"]["chosen"]["exchange"]
+    has_open_points = report["kinds"].get("loans", {}).get("written_bytes")
+    if not has_open_points:
+        return []
+    return [f"{exchange} exchange", *[f"{exchange} exchange, tasks redone"] * bool(report["tasks_redone"])]
 
 
 def read_rows(folder: Path) -> Rows:

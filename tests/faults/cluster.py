@@ -25,9 +25,12 @@ NODE, ETCD, RAY_HEAD = "kestrel node", "bin/etcd ", "gcs/gcs_server --"
 
 
 class Cluster:
-    """Three or four hosts. One of them runs two nodes, which must never count as two machines."""
+    """Three or four hosts. One of them runs two nodes, which must never count as two machines.
 
-    def __init__(self, kestrel: Path, logs: Path, rng: Random):
+    A wide cluster has twice as many nodes on each host.
+    """
+
+    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool):
         self.hosts = [Host(number) for number in range(rng.choice([3, 4, 4]))]
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
@@ -38,17 +41,18 @@ class Cluster:
         settings = {**SETTINGS, "etcd_replace_seconds": rng.choice([6, 60])}
         self.environment = {
             **os.environ,
-            "KESTREL_CLUSTER": str(self._write_config(settings)),
+            "KESTREL_CLUSTER": str(self._write_config(settings, 2 if wide else 1)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
         }
 
-    def _write_config(self, settings: dict) -> Path:
+    def _write_config(self, settings: dict, nodes: int) -> Path:
         hosts = [f"{host.name}={host.address}" for host in self.hosts]
         flags = [f"--set={name}={value}" for name, value in settings.items()]
         file = SCRATCH / "config" / "cluster.toml"
-        sh(self._kestrel, "init", file.parent, "--nodes-per-host=2", *flags, "--host", *hosts)
+        sh(self._kestrel, "init", file.parent, f"--nodes-per-host={2 * nodes}", *flags, "--host", *hosts)
         text = re.sub(r'dir = "/var/lib/kestrel/(h\d)', rf'dir = "{SCRATCH}/\1/disk/\1', file.read_text())
-        unwanted = [f'name = "{host.name}-1"' for host in self.hosts if host is not self.shared_host]
+        others = [host for host in self.hosts if host is not self.shared_host]
+        unwanted = [f'name = "{host.name}-{number}"' for host in others for number in range(nodes, 2 * nodes)]
         tables = (table for table in text.split("\n\n") if not any(name in table for name in unwanted))
         file.write_text("\n\n".join(tables))
         return file

@@ -88,6 +88,17 @@ class Disk:
         sh("cp", "--sparse=always", self._image, self._backup)
         sh("fsfreeze", "--unfreeze", self.path)
 
+    @contextlib.contextmanager
+    def as_backed_up(self) -> Iterator[Path]:
+        """The backup's files, to read."""
+        view = self._backup.with_suffix("")
+        view.mkdir(exist_ok=True)
+        sh("mount", "-o", "loop,ro,noload", self._backup, view)
+        try:
+            yield view
+        finally:
+            sh("umount", view)
+
     def restore(self) -> None:
         self._image.unlink()
         sh("cp", "--sparse=always", self._backup, self._image)

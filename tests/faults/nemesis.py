@@ -15,7 +15,7 @@ from .actions import ACTIONS, Victim
 from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, Cluster, ails
 from .history import Op
 from .machines import Host
-from .schedule import DESTRUCTIVE, SCRIPTS, Fault, Schedule
+from .schedule import DESTRUCTIVE, READERS, SCRIPTS, Fault, Schedule
 from .workload import SCORED, Workload
 
 CATCH_SECONDS = 10
@@ -87,9 +87,7 @@ class Nemesis:
             return scripts.get(fault.action, self.ambush)(fault, rng)
         with contextlib.ExitStack() as mend:
             with self._failpoint_locks[fault.failpoint]:
-                holder = self.failpoints.catch(
-                    fault.failpoint, lambda: self.provoke(fault, rng), CATCH_SECONDS
-                )
+                holder = self.catch(fault, rng)
                 victim = self.aim(fault, holder, rng)
                 # Another fault may have these hosts, and be waiting for the very work that is held.
                 impatience = threading.Timer(HOLD_SECONDS, self.failpoints.release_all, [fault.failpoint])
@@ -121,6 +119,17 @@ class Nemesis:
         names = [host.name for host in hosts]
         self.history.note("fault", fault.action, since, target=fault.target, hosts=names, **details)
 
+    def catch(self, fault: Fault, rng: Random) -> int | None:
+        provoke = partial(self.provoke, fault, rng)
+        if fault.failpoint != "store.read":
+            return self.failpoints.catch(fault.failpoint, provoke, CATCH_SECONDS)
+        # A job's first read is of a shard. So wait for a later task, and catch the read that follows.
+        reader = rng.choice(READERS)
+        with self._failpoint_locks[reader]:
+            self.failpoints.catch(reader, provoke, CATCH_SECONDS)
+            let_read = partial(self.failpoints.release_all, reader)
+            return self.failpoints.catch(fault.failpoint, let_read, CATCH_SECONDS)
+
     def provoke(self, fault: Fault, rng: Random) -> None:
         """Starts work that will pass the fault's failpoint."""
         if fault.phase == "repair":
@@ -148,6 +157,8 @@ class Nemesis:
             return Victim(rng.sample(cluster.etcd_hosts(self._status), 2))
         if fault.target == "holder" and holder:
             host = next((host for host in cluster.hosts if host.owns(holder)), host)
+        elif fault.target == "another host":
+            host = rng.choice([host for host in cluster.hosts if not (holder and host.owns(holder))])
         elif fault.target == "shared host":
             host = cluster.shared_host
         elif fault.target == "etcd member":
@@ -165,6 +176,8 @@ class Nemesis:
             self._bits_flipped |= fault.action == "flip bits"
         # The holder may be a client. Then it is the client that is killed or paused.
         pid = holder if fault.target in ("holder", "coordinator") else None
+        if fault.target == "another host":
+            pid = rng.choice(host.pids(NODE) or [None])
         return Victim([host], pid or next(iter(host.pids(command)), None))
 
     def look(self) -> dict:

@@ -13,11 +13,13 @@ from .cluster import LEASE_SECONDS
 from .machines import sh
 
 BUGS = {
-    # The patch in planted/: the fault that should expose it, and the promise that it should break.
-    "early-acknowledgement": ("ambush an acknowledgement", {"durable"}),
-    "no-lease-check": ("depose a coordinator", {"fenced"}),
-    "early-result": ("depose a coordinator", {"atomic"}),
-    "dropped-support": (None, {"exact"}),
+    # The patch in planted/: the fault that should expose it, the promises that it should break, and a first seed.
+    "early-acknowledgement": ("ambush an acknowledgement", {"durable"}, 2),
+    "no-lease-check": ("depose a coordinator", {"fenced"}, 2),
+    "early-result": ("depose a coordinator", {"atomic"}, 2),
+    "dropped-support": (None, {"exact"}, 2),
+    "dropped-answer": (None, {"exact"}, 1002),
+    "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
 }
 RUNS = 4
 
@@ -31,18 +33,18 @@ def build(source: Path, bug: str, site: Path) -> None:
     sh(tools / "pip", "install", "--no-deps", "--target", site, *site.glob("*.whl"))
 
 
-def seeds_with(action: str | None) -> list[int]:
+def seeds_with(action: str | None, first: int) -> list[int]:
     """The first seeds that use this fault, and no other at the same time."""
 
     def uses(seed: int) -> bool:
         return action in (None, *(fault.action for fault in schedule.draw(seed, LEASE_SECONDS).faults))
 
-    return list(itertools.islice(filter(uses, itertools.count(2, 2)), RUNS))
+    return list(itertools.islice(filter(uses, itertools.count(first, 2)), RUNS))
 
 
 def is_caught(bug: str, out: Path) -> bool:
     """Plants the bug in the last commit. Each of a few runs has its chance, and one must take it."""
-    (action, promises), source, site = BUGS[bug], out / "source", out / bug / "site"
+    (action, promises, first), source, site = BUGS[bug], out / "source", out / bug / "site"
     if not source.exists():
         sh("git", "clone", "--quiet", REPOSITORY, source)
     sh("git", "-C", source, "fetch", "--quiet", REPOSITORY, "HEAD")
@@ -57,6 +59,6 @@ def is_caught(bug: str, out: Path) -> bool:
         return found is not None
 
     with ThreadPoolExecutor(RUNS) as pool:
-        caught = sum(pool.map(run, range(RUNS), seeds_with(action)))
+        caught = sum(pool.map(run, range(RUNS), seeds_with(action, first)))
     print(f"{bug}: caught in {caught} of {RUNS} runs", flush=True)
     return caught > 0

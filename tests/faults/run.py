@@ -25,7 +25,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    cluster = Cluster(kestrel, folder / "logs", rng)
+    cluster = Cluster(kestrel, folder / "logs", rng, schedule.is_wide(seed))
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )

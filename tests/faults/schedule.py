@@ -1,7 +1,7 @@
 """Which faults strike, whom and when. The seed fixes all of it."""
 
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 
 ROUNDS = {
@@ -62,7 +62,17 @@ SCRIPTS = {
 }
 """Faults in several steps, each aimed at one promise, and their phases."""
 
-DESTRUCTIVE = {"empty disk", "old disk", "flip bits"}
+FOLDERS = ["empty folder", "old folder"]
+DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
+
+READERS = [f"task.{stage}.start" for stage in ("home", "support", "tighten", "reach", "finish")]
+"""Where a task is about to fetch other tasks' files, each host's through one of its nodes: the relay."""
+RELAY_ACTIONS = ["kill node", "pause node", "stall", *FOLDERS]
+
+
+def is_wide(seed: int) -> bool:
+    """Seeds in an odd thousand have several nodes on every host, many regions, and faults aimed at relays."""
+    return seed // 1000 % 2 == 1
 
 
 @dataclass(frozen=True)
@@ -72,7 +82,7 @@ class Fault:
     phase: str
     failpoint: str
     seconds: float
-    """How long it lasts. Pauses, partitions and clock jumps always outlast a lease."""
+    """How long it lasts. Pauses, partitions and clock jumps outlast a lease, but for some of a relay's."""
     gap: float
     """The wait before the next fault, where faults overlap."""
     seed: int
@@ -107,4 +117,21 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
             seed=rng.getrandbits(32),
         )
         faults.append(fault)
+    if is_wide(seed) and not only:
+        faults[::2] = [aimed_at_a_relay(fault, lease_seconds) for fault in faults[::2]]
     return Schedule(one_at_a_time, faults)
+
+
+def aimed_at_a_relay(fault: Fault, lease_seconds: float) -> Fault:
+    """Strikes a store in the middle of a read, or a node of a host that a task is about to read from."""
+    rng = Random(f"{fault.seed} relay")
+    action = rng.choice(RELAY_ACTIONS)
+    midway = action == "stall" or rng.random() < 0.5
+    return replace(
+        fault,
+        action=action,
+        target="holder" if midway else "another host",
+        phase="exchange",
+        failpoint="store.read" if midway else rng.choice(READERS),
+        seconds=round(rng.uniform(0.5, 3) + lease_seconds * rng.choice([0, 1]), 1),
+    )

@@ -92,6 +92,14 @@ def test_scores_are_compared_too(story, factor, broken):
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("factor", "broken"), [(1, set()), (1 + 1e-7, {"same answer"})])
+def test_two_jobs_on_the_same_points_agree_to_the_bit(story, factor, broken):
+    for job, by in (("a", 1), ("b", factor)):
+        story.op("run", job, sent={"k": K, "scores": True})
+        story.export(0, job=job, edit=lambda rows, by=by: replace(rows, lof=local_outlier_factor(rows) * by))
+    assert story.broken() == broken
+
+
 def test_a_wrong_lookup_is_caught(story):
     truth = POINTS.brute_force(frozenset({0}), K)
     got = {"neighbors": truth.neighbors[0].tolist(), "distances": truth.distances[0].tolist()}
@@ -139,6 +147,10 @@ BAD = {
     "a rerun changes the output": (
         "repeatable",
         lambda s: s.ingest(1, UNKNOWN).run(span=(0, 99)).export(0).export(0, 1),
+    ),
+    "a failed export leaves half a folder": (
+        "exact",
+        lambda s: s.run().export(0).op("leftover", "j", got={"malformed": "no _report.json"}),
     ),
     "other parameters are accepted": ("repeatable", lambda s: s.run().export(0).run(k=K + 1)),
     "a result never comes back": ("durable", lambda s: s.run().op("export", "j", UNKNOWN)),

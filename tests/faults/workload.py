@@ -13,6 +13,7 @@ from random import Random
 
 from .client import Client
 from .history import Op, Outcome
+from .schedule import is_wide
 
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
@@ -74,6 +75,8 @@ class Workload:
     def new_job(self, rng: Random, **options) -> str:
         name = f"{self.client.dataset}-{rng.getrandbits(24):06x}"
         regions = rng.choice([{}, *({"regions": count} for count in (2, 3, 4, 5, 8))])
+        if is_wide(self._seed):
+            regions = {"regions": rng.choice([6, 12, 24, 40])}
         scores = rng.choice([{}, {}, {}, SCORED])
         limit = UNLIMITED if int(name[-1], 16) % 2 else {}
         self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **limit, **options}
@@ -136,7 +139,8 @@ class Workload:
         job = jobs[-1 if newest else int(place * len(jobs))] if jobs else f"{client.dataset}-none"
         point = int(rng.choice(client.points.batch(0)[0]))
         reads = [lambda: client.export(job), lambda: client.neighbors(job, point)]
-        rng.choice([*reads, *reads, client.status, client.batches])()
+        audits = [lambda: client.verify(job)] if is_wide(self._seed) else []
+        rng.choice([*reads, *reads, client.status, client.batches, *audits])()
 
     def settle(self) -> None:
         """With all faults healed: one more job, and every job read again, after a retry if it needs one."""
