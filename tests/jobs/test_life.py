@@ -147,6 +147,8 @@ def test_plan_forecasts_without_making_a_job(cluster):
     before = cluster.kestrel("jobs").stdout
     plan = json.loads(cluster.kestrel("plan", "cards", "--regions=12", "--json").stdout)
     assert (plan["points"], plan["chosen"]["regions"]) == (60_000, 12)
+    table = cluster.kestrel("plan", "cards", "--regions=12", "--max-replication=inf").stdout
+    assert any("direct" in line and "<- chosen" in line for line in table.splitlines())
     assert "<- chosen" in cluster.kestrel("plan", "cards").stdout
     assert cluster.kestrel("jobs").stdout == before
 

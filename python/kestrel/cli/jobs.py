@@ -111,6 +111,7 @@ def plan(arguments) -> None:
     rows = [
         {
             "regions": f"{option['regions']:,}",
+            "exchange": option["exchange"],
             "replication": f"{option['replication']:.2f}",
             "time": f"{option['seconds']:.1f} s",
             "task memory": units.format_bytes(option["task_memory_bytes"]),
