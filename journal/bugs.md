@@ -4,7 +4,7 @@ Seeds are those of `tests/faults` at the commit named; the schedule that a seed 
 
 | Bug | Found by | Cause | The test that holds it |
 |---|---|---|---|
-| **etcd never had a quorum again**, though only one disk was lost. | The promise check: seed 5 at c66f548 and seed 67 at 1fcdccb, 2 runs of about 140. | Every member that restarted threw its disk away and joined anew. Until it had caught up there were two voters, and one of them then lost its disk. | `test_a_member_keeps_its_seat_unless_its_disk_is_old_or_empty` |
+| **etcd never had a quorum again**, though only one disk was lost. | The promise check: seed 5 at a commit since rebased, and seed 67 at 1fcdccb, 2 runs of about 140. | Every member that restarted threw its disk away and joined anew. Until it had caught up there were two voters, and one of them then lost its disk. | `test_a_member_keeps_its_seat_unless_its_disk_is_old_or_empty` |
 | **An acknowledged batch was lost.** | The promise check's `amnesia` fault: seeds 303, 337 and 369 at 6319669, 3 runs of 96. | After 5 s without the third host, a member with an old disk and one that had merely lagged formed a majority, and erased the write. | `test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest`, and `amnesia` |
 | **The last acknowledged write could be lost** when a second etcd disk went during a rejoin. | The test of the first bug's fix. | That fix used etcd's `--force-new-cluster`, which seems to cut the log at the commit index on disk. | `test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost` |
 | **An acknowledged batch was lost again, and etcd's members then disagreed for good**: commits came and went with the member that answered. In another run there was never a quorum again, probably for the same reason. | `amnesia`: seeds 437 and 415 at 502ebac, 2 of the 24 runs that had it, after the first fix had passed the three seeds above. | After a full stop, members were ranked by a note that trails the log by half a second. The witness was killed just after the write, so all three looked alike, and the two that lacked it elected each other. They are now ranked by the end of the log itself (de6e43b). | `test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest`, made stricter, and `amnesia` |

@@ -25,7 +25,7 @@ a page of rules that name the two commands that disagree. A search for a lineari
 
 - *libfaketime will do for clocks.* Debian's 0.9.10, told to leave monotonic time alone, makes Python's `time.sleep` fail with
   `EINVAL`, and no cluster started. `clock.c` moves only the time of day.
-- *A hang is Kestrel's.* The first was ours (seed 7 at c66f548): one fault held a commit at its failpoint while it waited for a host
+- *A hang is Kestrel's.* The first was ours (seed 7, at a commit since rebased): one fault held a commit at its failpoint while it waited for a host
   that a second fault had, which waited for that commit. A hold now ends after 5 s, and the fault is not counted in its phase.
 - *Overlapping faults can start on a timer.* They queued behind one another, and 50 of 200 struck with nothing held.
   With the gap timed from the previous blow it was 64 of 781.
