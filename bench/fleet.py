@@ -2,6 +2,7 @@
 """The main job on separate machines. bench/README.md has the steps; KESTREL_CLUSTER names the cluster.
 
 fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time, summarise and verify a job
+fleet.py read ID PART PARTS             on each of PARTS hosts: fetch its share of the result, and discard it
 fleet.py doom DIR                       on one host, started with KESTREL_FAILPOINTS=DIR: freeze
                                         all of it when its first task of round three begins
 fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and each role's CPU and memory;
@@ -19,6 +20,11 @@ from collections import defaultdict
 from pathlib import Path
 
 import kestrel
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import connect
+from kestrel.data import catalog
+from kestrel.data.reading import SealedFolder
+from kestrel.parallel import in_parallel
 
 KESTREL = Path(sys.executable).with_name("kestrel")
 ROLES = {"gcs_server": "Ray head", "raylet": "raylet", "etcd": "etcd", "ray::": "workers", "kestrel": "nodes"}
@@ -50,6 +56,17 @@ def job(dataset: str, job_id: str, *options: str) -> None:
     print(f"submit to commit: {seconds:.2f} s", flush=True)
     Path(f"{job_id}.json").write_text(json.dumps(report))
     print(f"verified in {timed('verify', job_id):.1f} s")
+
+
+def read_out(job_id: str, part: str, parts: str) -> None:
+    """What `kestrel export` does, short of writing: no one disk holds the full load's result."""
+    started, config = time.monotonic(), Config.load()
+    etcd = connect(config)
+    folder = catalog.committed(etcd, job_id)[0].folder
+    source = SealedFolder(config, etcd, folder, f"job {job_id}", "it cannot be read")
+    files = catalog.locate(etcd, folder)[int(part) :: int(parts)]
+    size = sum(in_parallel(lambda file: len(source.fetch(file)), files))
+    print(json.dumps({"bytes": size, "seconds": round(time.monotonic() - started, 2)}))
 
 
 def processes() -> list[Path]:
@@ -131,7 +148,7 @@ def watch(folder: str, seconds: str) -> None:
 
 
 if __name__ == "__main__":
-    commands = {"job": job, "doom": doom, "watch": watch}
+    commands = {"job": job, "read": read_out, "doom": doom, "watch": watch}
     if len(sys.argv) < 3 or sys.argv[1] not in commands:
         sys.exit(__doc__)
     commands[sys.argv[1]](*sys.argv[2:])
