@@ -48,11 +48,14 @@ class Post(NamedTuple):
     actor: ActorHandle | None
 
 
-def _looks_like_a_failure(silent: list[Member], members: list[Member]) -> bool:
+def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
     """What fails is a node, or a whole host or two. A burst of work makes nodes late here and there."""
-    hosts = {member.host for member in silent}
-    are_whole = len(silent) == sum(member.host in hosts for member in members)
-    return len(silent) <= 1 or (are_whole and len(hosts) <= _HOSTS_LOST_AT_ONCE)
+    names = {member.name for member in silent}
+    heard_hosts = {member.host for member in members if member.name not in names}
+    scattered = [member for member in silent if member.host in heard_hosts]
+    if len({member.host for member in silent} - heard_hosts) > _HOSTS_LOST_AT_ONCE:
+        return silent
+    return scattered if len(silent) > 1 else []
 
 
 class Roster:
@@ -152,6 +155,13 @@ class Roster:
         answers = self.store.ping([member.peer for member in members], patience * self._silence_seconds())
         return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
 
+    def _write_off(self, silent: set[tuple[str, int]]) -> None:
+        if silent:
+            log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
+            with self._lock:
+                self._silent |= silent
+            self._publish()
+
     def _ping_the_answering(self) -> None:
         while not self._closed:
             members = [post.member for post in self._posts.values()]
@@ -161,13 +171,10 @@ class Roster:
             if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
                 silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
             suspects = [m for m in members if (m.name, m.incarnation) in silent]
-            if not _looks_like_a_failure(suspects, members):
-                silent = self._ping(suspects, patience=_DOUBT)
-            if silent:
-                log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
-                with self._lock:
-                    self._silent |= silent
-                self._publish()
+            doubted = _in_doubt(suspects, members)
+            self._write_off(silent - {(m.name, m.incarnation) for m in doubted})
+            if doubted:
+                self._write_off(self._ping(doubted, patience=_DOUBT))
             if 2 * len(self._posts) >= len(self._membership.members()):
                 self._cut_off_at = None
             elif self._cut_off_at is None:
