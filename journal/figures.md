@@ -100,3 +100,48 @@ Its wrong lists are presumably the bot's, whose distances are ties or too small 
 
 Our first attempt would have slandered it: with fewer than 128,000 numbers in a batch of queries, this version skips its
 matrix product, and the tuning ran at least three times as slowly. The script now forces the fast path.
+
+## Each core
+
+One process, not 32 nodes: CPU µs a point of the whole `kestrel knn` command, user and system, on a fresh seed (9137). *Old* is
+`d70d27a`; *new* has the search of `0d8c366`. They ran alternately, three times each, and all runs are shown. **Every run passed an
+independent check**: the shape of every row, and 1,000 rows against brute force. On each machine all runs of a dataset share a digest.
+The ratio is the best peer's time over our median. The peers (SciPy, pykdtree, scikit-learn, Faiss) get their index and input for free.
+
+| Machine | Data | Best peer | Old | New | Old ratio | **New ratio** | Aim |
+|---|---|---|---|---|---|---|---|
+| Xeon, AVX-512 | cards 4M | 75.1 | 2.97, 2.93, 2.74 | 2.60, 2.87, 2.56 | 26 | **29** | 25 |
+| | botnoise 4M | 156 | 3.46, 3.29, 3.41 | 3.15, 3.09, 3.06 | 46 | **51** | 25 |
+| | encoder 4M | 1,496 | 21.6, 22.4, 22.2 | 12.2, 12.7, 12.7 | 68 | **118** | 60 |
+| | fashion 4M | 3,514 | 22.2, 23.0, 21.9 | 13.9, 15.0, 14.0 | 158 | **252** | 60 |
+| | noise 1M | 3,160 | 118, 115, 116 | 72.3, 70.3, 70.7 | 27 | **45** | 20 |
+| Xeon, AVX2 forced | cards 4M | 75.1 | 4.23, 4.47, 4.21 | 3.61, 3.56, 3.48 | 18 | **21, a miss** | 25 |
+| | botnoise 4M | 156 | 5.89, 5.66, 5.61 | 4.33, 4.20, 4.34 | 28 | **36** | 25 |
+| | encoder 4M | 1,496 | 53.8, 55.5, 53.0 | 19.4, 20.5, 19.6 | 28 | **77** | 60 |
+| | fashion 4M | 3,514 | 58.2, 61.7, 58.6 | 24.9, 25.1, 24.1 | 60 | **141** | 60 |
+| | noise 1M | 3,160 | 375, 383, 361 | 135, 136, 138 | 8 | **23** | 20 |
+| EPYC, AVX2 only | cards 4M | 79.7 | 4.44, 3.93, 3.81 | 3.17, 3.48, 3.18 | 20 | **25.1; 23 in the worst run** | 25 |
+| | botnoise 4M | 204 | 5.82, 5.30, 5.10 | 4.02, 4.16, 3.95 | 38 | **51** | 25 |
+| | encoder 4M | 1,663 | 43.7, 44.0, 42.8 | 17.7, 17.9, 19.7 | 38 | **93** | 60 |
+| | fashion 4M | 3,585 | 47.4, 47.7, 46.6 | 23.0, 22.4, 23.7 | 76 | **156** | 60 |
+| | noise 1M, 2 threads | 3,840 | 314, 319, 306 | 137, 134, 146 | 12 | **28** | 20 |
+
+- The Xeon was shared, with nine of these runs at a time, each pinned. Its peers ran once, and kept AVX-512 where we were held to AVX2.
+  The EPYC ran nothing else, five datasets at a time. Its peers ran twice, and the better time is taken.
+- Fresh pages can cost these virtual machines far more than their zeroing. Outside this table we saw `cards` take 0.85 µs of system
+  time on the Xeon, not 0.2 to 0.4, which takes its ratio under 25.
+- The digests of `botnoise` and `encoder` differ between the two machines, for old and new alike. Each machine made its own input, and
+  those two go through float32 matrix products, so we presume that the inputs differ. We did not compare them.
+
+**The kernel's limit.** `noise` has 500,000 distinct pairs for each point. The whole command gets through 7.1 a nanosecond with AVX-512,
+**45%** of the 15.6 that bare byte products reach on that core in registers (the `speed` example loads its operands, and prints 13.5), and 3.7
+with AVX2, **66%** of 5.6. The old search took each pair twice, so by this count it reached 28% and 24%.
+
+**16 threads**, on the EPYC: the wall time of one thread over that of 16, start-up included. The aim is 12.
+
+| cards | botnoise | encoder | fashion | noise (from 2 threads, doubled) |
+|---|---|---|---|---|
+| **8.9, 11.9, 9.0: a miss** (old: 11.8, 10.1, 10.0) | **9.2, 12.3, 10.7: a miss** | 11.4, 14.1, 12.6 | 12.8, 14.2, 13.1 | 14.7, 15.2, 14.1 |
+
+`cards` now takes 1.2 to 1.4 s on 16 threads, which are busy for only 13 of the 16 on average. They also used 1.09 to 1.47 times the CPU
+time of one, so some of that machine's virtual CPUs probably share a core.

@@ -1,7 +1,8 @@
 # The search inside a region
 
 Most of a job's CPU time is the exact search inside each region (`crates/search`). This is how it got
-its shape. Unless a table says otherwise, figures are CPU µs a point at 24 dimensions and k = 20, on
+its first shape; [dense-regions.md](dense-regions.md) is how the cut into cells, the sieve and the merging were
+then rebuilt, and [figures.md](figures.md#each-core) has the present figures. Unless a table says otherwise, figures are CPU µs a point at 24 dimensions and k = 20, on
 one thread of a 2.3 GHz Xeon (Emerald Rapids), seed 0, from
 `cargo run --release -p kestrel-search --example speed -- FILE`.
 
@@ -102,9 +103,6 @@ So on that processor `cards`, `encoder` and `noise` miss their aims. The cut-off
 **What the compiler did.** LLVM can split `vpdpwssd` into a multiply and an add, so the kernel uses the
 saturating form, which cannot saturate here. `into_iter` on an array of vectors went through the stack
 unaligned and cost 3%.
-
-**Not built.** Using each pair in both directions would nearly halve `noise`. It would save at most an
-estimated 15% on `cards`, and threads would have to share reaches.
 
 ## Hard data
 

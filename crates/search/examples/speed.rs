@@ -70,16 +70,19 @@ fn time_foreign_queries(points: &Points, lists: &Lists) {
 
 /// The kernel's limit: how many pairs it could compare if it did nothing but their dot products.
 fn pairs_per_nanosecond<S: Simd>(simd: S, dim: usize) -> f64 {
+    const ROWS: usize = 32;
     const STEPS: usize = 50_000_000;
     let start = cpu_time::ThreadTime::now();
     let vectors = if S::NARROW_SUMS { 2 } else { 4 };
     vectorised!(simd, {
-        let (mut sums, operands) = ([[simd.splat_int(0); 4]; 4], [simd.splat_int(1); 8]);
-        for _ in 0..STEPS {
-            let (queries, points) = black_box(&operands).split_at(4);
-            for (sums, query) in sums.iter_mut().zip(queries).take(S::QUERIES) {
-                for (sum, &points) in sums.iter_mut().zip(points).take(vectors) {
-                    *sum = simd.dot_bytes(*sum, simd.splat_int(query.0[0]), points);
+        let (mut sums, rows) = ([[simd.splat_int(0); 4]; 4], vec![[simd.splat_int(1); 8]; ROWS]);
+        for _ in 0..STEPS / ROWS {
+            for row in black_box(&rows) {
+                let (queries, points) = row.split_at(4);
+                for (sums, query) in sums.iter_mut().zip(queries).take(S::QUERIES) {
+                    for (sum, &points) in sums.iter_mut().zip(points).take(vectors) {
+                        *sum = simd.dot_bytes(*sum, simd.splat_int(query.0[0]), points);
+                    }
                 }
             }
         }
