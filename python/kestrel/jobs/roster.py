@@ -29,8 +29,9 @@ _SILENCE_SECONDS_MAX = 16.0
 _SILENCE_HALF_LIFE_SECONDS = 60.0
 #: More whole hosts than this falling silent together is likelier to be load than failure.
 _HOSTS_LOST_AT_ONCE = 2
-#: Nodes whose silence does not look like a failure are asked again, and given this many times as long.
-_DOUBT = 4.0
+#: Nodes whose silence does not look like a failure are asked again, and given this much longer.
+#: Syncing results can stall a dozen hosts at once, and redoing their work costs more than waiting.
+_DOUBT_SECONDS = 4.0
 _PING_INTERVAL_SECONDS = 0.1
 _PINGS_PER_SECOND_MAX = 1500
 #: Late in a job every task soon waits for a lost node, so a mistake costs less than a delay.
@@ -150,9 +151,11 @@ class Roster:
         decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
         return max(self._usual_silence, decayed)
 
-    def _ping(self, members: list[Member], patience: float = 1.0) -> set[tuple[str, int]]:
+    def _ping(self, members: list[Member], extra_seconds: float = 0.0) -> set[tuple[str, int]]:
         """Those that did not answer."""
-        answers = self.store.ping([member.peer for member in members], patience * self._silence_seconds())
+        answers = self.store.ping(
+            [member.peer for member in members], self._silence_seconds() + extra_seconds
+        )
         return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
 
     def _write_off(self, silent: set[tuple[str, int]]) -> None:
@@ -174,7 +177,7 @@ class Roster:
             doubted = _in_doubt(suspects, members)
             self._write_off(silent - {(m.name, m.incarnation) for m in doubted})
             if doubted:
-                self._write_off(self._ping(doubted, patience=_DOUBT))
+                self._write_off(self._ping(doubted, extra_seconds=_DOUBT_SECONDS))
             if 2 * len(self._posts) >= len(self._membership.members()):
                 self._cut_off_at = None
             elif self._cut_off_at is None:
