@@ -52,7 +52,7 @@ when a host was lost in a run of 744M points on 248 nodes, **no `reach` could en
 
 Now each top cluster of several regions is *fenced* by a sphere, and what lies outside joins one light region of that cluster (`e9a769f`). A far outlier asks only
 that region. The median region writes to 8 or 10 others (39 in a sample that held a very large cluster), one in ten to 150 or more, and there are a seventh as many letters. Assignment pays one more float32 distance.
-Those are counts from the sample; the time that they save after a loss is not measured here.
+Those are counts from the sample; at 1.2 billion a lost host then cost 3.7 s ([full-load.md](full-load.md)).
 
 We did not put all outliers in one region. Among other outliers alone their radii are 3.7 to 6.5 in place of 2.4, and they would ask nearly every region (by arithmetic).
 

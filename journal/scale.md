@@ -1,7 +1,7 @@
 # Scale: 400 nodes, and 3M points for each node
 
 The aims are 200M points on 1,000 nodes, and 1.2 billion on 400. **Neither is in this file**, in which nothing ran on
-more than one machine; [separate-machines.md](separate-machines.md) has the later runs. We measured the two
+more than one machine; [full-load.md](full-load.md) has both. We measured the two
 halves apart: many nodes with few points, and few nodes with their full share.
 
 All figures are from `bench/scale.py` at `d13c5e3`, on an otherwise idle virtual machine: 32 CPUs of an AMD EPYC without

@@ -45,6 +45,8 @@ copies, its long tasks start again elsewhere in their turn, and it keeps only th
 rebuilding that state is quicker. The same 8-node job took 12.2 and 13.5 s, against 8.2 s undisturbed, on a busy machine;
 one node is an eighth of that cluster. At most a fifth of the nodes can be slow at once: beyond that the cause is shared.
 
+At 128 nodes that was a fourth wrong answer: see [many-nodes.md](many-nodes.md#healthy-nodes-were-called-slow).
+
 ## One-way partitions
 
 The coordinator may hear a node that others cannot. Failed reads are kept as (reader, holder) complaints: a holder

@@ -1,5 +1,7 @@
 # On separate machines
 
+These are the first runs, and the problems that they found. [full-load.md](full-load.md) has the current figures.
+
 Virtual AMD EPYC machines of 2 cores and 8 GiB, with a client on one more. Their network runs through tunnels that use those same
 cores, and machines differ in speed, so these times are rough. The data is `cards`, with seeds not used before; each host made
 and ingested its own slice. The steps are in [bench/README.md](../bench/README.md). Builds are from `5026f69` to `6338388`.
@@ -61,4 +63,4 @@ Sixteen or seventeen nodes to a host of two cores, so each has an eighth of a co
 
 During `home` in the second, etcd's members used 0.26 to 0.34 of a core and 260 MB each, Ray's head 0.09 and 520 MB, and the coordinator's worker 0.6 and 1.1 GB.
 None of them was the limit. **The limit is a connection for each pair of nodes:** one host had 30,000 open, and its nodes held 6.3 of its 8 GB. The next design
-to try is one connection for each pair of hosts, with any store on a host serving its neighbours' files.
+to try is one connection for each pair of hosts, with any store on a host serving its neighbours' files: see [many-nodes.md](many-nodes.md).
