@@ -21,8 +21,15 @@ trails its acknowledgement by a millisecond is never caught by chance.
 **No model checker.** Batches and jobs each change state once or twice, so a history can be judged by comparing times, in
 a page of rules that name the two commands that disagree. A search for a linearization would prove no more and explain less.
 
+**New seeds for new code, and counts of what they met.** Relays and the direct exchange came after the check. Changing what seeds 1 to 200
+draw would have lost the schedules that once found bugs, so the *wide* runs are other seeds. One node's folder is emptied or
+put back while its host-mates live, since only then does a relay read a disk that its owner has not reconciled. A planted bug shows that
+these faults reach relays: it was caught in 3 of 4 runs on one commit, once as wrong rows, and in 2 of 4 on a later one.
+
 ## Wrong guesses
 
+- *A check that passes has covered the code.* Jobs with fixed regions and the default limit always take the frugal exchange, and those were the check's
+  jobs with many regions, while the largest real jobs had moved to the direct one. Half now have no limit, and the summary counts the jobs of each exchange.
 - *libfaketime will do for clocks.* Debian's 0.9.10, told to leave monotonic time alone, makes Python's `time.sleep` fail with
   `EINVAL`, and no cluster started. `clock.c` moves only the time of day.
 - *A hang is Kestrel's.* The first was ours (seed 7, at a commit since rebased): one fault held a commit at its failpoint while it waited for a host

@@ -28,6 +28,7 @@ against the true result, and against the simulated disks for two synced copies o
 At `0587b1d` no seed broke a promise. All 5,000 with one fault at a time committed. Of the 5,000 with up to 12
 overlapping faults, many of them permanent, 4,791 committed and 209 failed with a reason: 168 could read no copy of a
 shard, 27 stood still for 60 s, mostly for want of hosts, and 14 had a task fail 16 times.
+At `e9bd263`, again none: 219 failed with a reason, 188 for a lost shard, 22 for standing still and 9 after 16 attempts.
 
 It does not model the Python driver, Ray or etcd. `tests/jobs` and `tests/faults` run those.
 
