@@ -17,6 +17,7 @@ import signal
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -59,20 +60,30 @@ def fresh_cluster(work: Path, nodes: int, kestrel: Path = KESTREL) -> Iterator[C
 def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen) -> str | None:
     """Kills the last node that is not the coordinator, and returns its name.
 
-    The cue is the line with which `run` ends round two: round three can be over before `status` starts.
+    The cue is that round's first file, or else the line with which `run` ends round two. The line comes by
+    way of etcd, and if a busy disk stalls that, only after the job.
     """
-    victim, is_killed = None, False
-    for line in client.stderr:
-        if victim is None:
-            status = cluster.status()
-            coordinator = next(job["coordinator"] for job in status["jobs"] if job["id"] == job_id)
+    due, victim = threading.Event(), None
+
+    def follow() -> None:
+        for line in client.stderr:
+            if re.match(r"round [23] .* done", line):
+                due.set()
+            if line.startswith("kestrel:"):
+                print(line, end="", file=sys.stderr)
+
+    threading.Thread(target=follow, daemon=True).start()
+    while victim is None and client.poll() is None:
+        status = cluster.status()
+        if coordinator := next(
+            (job.get("coordinator") for job in status["jobs"] if job["id"] == job_id), None
+        ):
             victim = [node for node in status["nodes"] if node["name"] != coordinator][-1]
-        if not is_killed and re.match(r"round [23] .* done", line):
+    while client.poll() is None:
+        if due.wait(0.01) or any(Path(victim["dir"]).glob("files/job-*/requests-*")):
             os.killpg(victim["pid"], signal.SIGKILL)
-            is_killed = True
-        if line.startswith("kestrel:"):
-            print(line, end="", file=sys.stderr)
-    return victim["name"] if is_killed else None
+            return victim["name"]
+    return None
 
 
 def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace) -> float:
