@@ -31,3 +31,26 @@ The last run of each, in seconds (`bench/timeline.py`):
 
 Two thirds of the job is now the search inside regions, at 6.8 CPU µs a point with every virtual CPU busy. From one
 stage's last receipt to the next one's first task takes about 10 ms.
+
+## After the work on scale
+
+The same job and the same kind of machine, with `e9bd263` as the new build. Three sets, each on a new machine with the builds alternating. The first has
+one new seed and the others a second. Every run was verified, and each seed has one digest.
+
+| Against | Its seconds | `e9bd263`'s seconds | Its CPU s | `e9bd263`'s CPU s |
+|---|---|---|---|---|
+| The baseline, `77ef612` | 33.9, 23.6, 27.5 | 20.4, 16.2, not recorded * | 646, 489, 495 | 377, 341 |
+| `d70d27a` | 32.0, 21.8, 20.7 | 25.6 *, **41.7**, 22.6 * | 614, 464, 435 | 371, 371, 366 |
+| `d70d27a`, with the new cue and a `sync` before each run | 32.7, 22.5, 33.3 | 21.5, 18.6, 22.3 | 652, 463, 484 | 407, 388, 391 |
+
+\* The benchmark refused these, since no kill was seen to land; the times are by the job's own clock. Its cue came by way of etcd, and is now a file too.
+
+Replication is 1.02 to 1.04, against 1.10 to 1.14 for the baseline and 0.95 to 1.03 for `d70d27a`. CPU time fell in every pair. **Wall time did not: the new build lost the second set.** We kept no timelines
+of that set, and suspect the one disk that all 32 nodes share: in the third, the wait from the last task to the commit ranged from 0.03 to 6.5 s, and undisturbed jobs in the second took from 13.6 to 28.0 s.
+
+Also in the second set, with the new build:
+
+- **A second night** took 18.5, 18.4 and 13.8 s, after first nights of 20.6, 28.0 and 13.6.
+- **One process** of 32 threads used 395 to 438 CPU s for the same points; the cluster's tasks used 366 to 371. That leaves out the stores, which were not measured again.
+- **Ingest** of 20M points on 8 nodes took 3.2 to 4.0 s, against 1.1 to 1.6 s for plain synced files: **0.34 to 0.41 of the disk's speed, a miss**. It is no slower than when it reached 0.47; this disk was faster.
+  Ingest checks and hashes all its input before it sends a byte. Overlapping the two is the next thing to try, at the price that a retry would no longer send nothing.
