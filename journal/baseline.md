@@ -54,3 +54,10 @@ Also in the second set, with the new build:
 - **One process** of 32 threads used 395 to 438 CPU s for the same points; the cluster's tasks used 366 to 371. That leaves out the stores, which were not measured again.
 - **Ingest** of 20M points on 8 nodes took 3.2 to 4.0 s, against 1.1 to 1.6 s for plain synced files: **0.34 to 0.41 of the disk's speed, a miss**. It is no slower than when it reached 0.47; this disk was faster.
   Ingest checks and hashes all its input before it sends a byte. Overlapping the two is the next thing to try, at the price that a retry would no longer send nothing.
+
+On the idle Xeon of 32 virtual CPUs, with the cluster's folder on tmpfs, at `e9bd263`, with new seeds, each pair alternately:
+
+- **The whole cluster against one process**, `cards` 50M, by the machine's own CPU counters, so stores and second copies are included: 418, 351 and 335 CPU s on 32 nodes, against 346, 345 and 358
+  for one process of 32 threads. The aim was at most twice. All six have one digest, and the first was verified.
+- **Faiss's flat search** on the same 32 workers, `cards` 400,000: 26.7, 29.7 and 30.2 s, against 0.98, 0.75 and 0.66 s, each verified. Faiss had 970 of 1,000 lists right.
+- **`--scores`**: 0.94, 0.98 and 0.99 s against 1.32, 0.81 and 0.87 in one process at 4M; 6.2, 6.0 and 6.2 s against 5.6, 5.3 and 5.0 on 32 nodes at 20M. Only the last pair was verified.
