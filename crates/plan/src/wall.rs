@@ -45,9 +45,11 @@ impl Wall {
         (self.tilt, self.offset, self.horizon) = (other.tilt, other.offset, other.horizon);
     }
 
+    /// The distance that the claim proves. `f64::min` alone would answer a NaN offset with the horizon,
+    /// and so rule out a cell about which nothing is known.
     #[inline(always)]
     pub fn bound(&self) -> f64 {
-        self.offset.min(self.horizon)
+        if self.offset.is_nan() { 0.0 } else { self.offset.min(self.horizon) }
     }
 
     /// Replaces the wall by the farthest combination of itself and `face`, whose normals meet at about
@@ -56,7 +58,7 @@ impl Wall {
     pub fn lean_on(&mut self, face: &Face, cosine: f32) -> Option<(f32, f32)> {
         let cosine = f64::from(cosine.clamp(-0.999, 0.999));
         let (old, new) = (self.offset - face.offset * cosine, face.offset - self.offset * cosine);
-        if new <= 0.0 {
+        if new <= 0.0 || new.is_nan() {
             return None;
         }
         let share = (old.max(0.0) / (old.max(0.0) + new)) as f32;
@@ -79,5 +81,24 @@ impl Wall {
         self.offset = (terms.0 + terms.1 - 1e-12 * (terms.0.abs() + terms.1.abs())) * f64::from(shrink);
         self.horizon = self.horizon.min(face.horizon);
         Some((old * shrink, new * shrink))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_offset_that_is_not_a_number_proves_nothing() {
+        assert_eq!(Wall { offset: f64::NAN, horizon: 5.0, ..Wall::open(1) }.bound(), 0.0);
+    }
+
+    #[test]
+    fn a_step_that_is_not_a_number_leaves_the_wall_as_it_was() {
+        for (offset, cosine) in [(f64::NAN, 0.0), (2.0, f32::NAN)] {
+            let mut wall = Wall { offset: 1.0, ..Wall::open(1) };
+            let face = Face { inner: &[1.0], outer: &[0.0], span: 1.0, tilt: 0.0, offset, horizon: 5.0 };
+            assert_eq!((wall.lean_on(&face, cosine), wall.bound()), (None, 1.0));
+        }
     }
 }
