@@ -82,7 +82,7 @@ pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, loads: &[f6
     let mut grower = Grower { terrain, request, seams, loads, is_fenced: false, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
-        grower.tree.nodes.push(Node { rule: Rule::Hash, children: vec![root] });
+        grower.tree.nodes.push(Node { rule: Rule::Hash(0), children: vec![root] });
     }
     Tree { bundles, ..grower.tree }
 }
@@ -95,7 +95,7 @@ impl Grower<'_> {
     }
 
     fn new_node(&mut self) -> usize {
-        self.tree.nodes.push(Node { rule: Rule::Hash, children: Vec::new() });
+        self.tree.nodes.push(Node { rule: Rule::Hash(0), children: Vec::new() });
         self.tree.nodes.len() - 1
     }
 
@@ -126,7 +126,7 @@ impl Grower<'_> {
                 Node { rule: Rule::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] }
             }
             // The cluster is all tiles, and this node just passes its points on.
-            None => Node { rule: Rule::Hash, children: vec![inside] },
+            None => Node { rule: Rule::Hash(0), children: vec![inside] },
         };
         (Child::Node(at as u32), bundles)
     }
@@ -137,7 +137,9 @@ impl Grower<'_> {
             return self.leaf(load);
         }
         let Some(Parting { rule, parts, clean }) = self.seam(&rows).or_else(|| self.cut(&rows)) else {
+            let salt = xxh3_64(bytemuck::cast_slice(&vectors.select(&rows).coords)) as u32;
             let node = self.new_node();
+            self.tree.nodes[node].rule = Rule::Hash(salt);
             self.tree.blobs.push(Blob { node, rows, load, points });
             return (Child::Node(node as u32), Vec::new());
         };

@@ -31,8 +31,9 @@ pub(crate) enum Rule {
     Diagram(Diagram),
     /// The inside, then the outside.
     Sphere(Sphere),
-    /// The children are cells, whose consecutive regions form a tile group.
-    Hash,
+    /// The children are cells, whose consecutive regions form a tile group. The hash is salted with this
+    /// number, which comes from the sample, so that no set of vectors falls in one child in every job.
+    Hash(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -63,7 +64,7 @@ impl Plan {
     }
 
     pub(crate) fn tile_groups(&self) -> impl Iterator<Item = Range<u32>> {
-        self.nodes.iter().filter(|node| matches!(node.rule, Rule::Hash)).filter_map(|node| {
+        self.nodes.iter().filter(|node| matches!(node.rule, Rule::Hash(_))).filter_map(|node| {
             match node.children[0] {
                 Child::Cell(cell) => {
                     Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
@@ -105,20 +106,21 @@ impl Plan {
 impl Node {
     pub fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
         let tiles = self.children.len() as u64;
-        let tile = |&row: &u32| (((vector_hash(points.vector(row as usize)) >> 32) * tiles) >> 32) as u32;
+        let tile =
+            |row: u32, salt| (((vector_hash(points.vector(row as usize), salt) >> 32) * tiles) >> 32) as u32;
         match &self.rule {
             Rule::Diagram(diagram) => diagram.choose(points, rows),
             Rule::Sphere(sphere) => {
                 rows.iter().map(|&row| sphere.part(points.vector(row as usize))).collect()
             }
-            Rule::Hash => rows.iter().map(tile).collect(),
+            Rule::Hash(salt) => rows.iter().map(|&row| tile(row, *salt)).collect(),
         }
     }
 }
 
 /// Equal for equal vectors: adding zero turns −0.0 into 0.0.
-pub(crate) fn vector_hash(vector: &[f32]) -> u64 {
-    vector.chunks(32).fold(0, |seed, values| {
+fn vector_hash(vector: &[f32], salt: u32) -> u64 {
+    vector.chunks(32).fold(u64::from(salt), |seed, values| {
         let mut bytes = [[0; 4]; 32];
         bytes.iter_mut().zip(values).for_each(|(bytes, value)| *bytes = (value + 0.0).to_le_bytes());
         xxhash_rust::xxh3::xxh3_64_with_seed(bytes.as_flattened(), seed)

@@ -34,7 +34,7 @@ impl Plan {
         let (mut pivots, mut biases) = (Vec::new(), Vec::new());
         for node in &self.nodes {
             let (rule, size, centre) = match &node.rule {
-                Rule::Hash => (HASH, 0.0, &[][..]),
+                Rule::Hash(salt) => (HASH, f64::from(*salt), &[][..]),
                 Rule::Sphere(sphere) => (SPHERE, sphere.radius, &sphere.centre[..]),
                 Rule::Diagram(diagram) => {
                     pivots.extend(diagram.pivots.iter().map(|value| (value.to_bits() >> 16) as u16));
@@ -86,7 +86,7 @@ impl Plan {
         let node = |((count, rule), size): ((u32, u8), f64)| {
             let count = count as usize;
             let rule = match rule {
-                HASH => Rule::Hash,
+                HASH => Rule::Hash(size as u32),
                 SPHERE => Rule::Sphere(Sphere { centre: centres.split_off(..dim)?.to_vec(), radius: size }),
                 DIAGRAM => {
                     let frame = Frame { centre: centres.split_off(..dim)?.to_vec(), scale: size };

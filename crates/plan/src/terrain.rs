@@ -7,7 +7,6 @@ use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
 use libm::{exp, log};
 
 use crate::diagram::voronoi_biases;
-use crate::plan::vector_hash;
 use crate::stats::{grouped, median};
 use crate::survey::{HITS, Survey, reserve_stride};
 use crate::{costs, scan};
@@ -58,9 +57,11 @@ impl Terrain {
 
     pub fn new(spec: &JobSpec, survey: Survey, hits: &[Vec<f64>]) -> Self {
         let sample = &survey.sample;
-        let mut firsts: HashMap<u64, (u32, f64)> = HashMap::with_capacity(sample.len());
+        // The key is the vector itself, since a hash can be made to collide. Adding zero turns −0.0 into 0.0.
+        let key = |row| Vec::from_iter(sample.vector(row).iter().map(|value| (value + 0.0).to_bits()));
+        let mut firsts: HashMap<Vec<u32>, (u32, f64)> = HashMap::with_capacity(sample.len());
         for row in survey.probes..sample.len() {
-            firsts.entry(vector_hash(sample.vector(row))).or_insert((row as u32, 0.0)).1 += 1.0;
+            firsts.entry(key(row)).or_insert((row as u32, 0.0)).1 += 1.0;
         }
         let mass = spec.points as f64 / (sample.len() - survey.probes).max(1) as f64;
         let moved =
@@ -77,7 +78,7 @@ impl Terrain {
                 radius: radius(&profiles[at], spec.list_length() as f64, slope),
                 dimension: 1.0 / slope,
                 is_repeat: profiles[at][0].0 == 0.0,
-                moved: moved(firsts.get(&vector_hash(sample.vector(at))).map_or(0.0, |first| first.1)),
+                moved: moved(firsts.get(&key(at)).map_or(0.0, |first| first.1)),
                 crowd: 0.0,
             }
         }));

@@ -117,7 +117,7 @@ impl<'a> Walk<'a> {
                 [child] => Some(child),
                 _ => None,
             },
-            Rule::Hash => None,
+            Rule::Hash(_) => None,
         }
     }
 

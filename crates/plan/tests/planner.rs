@@ -198,6 +198,31 @@ fn full_rank_noise_is_tiled_as_far_as_the_limit_allows() {
 }
 
 #[test]
+fn distinct_vectors_with_one_hash_are_not_planned_for_as_one() {
+    // XXH3 multiplies each pair of words after mixing them with its public secret. These two values are the
+    // start of that secret, so the product is zero whatever the next two are.
+    let secret = [0x396C_FEB8, 0xBE4B_A423].map(|bits| f64::from(f32::from_bits(bits)));
+    let points = points(100_000, |_, dice| [&secret[..], &cloud(2, dice)].concat());
+    let hash = |row| xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(points.vector(row)));
+    assert_eq!(hash(0), hash(1));
+    assert!(fullest_over_mean(&plan_of(&points, 20, 8).plan, &points) < 2.0);
+}
+
+#[test]
+fn noise_chosen_for_its_hashes_is_still_dealt_evenly() {
+    let hash = |vector: &Vec<f64>| {
+        let padded: [f32; 32] = std::array::from_fn(|at| vector.get(at).map_or(0.0, |&value| value as f32));
+        xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(&padded))
+    };
+    let points = points(100_000, |_, dice| {
+        std::iter::repeat_with(|| cloud(DIM, dice)).find(|vector| hash(vector) >> 62 == 0).unwrap()
+    });
+    let plan = plan_of(&points, 20, 4).plan;
+    assert_eq!(plan.tile_group(0), 0..4);
+    assert!(fullest_over_mean(&plan, &points) < 1.1);
+}
+
+#[test]
 fn the_limit_is_kept_by_using_fewer_regions() {
     let points = points(400_000, |_, dice| cloud(9, dice));
     let summary = |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 32) }, &points).summary;

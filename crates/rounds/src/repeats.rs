@@ -35,9 +35,14 @@ pub fn find_piles(points: &Points, k: usize) -> Vec<Pile> {
         .map(|row| (prints[row], points.ids[row], row as u32))
         .collect();
     suspects.sort_unstable();
-    // Were two vectors to share a fingerprint, their piles would come out in fragments, each still valid.
+    // A fingerprint only saves time. Vectors that share one are sorted by value, which keeps each vector's
+    // ids ascending, and takes a single pass if they are all equal.
+    let vector = |suspect: &(u64, u64, u32)| points.vector(suspect.2 as usize);
+    for run in suspects.chunk_by_mut(|a, b| a.0 == b.0) {
+        run.sort_by(|a, b| vector(a).partial_cmp(vector(b)).expect("vectors are finite"));
+    }
     suspects
-        .chunk_by(|a, b| a.0 == b.0 && points.vector(a.2 as usize) == points.vector(b.2 as usize))
+        .chunk_by(|a, b| a.0 == b.0 && vector(a) == vector(b))
         .filter(|pile| pile.len() > k + 1)
         .map(|pile| Pile { leader: pile[0].2, surplus: pile[k + 1..].iter().map(|point| point.2).collect() })
         .collect()

@@ -94,3 +94,12 @@ fn a_pile_of_repeats_stays_where_it_lies() {
     assert_eq!(job.total(Stage::Route, |facts| facts.copies), 3000 + u64::from(SHARDS) * 6);
     assert_eq!(job.total(Stage::Repeats, |facts| facts.rows), 60_000 - u64::from(SHARDS) * 6);
 }
+
+#[test]
+fn interleaved_duplicates_with_one_fingerprint_stay_where_they_lie() {
+    // The fingerprint carries the sign of the second value into the 23rd bit of the third.
+    let twins = [[1.0, -1.0, 3.0, 1.0], [1.0, 1.0, 2.0, 1.0]];
+    let mut points = Points::with_capacity(DIM, 6000);
+    (0..6000).for_each(|id| points.push(id, &twins[id as usize % 2]));
+    assert_eq!(run(&points, 1).total(Stage::Route, |facts| facts.copies), 2 * u64::from(SHARDS) * 6);
+}
