@@ -4,6 +4,7 @@
 //! later. All gain most when consecutive points lie close together, and give the same bytes on any machine.
 
 mod bits;
+mod cells;
 mod counts;
 mod floats;
 mod packing;
@@ -11,6 +12,7 @@ mod sketch;
 mod slots;
 mod walk;
 
+pub use cells::{read_cells, write_cells};
 pub use counts::{read_counts, write_counts};
 pub use packing::{pack, unpack};
 pub use sketch::{Grid, Sketches, read_sketches, write_details, write_sketches};
