@@ -2,7 +2,7 @@
 
 use kestrel_plan::{Plan, read_exchange};
 use kestrel_search::{Index, Kernel, Points};
-use kestrel_task::columns::{U8, joined, list, malformed, spread};
+use kestrel_task::messages::{SETTLED, Settled};
 use kestrel_task::{Exchange, Facts, Kind, Result};
 use rayon::prelude::*;
 
@@ -110,7 +110,7 @@ fn settle_home(
     }
     let mut bits = vec![u8::MAX; points.len().div_ceil(8)];
     open.iter().for_each(|&row| bits[row as usize / 8] &= !(1 << (row % 8)));
-    context.files.write(Kind::Settled, spread(0, [("settled", list::<U8>(bits))]))?;
+    SETTLED.write(context.files, [(0, Settled { bits })])?;
     settle(context, Kind::HomeRows, &points.ids, lists, settled)
 }
 
@@ -120,12 +120,12 @@ fn still_open(context: Context, count: usize) -> Result<Option<Vec<bool>>> {
     if context.files.wants(Kind::HomeRows) || context.files.wants(Kind::HomeWants) {
         return Ok(None);
     }
-    let bits = joined::<U8>(&context.files.read(Kind::Settled, 0)?, "settled")?;
+    let bits = SETTLED.read_one(context.files, 0)?.map_or(Vec::new(), |settled| settled.bits);
     match bits.len() {
         0 => Ok(None),
         bytes if bytes == count.div_ceil(8) => {
             Ok(Some((0..count).map(|row| bits[row / 8] >> (row % 8) & 1 == 0).collect()))
         }
-        _ => Err(malformed("settled bits")),
+        _ => Err(SETTLED.malformed()),
     }
 }

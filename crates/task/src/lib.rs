@@ -4,14 +4,17 @@
 //! (`store`, `job`). A task is a pure function from the files that its [`Stage`] lists to more files:
 //! run twice, or on another processor, it writes the same bytes.
 
+mod channel;
 pub mod columns;
 mod error;
 mod files;
 mod glimpse;
 mod graph;
+pub mod messages;
 mod scoring;
 mod spec;
 
+pub use channel::Channel;
 pub use error::{Result, TaskError};
 pub use files::{BATCH_BYTES_MAX, Files, RowsFile, Section};
 pub use glimpse::{GLIMPSE_STRIDE, glimpse_of, glimpse_rows, lead_with_glimpse};

@@ -1,0 +1,87 @@
+//! Typed access to the files between tasks.
+//!
+//! A file holds at most one *block* under each key, and a block is one message of the file's type, serialised by
+//! `postcard` into a column of bytes. The key is the reading task's index in a shuffle, and the writer's choice in state.
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::columns::{U8, column, joined, list, malformed, spread};
+use crate::{Files, Kind, Result, Section};
+
+const COLUMN: &str = "block";
+
+/// A kind of file, with the type of its blocks. [`crate::messages`] declares them all.
+pub struct Channel<T> {
+    /// The kind by which the job's graph knows these files.
+    pub kind: Kind,
+    message: PhantomData<fn() -> T>,
+}
+
+impl<T: Serialize + DeserializeOwned> Channel<T> {
+    pub(crate) const fn new(kind: Kind) -> Self {
+        Self { kind, message: PhantomData }
+    }
+
+    /// Writes this task's whole file. Keys must strictly ascend. With no blocks there is no file.
+    pub fn write(&self, files: &dyn Files, blocks: impl IntoIterator<Item = (u32, T)>) -> Result<()> {
+        let batches = blocks.into_iter().flat_map(|(key, message)| {
+            let size = postcard::experimental::serialized_size(&message).expect("messages are plain data");
+            let bytes = postcard::to_extend(&message, Vec::with_capacity(size)).expect("a vector can grow");
+            spread(key, [(COLUMN, list::<U8>(bytes))])
+        });
+        files.write(self.kind, batches.collect())
+    }
+
+    /// The blocks under `key` in this task's inputs, each with the index of the task that wrote it, ascending.
+    pub fn read(&self, files: &dyn Files, key: u32) -> Result<Vec<(u32, T)>> {
+        let sections = files.read(self.kind, key)?;
+        let blocks = sections.chunk_by(|a, b| a.from == b.from);
+        blocks.map(|block| Ok((block[0].from, self.decode(block)?))).collect()
+    }
+
+    /// The block under `key`, where at most one of this task's inputs can hold one.
+    pub fn read_one(&self, files: &dyn Files, key: u32) -> Result<Option<T>> {
+        let mut blocks = self.read(files, key)?;
+        let block = blocks.pop().map(|(_, message)| message);
+        if blocks.is_empty() { Ok(block) } else { Err(self.malformed()) }
+    }
+
+    /// The error for a block that its producer cannot have written.
+    pub fn malformed(&self) -> crate::TaskError {
+        malformed(&format!("block of {:?}", self.kind))
+    }
+
+    fn decode(&self, sections: &[Section]) -> Result<T> {
+        let message = match sections {
+            [only] => postcard::from_bytes(column::<U8>(&only.batch, COLUMN)?),
+            _ => postcard::from_bytes(&joined::<U8>(sections, COLUMN)?),
+        };
+        message.map_err(|_| self.malformed())
+    }
+}
+
+/// For `#[serde(with = "raw")]`: stores a vector of numbers as its little-endian bytes, in one copy.
+pub mod raw {
+    use bytemuck::Pod;
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    const _: () = assert!(cfg!(target_endian = "little"));
+
+    /// Writes the values' bytes.
+    pub fn serialize<T: Pod, S: Serializer>(values: &[T], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(bytemuck::cast_slice(values))
+    }
+
+    /// Copies the bytes to a vector that is aligned for its values.
+    pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        match bytes.len() % size_of::<T>() {
+            0 => Ok(bytemuck::pod_collect_to_vec(bytes)),
+            _ => Err(D::Error::custom("the last value is cut short")),
+        }
+    }
+}
