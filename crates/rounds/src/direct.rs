@@ -92,8 +92,8 @@ pub fn merge(context: Context) -> Result<Facts> {
         merge_letter(&mut lists, asked, letter)?;
     }
     let mut wants = Wants::default();
-    wants.add(context, &sections, &lists.ids[known..], |region| region)?;
-    wants.send(context, Kind::FinishWants)?;
+    wants.add_adopted(context, &sections, &lists.ids[known..], |region| region)?;
+    wants.send(context)?;
     settle(context, Kind::FinishRows, &ids, &lists, &Vec::from_iter(0..ids.len() as u32))
 }
 

@@ -23,7 +23,7 @@ pub fn finish(context: Context) -> Result<Facts> {
     let adopted = lists.offer(context, &points, &rows, &limits, borrowed)?;
 
     let mut wants = Wants::default();
-    wants.add(context, &sections, adopted, |lender| lender)?;
-    wants.send(context, Kind::FinishWants)?;
+    wants.add_adopted(context, &sections, adopted, |lender| lender)?;
+    wants.send(context)?;
     settle(context, Kind::FinishRows, &points.ids, &lists, &rows)
 }

@@ -91,10 +91,10 @@ fn search_tiles(
             let sections = context.files.read(Kind::Points, other)?;
             let adopted =
                 lists.offer(context, points, &rows, &limits, read_points(points.dim, &sections)?)?;
-            wants.add(context, &sections, adopted, |_| other)?;
+            wants.add_adopted(context, &sections, adopted, |_| other)?;
         }
     }
-    wants.send(context, Kind::HomeWants)
+    wants.send_from_home(context)
 }
 
 /// Stores the settled rows, and a bit for each point that says whether it was among them.
