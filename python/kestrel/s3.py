@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from kestrel import table_formats
 from kestrel.errors import AccessDeniedError, ConflictError, InputError, NotFoundError, UnavailableError
 from kestrel.parallel import in_parallel
 
@@ -23,7 +24,9 @@ def downloaded(paths: Sequence[str | os.PathLike]) -> Iterator[list[str | os.Pat
     """`paths`, with each URL replaced by a copy in the temporary folder.
 
     An input is read several times, and must not change in between. Errors name the URLs, not the copies.
+    Every path to an input passes through here, so this is also where tables with a log are refused.
     """
+    table_formats.refuse_local_tables(path for path in paths if not is_url(path))
     if not any(map(is_url, paths)):
         yield list(paths)
         return
@@ -77,11 +80,27 @@ def _download(url: str, spool: Path) -> Path:
 
     with _errors(url):
         store, prefix = _open(url)
-        keys = [key for key in _files(store, prefix) if key == prefix or key.lower().endswith(SUFFIXES)]
+        keys = _files(store, prefix)
+        _refuse_tables(store, prefix, keys)
+        keys = [key for key in keys if key == prefix or key.lower().endswith(SUFFIXES)]
         if not keys:
             raise NotFoundError(f"{url} holds no .parquet or .npy files; check the path")
         list(in_parallel(copy, keys))
     return spool / prefix
+
+
+def _refuse_tables(store, prefix: str, keys: list[str]) -> None:
+    """Looks for a table's log among `keys`, which lie under `prefix`, and beside each folder above it."""
+
+    def look(root: str, found: list[str]) -> None:
+        table_formats.refuse_logs(SCHEME + root, (key.removeprefix(f"{root}/") for key in found))
+
+    look(prefix, keys)
+    while prefix := prefix.rpartition("/")[0]:
+        for folder in table_formats.LOG_FOLDERS:
+            # A credential may allow nothing above its own prefix.
+            with contextlib.suppress(AccessDeniedError), _errors(SCHEME + prefix):
+                look(prefix, _files(store, f"{prefix}/{folder}"))
 
 
 def _open(url: str):

@@ -64,6 +64,15 @@ def test_errors_name_the_url(bucket):
             kestrel.knn(url)
 
 
+@pytest.mark.parametrize("named", ["delta", "delta/day=1", "delta/day=1/points.parquet"])
+def test_a_table_with_a_log_is_refused(rig, bucket, named):
+    bucket.upload_file(rig.parquet(10), "delta/day=1/points.parquet")
+    bucket.put_object(Key="delta/_delta_log/00000000000000000000.json", Body=b"{}")
+    refused = rig.kestrel("ingest", "lake", f"s3://bank/{named}", check=False)
+    assert refused.returncode == errors.InputError.exit_code
+    assert "s3://bank/delta is a table of Delta Lake" in refused.stderr
+
+
 def test_a_failed_output_leaves_no_objects(bucket):
     with pytest.raises(KeyboardInterrupt), s3.new_prefix("s3://bank/half") as put:
         put("a.parquet", b"a")
