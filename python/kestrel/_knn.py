@@ -13,6 +13,10 @@ import pyarrow.parquet as pq
 
 from kestrel import inputs, local, units
 from kestrel.options import JobOptions
+from kestrel.parallel import in_parallel
+
+#: Threads that turn ids into row numbers. Each builds a hash table of all ids, so they are few.
+_LOOKUP_THREADS = 4
 
 
 @dataclass(frozen=True, eq=False)
@@ -21,9 +25,9 @@ class Neighbors:
 
     Attributes
     ----------
-    ids : ndarray of shape (n,), uint64
-        In the order of the input's rows.
-    neighbors : ndarray of shape (n, min(k, n - 1)), uint64
+    ids : ndarray of shape (n,)
+        In the order of the input's rows, and of the integer type that they came in. Row numbers are uint64.
+    neighbors : ndarray of shape (n, min(k, n - 1)), of the same type
         Ids, which for a matrix are row numbers. No point is its own neighbour.
     distances : ndarray of the same shape, float32
         Euclidean.
@@ -57,15 +61,34 @@ class Neighbors:
     def to_sparse(self):
         """The distances as a SciPy CSR array, whose row and column `i` are the point `ids[i]`.
 
-        As scikit-learn expects of a precomputed graph, each row is nearest first and keeps its zeros.
+        As scikit-learn expects of a precomputed graph, each row stores the point itself, at distance zero,
+        and then its neighbours, nearest first. That makes `k + 1` entries, and serves `n_neighbors` up to `k`.
         """
         from scipy.sparse import csr_array
 
-        count, k = self.neighbors.shape
-        order = np.argsort(self.ids)
-        columns = order[np.searchsorted(self.ids[order], self.neighbors.reshape(-1))]
-        starts = np.arange(count + 1) * k
-        return csr_array((self.distances.flatten(), columns, starts), shape=(count, count))
+        count, width = len(self.ids), self.neighbors.shape[1] + 1
+        index_type = np.int32 if count * width < 2**31 else np.int64
+        columns, distances = np.empty((count, width), index_type), np.zeros((count, width), np.float32)
+        columns[:, 0], distances[:, 1:] = np.arange(count), self.distances
+        _find_rows(self.ids, self.neighbors, columns[:, 1:])
+        starts = np.arange(count + 1, dtype=index_type) * width
+        return csr_array((distances.reshape(-1), columns.reshape(-1), starts), shape=(count, count))
+
+
+def _find_rows(ids: np.ndarray, wanted: np.ndarray, rows: np.ndarray) -> None:
+    """Fills the matrix `rows` with the place in `ids` of each entry of the matrix `wanted`."""
+    import pyarrow.compute as pc
+
+    if np.array_equal(ids, np.arange(len(ids))):
+        rows[:] = wanted
+        return
+
+    def look_up(part: tuple[np.ndarray, np.ndarray]) -> None:
+        some, places = part
+        places[:] = pc.index_in(some.reshape(-1), pa.array(ids)).to_numpy().reshape(some.shape)
+
+    parts = (np.array_split(matrix, _LOOKUP_THREADS) for matrix in (wanted, rows))
+    list(in_parallel(look_up, zip(*parts, strict=True)))
 
 
 def knn(
@@ -126,7 +149,8 @@ def knn(
         report = local.run_job(source, Path(folder), options, threads=threads, memory=memory)
         if warning := report["plan"]["warning"]:
             warnings.warn(warning, stacklevel=2)
-        return gather(_batches(Path(folder)), np.frombuffer(source.ids(), np.uint64), report)
+        ids = np.frombuffer(source.ids(), np.uint64).astype(source.id_type, copy=False)
+        return gather(_batches(Path(folder)), ids, report)
 
 
 def _batches(folder: Path) -> Iterator[pa.RecordBatch]:
@@ -139,7 +163,7 @@ def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> 
     """Reads a result, whose rows lie by region, into the order of `ids`."""
     shape = len(ids), min(report["k"], len(ids) - 1)
     lof = np.empty(len(ids), np.float32) if report["scores"] else None
-    found = Neighbors(ids, np.empty(shape, np.uint64), np.empty(shape, np.float32), report, lof)
+    found = Neighbors(ids, np.empty(shape, ids.dtype), np.empty(shape, np.float32), report, lof)
     order = np.argsort(ids)
     ascending = ids[order]
     for batch in batches:

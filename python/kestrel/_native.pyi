@@ -130,12 +130,16 @@ def failpoint(name: str) -> None:
     """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
 
 def attach_scores(rows: bytes, scores: bytes) -> bytes: ...
+def cast_ids(rows: bytes, id_type: str) -> bytes: ...
+def cast_ids_in_place(path: PathLike[str], id_type: str) -> None: ...
+def common_id_type(names: Sequence[str]) -> str: ...
 
 class Input:
     """The rows of some Parquet or .npy files, or of an array. See ``kestrel.inputs``."""
 
     rows: int
     dim: int
+    id_type: str
     shard_rows: int
     @staticmethod
     def open(

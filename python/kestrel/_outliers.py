@@ -11,14 +11,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.errors import InputError, NotFoundError
-from kestrel.local import REPORT_NAME
+from kestrel.local import REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
 
 File = TypeVar("File")
 
-ROW_SCHEMA = pa.schema(
-    {"id": pa.uint64(), "neighbors": pa.list_(pa.uint64()), "distances": pa.list_(pa.float32())}
-)
+
+def row_schema(report: dict) -> pa.Schema:
+    """The columns of the result that `report` describes, without its scores."""
+    ids = pa.type_for_alias(id_type_of(report))
+    return pa.schema({"id": ids, "neighbors": pa.list_(ids), "distances": pa.list_(pa.float32())})
 
 
 def outliers(folder: str | os.PathLike, top: int = 5000) -> pa.Table:
@@ -44,7 +46,7 @@ class FolderResult:
 
     def outliers(self, top: int) -> pa.Table:
         require_scores(self.report, self._name)
-        return highest(self._files, _scores_in, _rows_in, top)
+        return highest(self._files, _scores_in, _rows_in, top, row_schema(self.report))
 
     def scores(self) -> Iterator[pa.ChunkedArray]:
         require_scores(self.report, self._name)
@@ -61,6 +63,7 @@ def highest(
     read_scores: Callable[[File], pa.ChunkedArray],
     read_rows: Callable[[File, np.ndarray], pa.Table],
     top: int,
+    schema: pa.Schema,
 ) -> pa.Table:
     """Reads every score, and then the rows at or above the `top`-th. Among those, ids settle ties."""
     if top < 1:
@@ -78,7 +81,7 @@ def highest(
     def finalists(contender: tuple[File, np.ndarray, np.ndarray]) -> pa.Table:
         file, positions, scores = contender
         kept = scores >= cutoff
-        rows = read_rows(file, positions[kept]).select(ROW_SCHEMA.names).cast(ROW_SCHEMA)
+        rows = read_rows(file, positions[kept]).select(schema.names).cast(schema)
         return _best(rows.add_column(1, "score", pa.array(scores[kept])), top)
 
     # A file's ties may be millions, so each is cut down as it arrives.
@@ -103,8 +106,6 @@ def _rows_in(path: Path, positions: np.ndarray) -> pa.Table:
         for group in range(file.num_row_groups):
             stop = start + file.metadata.row_group(group).num_rows
             if len(within := positions[(start <= positions) & (positions < stop)]):
-                parts.append(
-                    file.read_row_group(group, ROW_SCHEMA.names, use_threads=False).take(within - start)
-                )
+                parts.append(file.read_row_group(group, use_threads=False).take(within - start))
             start = stop
     return pa.concat_tables(parts)

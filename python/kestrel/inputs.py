@@ -34,7 +34,7 @@ def from_memory(points, ids=None, *, id_column="id", vector_column="vector", rou
         points, ids = _from_arrow(points, ids, id_column, vector_column)
     matrix = _float_matrix(points)
     if ids is not None:
-        ids = _unsigned_ids(ids, len(matrix))
+        ids = _typed_ids(ids, len(matrix))
     values = matrix.reshape(-1).view(np.uint8)
     return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64)
 
@@ -56,14 +56,15 @@ def _float_matrix(points) -> np.ndarray:
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
 
 
-def _unsigned_ids(ids, rows: int) -> np.ndarray:
+def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
+    """The ids as the engine holds them, and the name of the type that they came in."""
     ids = np.asarray(ids)
     if ids.dtype.kind not in "iu" or ids.shape != (rows,):
         raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
     if ids.min() < 0:
         row = int(np.argmax(ids < 0))
         raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
-    return np.ascontiguousarray(ids, np.uint64)
+    return np.ascontiguousarray(ids, np.uint64), ids.dtype.name
 
 
 def _from_arrow(source, ids, id_column: str, vector_column: str):

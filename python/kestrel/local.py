@@ -10,8 +10,11 @@ from pathlib import Path
 from kestrel import _native, units
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
+from kestrel.parallel import in_parallel
 
 REPORT_NAME = "_report.json"
+#: The type of the ids in every file that a task writes.
+ENGINE_ID_TYPE = "uint64"
 MEMORY_MIN = 64 << 20
 THREADS_MAX = 4096
 
@@ -45,8 +48,17 @@ def run_job(
         "shard_rows": shard_rows,
     }
     report = _native.run_local(points, json.dumps(settings), folder, lambda event: observe(json.loads(event)))
-    (folder / REPORT_NAME).write_text(report + "\n")
-    return json.loads(report)
+    report = json.loads(report) | {"id_type": points.id_type}
+    if points.id_type != ENGINE_ID_TYPE:
+        files = list(folder.glob("*.parquet"))
+        list(in_parallel(lambda file: _native.cast_ids_in_place(file, points.id_type), files, threads))
+    (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
+    return report
+
+
+def id_type_of(report: dict) -> str:
+    """The type of a result's ids. Those of a report from before ids kept their type are the engine's."""
+    return report.get("id_type", ENGINE_ID_TYPE)
 
 
 def usable_memory() -> int:

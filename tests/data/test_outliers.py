@@ -83,5 +83,5 @@ def test_a_lone_point_has_no_neighbours_in_any_reader(rig):
     result = rig.client.run("lone", "lone", scores=True)
     assert result.neighbors(0)[:3] == (0, [], [])
     assert result.outliers()["neighbors"].to_pylist() == [[]]
-    assert result.to_sparse().nnz == 0
+    assert result.to_sparse().data.tolist() == [0]
     rig.kestrel("verify", "lone")

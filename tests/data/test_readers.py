@@ -44,8 +44,28 @@ def test_numpy_arrow_and_sparse_forms_agree_with_one_process(result, expected):
     assert pl.DataFrame(result).height == sum(len(batch) for batch in result.batches(["id"])) == COUNT
     graph = result.to_sparse()
     assert graph.shape == (COUNT, COUNT)
-    np.testing.assert_array_equal(graph.indices.reshape(COUNT, K), expected.neighbors - np.uint64(2**63))
-    np.testing.assert_array_equal(graph.data.reshape(COUNT, K), expected.distances)
+    columns = np.column_stack([expected.ids, expected.neighbors]) - np.uint64(2**63)
+    np.testing.assert_array_equal(graph.indices.reshape(COUNT, K + 1), columns)
+    np.testing.assert_array_equal(
+        graph.data.reshape(COUNT, K + 1), np.pad(expected.distances, [(0, 0), (1, 0)])
+    )
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "both"), [("int32", "int64", "int64"), ("int16", "int32", "int32")]
+)
+def test_ids_keep_the_type_that_they_were_ingested_in(rig, tmp_path, first, second, both):
+    for id_type, first_id in ((first, 0), (second, 500)):
+        table = rig.points(500, first_id)
+        rig.client.ingest(both, table.set_column(0, "id", table["id"].cast(id_type)))
+    result = rig.client.run(both, both, K, scores=True, regions=3)
+    result.export(out := tmp_path / "out")
+    for rows in (result.to_arrow(), result.outliers(5), pq.read_table(out), kestrel.outliers(out, 5)):
+        assert str(rows["id"].type) == str(rows["neighbors"].type.value_type) == both
+    found = result.to_numpy()
+    assert found.ids.dtype == found.neighbors.dtype == both
+    assert result.neighbors(found.ids[7]).neighbors == found.neighbors[7].tolist()
+    rig.kestrel("verify", both)
 
 
 def test_one_id_can_be_looked_up(rig, result, expected):

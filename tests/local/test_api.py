@@ -10,6 +10,7 @@ import pytest
 from kestrel import _knn, _transformer, brute_force, inputs, local
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
+from sklearn.neighbors import LocalOutlierFactor, NearestNeighbors
 
 VECTORS = np.random.default_rng(0).integers(50, size=(500, 4)).astype(np.float32)
 IDS = np.random.default_rng(1).permutation(500).astype(np.uint64) + 2**63
@@ -58,6 +59,19 @@ def test_results_convert_to_arrow():
         {"id": 9, "neighbors": [7], "distances": [2]},
     ]
     assert kestrel.knn([[0]]).to_arrow().to_pylist() == [{"id": 0, "neighbors": [], "distances": []}]
+
+
+@pytest.mark.parametrize("ids", [None, [3, 1, 4, 0, 2], [2**62, 5, 9, 2**40, 7]])
+def test_scikit_learn_finds_the_same_neighbours_in_the_sparse_graph(ids):
+    graph = kestrel.knn([[0], [1], [3], [7], [15]], k=2, ids=ids).to_sparse()
+    distances, rows = NearestNeighbors(n_neighbors=1, metric="precomputed").fit(graph).kneighbors()
+    assert (rows.ravel().tolist(), distances.ravel().tolist()) == ([1, 0, 1, 2, 3], [1, 1, 2, 4, 8])
+
+
+def test_the_sparse_graph_gives_scikit_learn_the_same_scores():
+    found = kestrel.knn(np.random.default_rng(2).random((500, 4), np.float32), 7, ids=IDS, scores=True)
+    model = LocalOutlierFactor(7, metric="precomputed").fit(found.to_sparse())
+    np.testing.assert_allclose(-model.negative_outlier_factor_, found.lof, rtol=1e-5)
 
 
 def lists(vectors, ids=(1, 2)):

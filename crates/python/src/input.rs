@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyByteArray;
 
 use crate::call::{Failure, interruptible};
+use crate::results::parse_id_type;
 use crate::store::Blob;
 
 impl From<TableError> for Failure {
@@ -42,17 +43,19 @@ impl Input {
         interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
     }
 
-    /// Copies `values`, the bytes of a row-major matrix, and `ids`.
+    /// Copies `values`, the bytes of a row-major matrix, and `ids`, which come with the name of their first type.
     #[staticmethod]
     fn from_memory(
         py: Python<'_>,
         values: PyBuffer<u8>,
         dim: usize,
         is_float64: bool,
-        ids: Option<PyBuffer<u64>>,
+        ids: Option<(PyBuffer<u64>, String)>,
         round_float64: bool,
     ) -> PyResult<Self> {
-        let (values, ids) = (values.to_vec(py)?, ids.map(|ids| ids.to_vec(py)).transpose()?);
+        let ids =
+            ids.map(|(ids, name)| PyResult::Ok((ids.to_vec(py)?, parse_id_type(&name)?))).transpose()?;
+        let values = values.to_vec(py)?;
         let float = if is_float64 { Float::F64 } else { Float::F32 };
         let options = InputOptions { round_float64, ..InputOptions::default() };
         Ok(Self(
@@ -68,6 +71,12 @@ impl Input {
     #[getter]
     fn dim(&self) -> usize {
         self.0.dim()
+    }
+
+    /// The type that results give the ids, such as "int64".
+    #[getter]
+    fn id_type(&self) -> String {
+        self.0.id_type().to_string()
     }
 
     /// The most rows that a shard should have.

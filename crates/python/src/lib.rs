@@ -6,8 +6,8 @@ mod etcd;
 mod index;
 mod input;
 mod local;
+mod results;
 mod schedule;
-mod scores;
 mod store;
 mod worker;
 
@@ -27,7 +27,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     index::register(module)?;
     input::register(module)?;
     local::register(module)?;
-    scores::register(module)?;
+    results::register(module)?;
     store::register(module)?;
     worker::register(module)?;
     schedule::register(module)?;

@@ -1,6 +1,10 @@
-//! Joining a committed result file with its scores.
+//! Turning the files that tasks wrote into a user's: joined with their scores, and with the user's type of id.
+
+use std::path::PathBuf;
 
 use bytes::Bytes;
+use kestrel_tables::IdType;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -18,6 +22,35 @@ fn attach_scores<'py>(py: Python<'py>, rows: &[u8], scores: &[u8]) -> PyResult<B
     Ok(PyBytes::new(py, &joined))
 }
 
+/// The result file `rows`, with ids of `id_type`.
+#[pyfunction]
+fn cast_ids<'py>(py: Python<'py>, rows: &[u8], id_type: &str) -> PyResult<Bound<'py, PyBytes>> {
+    let id_type = parse_id_type(id_type)?;
+    Ok(PyBytes::new(py, &py.detach(|| kestrel_tables::cast_ids(Bytes::copy_from_slice(rows), id_type))?))
+}
+
+/// Changes the ids of the result file at `path` to `id_type`.
+#[pyfunction]
+fn cast_ids_in_place(py: Python<'_>, path: PathBuf, id_type: &str) -> PyResult<()> {
+    let id_type = parse_id_type(id_type)?;
+    Ok(py.detach(|| kestrel_tables::cast_ids_in_place(&path, id_type))?)
+}
+
+/// The narrowest type that holds the ids of all these types.
+#[pyfunction]
+fn common_id_type(names: Vec<String>) -> PyResult<String> {
+    let types = names.iter().map(|name| parse_id_type(name)).collect::<PyResult<Vec<_>>>()?;
+    Ok(types.into_iter().reduce(IdType::common).unwrap_or(IdType::UINT64).to_string())
+}
+
+/// Raises `ValueError` unless `name` is an integer type's, such as "int64".
+pub fn parse_id_type(name: &str) -> PyResult<IdType> {
+    name.parse().map_err(PyValueError::new_err)
+}
+
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(cast_ids, module)?)?;
+    module.add_function(wrap_pyfunction!(cast_ids_in_place, module)?)?;
+    module.add_function(wrap_pyfunction!(common_id_type, module)?)?;
     module.add_function(wrap_pyfunction!(attach_scores, module)?)
 }

@@ -5,10 +5,14 @@
 //! length, and going value by value would cost as much as a tenth of a whole job.
 
 mod error;
+mod id_type;
 mod read;
 mod write;
 
 pub use error::{Problem, TableError};
+pub use id_type::IdType;
 pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard, decode_shard_head};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
-pub use write::{StoredNeighbours, StoredRows, attach_scores, fill_scores, write_scores};
+pub use write::{
+    StoredNeighbours, StoredRows, attach_scores, cast_ids, cast_ids_in_place, fill_scores, write_scores,
+};

@@ -140,7 +140,7 @@ def drain(arguments) -> None:
 
 
 def _fields(batch) -> dict:
-    shown = ("name", "points", "dim", "shards", "size", "digest", "ingested_at")
+    shown = ("name", "points", "dim", "id_type", "shards", "size", "digest", "ingested_at")
     return {name: getattr(batch, name) for name in shown}
 
 

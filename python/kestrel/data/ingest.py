@@ -70,7 +70,17 @@ def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], No
             raise unanswered or FolderLost
         files = upload.store(progress)
         size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
-        batch = Batch(name, upload.folder, points.rows, points.dim, len(files), size, offer.digest, now)
+        batch = Batch(
+            name,
+            upload.folder,
+            points.rows,
+            points.dim,
+            len(files),
+            size,
+            offer.digest,
+            now,
+            id_type=points.id_type,
+        )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         _native.failpoint("ingest.before_record")
         try:

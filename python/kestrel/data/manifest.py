@@ -85,6 +85,8 @@ class Batch(_Record):
     ingested_at: str
     #: The revision at which it was acknowledged. Stored only once it is dropped.
     added: int = 0
+    #: The integer type that the ids came in, which results give back. Shards hold them as uint64.
+    id_type: str = "uint64"
 
 
 @dataclass(frozen=True)

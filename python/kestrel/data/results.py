@@ -18,7 +18,7 @@ from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile
 from kestrel.data.reading import SealedFolder
 from kestrel.errors import NotFoundError
-from kestrel.local import REPORT_NAME
+from kestrel.local import ENGINE_ID_TYPE, REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
 from kestrel.staging import staged_folder
 
@@ -75,8 +75,10 @@ class JobResult:
         return [file for file in self._folder.files if "-rows-" in file.name]
 
     def _fetch(self, file: DurableFile) -> bytes:
-        rows = self._folder.fetch(file)
-        return _native.attach_scores(rows, self._fetch_scores(file)) if self.report["scores"] else rows
+        rows, id_type = self._folder.fetch(file), id_type_of(self.report)
+        if self.report["scores"]:
+            rows = _native.attach_scores(rows, self._fetch_scores(file))
+        return rows if id_type == ENGINE_ID_TYPE else _native.cast_ids(rows, id_type)
 
     def _fetch_scores(self, file: DurableFile) -> bytes:
         return self._folder.fetch(self._folder.file(file.name.replace("-rows-", "-scores-")))
@@ -87,12 +89,12 @@ class JobResult:
     def _rows(self, file: DurableFile, positions) -> pa.Table:
         import pyarrow as pa
 
-        from kestrel._outliers import ROW_SCHEMA
+        from kestrel._outliers import row_schema
 
         if len(positions) > _ROWS_PICKED_MAX:
             return _parquet(self._folder.fetch(file)).read().take(positions)
         rows = self._folder.read_rows(file, positions.tolist())
-        return pa.table(list(zip(*rows, strict=True)), schema=ROW_SCHEMA)
+        return pa.table(list(zip(*rows, strict=True)), schema=row_schema(self.report))
 
     def neighbors(self, point: int) -> NeighborList:
         """Looks up one id. Each node searches its own files, so this is quick at any size."""
@@ -112,7 +114,9 @@ class JobResult:
         from kestrel import _outliers
 
         _outliers.require_scores(self.report, f"job {self.record.job}")
-        return _outliers.highest(self._files, self._scores, self._rows, top)
+        return _outliers.highest(
+            self._files, self._scores, self._rows, top, _outliers.row_schema(self.report)
+        )
 
     def scores(self) -> Iterator[pa.ChunkedArray]:
         """Streams every score once, in the order of `batches`, without reading any list."""

@@ -150,6 +150,7 @@ class Execution:
             "job": job.id,
             "dataset": job.dataset,
             "batches": [batch.name for batch in snapshot.batches],
+            "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
             "coordinator": self._context.node.name,
         }
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)

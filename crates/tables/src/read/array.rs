@@ -11,7 +11,7 @@ use npyz::{DType, NpyFile, Order};
 
 use super::DIM_MAX;
 use super::values::{Coordinates, Float};
-use crate::Problem;
+use crate::{IdType, Problem};
 
 /// Small enough to be checked while it is still in the cache.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -19,6 +19,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 pub(super) struct Array {
     pub rows: u64,
     pub dim: usize,
+    pub id_type: IdType,
     float: Float,
     storage: Storage,
 }
@@ -37,11 +38,12 @@ impl Array {
         dim: usize,
         float: Float,
         values: Vec<u8>,
-        ids: Option<Vec<u64>>,
+        ids: Option<(Vec<u64>, IdType)>,
     ) -> Result<Self, Problem> {
         let rows = values.len() / (checked_dim(dim as u64)? * float.bytes());
+        let (ids, id_type) = ids.map_or((None, IdType::UINT64), |(ids, id_type)| (Some(ids), id_type));
         assert!(ids.as_ref().is_none_or(|ids| ids.len() == rows), "one id for each row");
-        Ok(Self { rows: rows as u64, dim, float, storage: Storage::Memory { values, ids } })
+        Ok(Self { rows: rows as u64, dim, id_type, float, storage: Storage::Memory { values, ids } })
     }
 
     pub fn open_npy(path: &Path) -> Result<Self, Problem> {
@@ -66,7 +68,7 @@ impl Array {
             return Err(Problem::damaged(format!("it should have {rows} rows, and has {rows_present}")));
         }
         let storage = Storage::Npy { path: path.into(), offset, is_big_endian: name.starts_with('>'), order };
-        Ok(Self { rows, dim, float, storage })
+        Ok(Self { rows, dim, id_type: IdType::UINT64, float, storage })
     }
 
     /// Appends `rows` to `points`. Unless there are ids, row 0 has `first_id`.

@@ -15,7 +15,7 @@ use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::table::{Origin, Table};
 use super::{Float, InputOptions, overlap};
 use crate::error::distrusting;
-use crate::{Problem, TableError};
+use crate::{IdType, Problem, TableError};
 
 /// 512k rows of 24 dimensions.
 const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
@@ -99,7 +99,7 @@ impl Input {
         dim: usize,
         float: Float,
         values: Vec<u8>,
-        ids: Option<Vec<u64>>,
+        ids: Option<(Vec<u64>, IdType)>,
         options: &InputOptions,
     ) -> Result<Self, TableError> {
         let name = "the input";
@@ -120,6 +120,15 @@ impl Input {
 
     pub fn dim(&self) -> usize {
         self.dim
+    }
+
+    /// The type that the ids came in, or one that holds them all if the files differ.
+    pub fn id_type(&self) -> IdType {
+        let types = self.parts.iter().map(|part| match &part.source {
+            Source::Table(table) => table.id_type,
+            Source::Array(array) => array.id_type,
+        });
+        types.reduce(IdType::common).expect("an input has rows")
     }
 
     /// At least one.

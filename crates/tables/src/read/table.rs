@@ -18,7 +18,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 use super::column::Column;
 use super::values::{Coordinates, Float};
 use super::{DIM_MAX, InputOptions, overlap};
-use crate::Problem;
+use crate::{IdType, Problem};
 
 /// A file is opened anew for each read, since an input may have more files than a process may hold.
 pub(super) enum Origin {
@@ -43,7 +43,7 @@ pub(super) struct Table {
     origin: Origin,
     /// Those that have rows.
     groups: Vec<Group>,
-    are_ids_signed: bool,
+    pub id_type: IdType,
     float: Float,
 }
 
@@ -60,8 +60,8 @@ impl Table {
             Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
         };
         let schema = metadata.file_metadata().schema_descr();
-        let (ids, are_ids_signed) = only_leaf(schema, "id", &options.id_column)?
-            .and_then(|leaf| Some((leaf, is_signed_integer(&schema.column(leaf))?)))
+        let (ids, id_type) = only_leaf(schema, "id", &options.id_column)?
+            .and_then(|leaf| Some((leaf, integer_type(&schema.column(leaf))?)))
             .ok_or_else(|| Problem::IdType(options.id_column.clone()))?;
         let (vectors, float) = only_leaf(schema, "vector", &options.vector_column)?
             .and_then(|leaf| Some((leaf, float_of_list(&schema.column(leaf))?)))
@@ -78,7 +78,7 @@ impl Table {
         if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
             return Err(Problem::damaged("its row groups do not add up"));
         }
-        Ok(Self { origin, groups, are_ids_signed, float })
+        Ok(Self { origin, groups, id_type, float })
     }
 
     pub fn rows(&self) -> u64 {
@@ -136,7 +136,7 @@ impl Table {
 
     fn read_ids(&self, column: &Column, wanted: Range<u64>, ids: &mut Vec<u64>) -> Result<(), Problem> {
         let (start, first_row) = (ids.len(), column.rows.start + wanted.start);
-        let widen = |&bytes: &[u8; 4]| match self.are_ids_signed {
+        let widen = |&bytes: &[u8; 4]| match self.id_type.is_signed {
             true => i64::from(i32::from_le_bytes(bytes)) as u64,
             false => u64::from(u32::from_le_bytes(bytes)),
         };
@@ -148,7 +148,7 @@ impl Table {
             Ok(())
         })?;
         let mut signed = ids[start..].iter().map(|&id| id as i64).zip(first_row..);
-        match self.are_ids_signed.then(|| signed.find(|&(id, _)| id < 0)).flatten() {
+        match self.id_type.is_signed.then(|| signed.find(|&(id, _)| id < 0)).flatten() {
             Some((id, row)) => Err(Problem::NegativeId { row, id }),
             None => Ok(()),
         }
@@ -167,18 +167,26 @@ fn only_leaf(schema: &SchemaDescriptor, role: &'static str, name: &str) -> Resul
 }
 
 /// `None` for anything but a flat column of plain integers: decimals and times are stored as integers too.
-fn is_signed_integer(column: &ColumnDescriptor) -> Option<bool> {
+fn integer_type(column: &ColumnDescriptor) -> Option<IdType> {
     use ConvertedType::{INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64};
     let is_flat = column.path().parts().len() == 1 && column.max_rep_level() == 0;
     if !is_flat || !matches!(column.physical_type(), Physical::INT32 | Physical::INT64) {
         return None;
     }
-    match (column.logical_type_ref(), column.converted_type()) {
-        (Some(LogicalType::Integer(integer)), _) => Some(integer.is_signed),
-        (None, NONE | INT_8 | INT_16 | INT_32 | INT_64) => Some(true),
-        (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => Some(false),
-        _ => None,
-    }
+    // The `parquet` crate fills in the older, converted type from the logical one.
+    let is_signed = match (column.logical_type_ref(), column.converted_type()) {
+        (Some(LogicalType::Integer(integer)), _) => integer.is_signed,
+        (None, NONE | INT_8 | INT_16 | INT_32 | INT_64) => true,
+        (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => false,
+        _ => return None,
+    };
+    let bits = match (column.physical_type(), column.converted_type()) {
+        (Physical::INT64, _) => 64,
+        (_, INT_8 | UINT_8) => 8,
+        (_, INT_16 | UINT_16) => 16,
+        _ => 32,
+    };
+    Some(IdType { is_signed, bits })
 }
 
 fn float_of_list(column: &ColumnDescriptor) -> Option<Float> {

@@ -10,22 +10,30 @@ use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 use parquet::file::properties::WriterProperties;
+use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 use zstd::stream::raw::{CParameter, Encoder};
 
+use crate::IdType;
+
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
 /// Ids, and then a list for each `(name, element)`. No element is null, but they are declared
 /// optional so that readers see the usual list type.
-pub(super) fn schema(lists: &[(&str, &str)]) -> SchemaDescriptor {
+pub(super) fn schema(id_type: IdType, lists: &[(&str, &str)]) -> SchemaDescriptor {
     let list = |(name, element): &(&str, &str)| {
         format!("required group {name} (LIST) {{ repeated group list {{ optional {element}; }} }}")
     };
     let lists: String = lists.iter().map(list).collect();
-    let text = format!("message schema {{ required int64 id (INTEGER(64,false)); {lists} }}");
+    let text = format!("message schema {{ required {}; {lists} }}", id_field(id_type, "id"));
     SchemaDescriptor::new(Arc::new(parse_message_type(&text).expect("a valid schema")))
+}
+
+/// The declaration of a field of ids. Parquet stores the types below 32 bits in 32.
+pub(super) fn id_field(IdType { is_signed, bits }: IdType, name: &str) -> String {
+    format!("int{} {name} (INTEGER({bits},{is_signed}))", bits.max(32))
 }
 
 /// Compresses a page that comes in parts, giving each part an entropy code of its own.
@@ -83,7 +91,7 @@ impl<'a> ChunkBuilder<'a> {
         self.pages.push(CompressedPage::new(page, size));
     }
 
-    pub fn set_dictionary(&mut self, ids: &[u64]) {
+    pub fn set_dictionary(&mut self, ids: &[impl bytemuck::Pod]) {
         let (buf, size) = self.join(&[bytemuck::cast_slice(ids)]);
         let page = Page::DictionaryPage {
             buf,
@@ -138,6 +146,17 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
+    /// Reads one chunk of `rows` rows, which must have no dictionary, from `file`.
+    pub fn copy_of(
+        file: &impl ChunkReader,
+        chunk: &ColumnChunkMetaData,
+        rows: usize,
+    ) -> Result<Self, ParquetError> {
+        let (start, length) = chunk.byte_range();
+        let metadata = chunk.clone().into_builder().set_data_page_offset(0).build()?;
+        Ok(Self { bytes: file.get_bytes(start, length as usize)?, metadata, rows })
+    }
+
     /// The chunks of one row group of a whole `file`.
     pub fn all_of(file: &Bytes, group: &RowGroupMetaData) -> impl Iterator<Item = Self> {
         let rows = group.num_rows() as usize;

@@ -1,5 +1,6 @@
 //! Parquet for results and for stored shards, with pages laid out directly from the engine's arrays.
 
+mod cast;
 mod chunk;
 mod dictionary;
 mod levels;
@@ -8,6 +9,7 @@ mod scores;
 mod shard;
 mod stored;
 
+pub use cast::{cast_ids, cast_ids_in_place};
 pub use results::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
 pub use scores::{attach_scores, fill_scores, write_scores};
 pub use shard::{encode_shard, shard_head_bytes};

@@ -12,17 +12,20 @@ use parquet::basic::Encoding;
 use parquet::schema::types::SchemaDescriptor;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, schema};
+use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, id_field, schema};
 use super::dictionary::Dictionary;
 use super::levels::{entries, list_levels, pack_indices};
 use super::scores::{score_chunk, with_score_column};
+use crate::IdType;
 
 /// A page and its compressed form stay in the second cache.
 const PAGE_ENTRIES: usize = 32 << 10;
 
-static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    schema(&[("neighbors", "int64 element (INTEGER(64,false))"), ("distances", "float element")])
-});
+static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| result_schema(IdType::UINT64));
+
+pub(super) fn result_schema(id_type: IdType) -> SchemaDescriptor {
+    schema(id_type, &[("neighbors", &id_field(id_type, "element")), ("distances", "float element")])
+}
 
 /// The lists of some points, which should lie near each other.
 #[derive(Clone, Copy, Debug)]

@@ -9,11 +9,13 @@ use parquet::schema::types::SchemaDescriptor;
 
 use super::chunk::{ChunkBuilder, FileWriter, schema};
 use super::levels::list_levels;
+use crate::IdType;
 
 const PAGE_BYTES: usize = 256 << 10;
 const GROUP_PAGES: usize = 16;
 
-static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| schema(&[("vector", "float element")]));
+static SCHEMA: LazyLock<SchemaDescriptor> =
+    LazyLock::new(|| schema(IdType::UINT64, &[("vector", "float element")]));
 
 /// Plain, uncompressed Parquet: a shard is read by every job, and embeddings hardly compress.
 pub fn encode_shard(points: &Points) -> Vec<u8> {
