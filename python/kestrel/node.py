@@ -90,7 +90,7 @@ class NodeProcess:
         """One stay in the cluster: from reconciling the disk until the lease is lost."""
         config, node, etcd = self._config, self._node, self._etcd
         self._check_catalog()
-        if former := etcd.get(NODES + node.name, fast=True):
+        if former := etcd.get(NODES + node.name):
             etcd.revoke(former.lease)
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
         try:

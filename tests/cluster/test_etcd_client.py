@@ -6,7 +6,7 @@ import threading
 import pytest
 from kestrel.cluster import etcd as store
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Absent, Get, Mirror, Modified, Put, Session, campaign
+from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign
 from kestrel.cluster.processes import Process
 from kestrel.errors import UnavailableError
 
@@ -26,6 +26,22 @@ def test_a_transaction_takes_one_branch(etcd):
     second = etcd.txn([Absent("t/key")], [Put("t/key", {"n": 2})], [Get("t/", prefix=True)])
     assert first.succeeded and not second.succeeded
     assert [(e.key, e.value, e.created) for e in second.reads[0]] == [("t/key", {"n": 1}, first.revision)]
+
+
+def test_a_transaction_holds_to_every_one_of_thousands_of_comparisons(etcd):
+    """etcd takes 128, and a commit has one for each node."""
+    revisions = {}
+    for start in range(0, 3000, 100):
+        names = [f"many/{number}" for number in range(start, start + 100)]
+        revisions |= dict.fromkeys(names, etcd.txn(then=[Put(name, 0) for name in names]).revision)
+    when = [Created(name, revision) for name, revision in revisions.items()]
+    for count in (128, 129, 1000, 3000):
+        for place in (0, 63, 64, 127, count // 2, count - 1):
+            spoilt = [*when[:place], Absent(when[place].key), *when[place + 1 : count]]
+            assert not etcd.txn(spoilt, [Put("t/many", "wrong")]).succeeded
+            assert etcd.get("t/many") is None
+    outcome = etcd.txn(when, [Put("t/many", "right"), Get("t/many")])
+    assert outcome.succeeded and [entry.value for (entry,) in outcome.reads] == ["right"]
 
 
 def test_a_request_that_is_too_large_is_refused_for_good(etcd):

@@ -105,7 +105,7 @@ def test_a_paused_collector_is_sent_nothing_and_counted_on_by_nobody(start_rig):
     plant(rig, name, first, sleeper)
     held = rig.caught("collect.before_delete")
     with pytest.raises(Overtaken):  # A repair that read the list before the collector's decision.
-        stale.add(sleeper)
+        stale.add(membership.members(rig.etcd)[sleeper])
 
     # The sleeper is now the only place for a second copy, and yet `first` must not use it.
     rig.kill(last)

@@ -176,3 +176,19 @@ def test_a_submission_that_is_sent_again_does_not_reopen_a_dead_folder(cluster):
     submitter.client = SimpleNamespace(txn=txn)
     assert client.submit(submitter, "resent", "cards", JobOptions()).folder != dead[0]
     client.delete(other, "resent")
+
+
+def test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free(cluster, tmp_path):
+    ingest_ids(cluster, tmp_path, "fleeting", "only", range(100))
+    other, submitter = etcd.connect(cluster.config), etcd.connect(cluster.config)
+
+    def txn(when, *branches):
+        if when:
+            cluster.kestrel("drop", "fleeting", "only", check=False)
+        return other.client.txn(when, *branches)
+
+    submitter.client = SimpleNamespace(txn=txn)
+    with pytest.raises(errors.NotFoundError, match="has no points"):
+        client.submit(submitter, "raced", "fleeting", JobOptions())
+    ingest_ids(cluster, tmp_path, "fleeting", "next", range(200))
+    cluster.kestrel("run", "fleeting", "--job=raced")

@@ -89,9 +89,10 @@ def verify(arguments) -> None:
 def _verify_job(arguments):
     from kestrel.audit import service, stored
     from kestrel.audit.check import Verdict
+    from kestrel.cluster import schema
 
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
     # A reader may not start work on the nodes.
     if arguments.here or config.secrets.read_only:
         return stored.check_job(etcd, job, arguments.rows, stored.spread_here(config))
-    return Verdict(**service.request(config, etcd, job, arguments.rows))
+    return Verdict(**schema.split(Verdict, service.request(config, etcd, job, arguments.rows))[0])

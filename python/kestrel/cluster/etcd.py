@@ -121,6 +121,8 @@ class Etcd:
 
         A write that goes unanswered raises `Unknown`, or is sent again if `idempotent`. `fast` lets a
         transaction that only reads skip the Raft log: use it where no promise rests on the answer.
+
+        `when` may have a comparison for each of 3,000 nodes. Beyond 128, do not rely on `otherwise`.
         """
         reads_only = all(clause.verb in READ_VERBS for clause in (*then, *otherwise))
         if reads_only and not fast:

@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-from kestrel.cluster.etcd import Entry, Etcd, Mirror
+from kestrel.cluster import schema
+from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Mirror
 
 PREFIX = "members/"
 NODES = PREFIX + "nodes/"
@@ -36,6 +37,15 @@ class Member(NamedTuple):
         """As the store's client names it."""
         return self.name, self.endpoint
 
+    @property
+    def is_unchanged(self) -> Clause:
+        """Holds until the node leaves or restarts, after which it may lack what it confirmed.
+
+        Every transaction that records a copy needs this. A node that comes back owns up only to the
+        lost copies that are on record by then.
+        """
+        return Created(NODES + self.name, self.incarnation)
+
 
 def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
     """The members, from the keys under `PREFIX`."""
@@ -48,8 +58,9 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
             # A worker that outlives its node for a moment is no use to the node's successor.
             ours = worker and worker.value["incarnation"] == entry.created
             actor = (worker.value["actor"], worker.value["pid"]) if ours else ("", 0)
+            known, _ = schema.split(Member, entry.value)
             found[name] = Member(
-                name, **entry.value, incarnation=entry.created, worker=actor[0], worker_pid=actor[1]
+                name, **known, incarnation=entry.created, worker=actor[0], worker_pid=actor[1]
             )
     return found
 

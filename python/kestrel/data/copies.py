@@ -1,14 +1,15 @@
 """The list of one file's copies, changed only by compare-and-swap."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
-from kestrel.cluster.etcd import Etcd, Exists, Modified, Put
+from kestrel.cluster.etcd import Clause, Etcd, Exists, Modified, Put
+from kestrel.cluster.membership import Member
 from kestrel.data import keys
 from kestrel.data.manifest import Copies, DurableFile
 
 
 class Overtaken(Exception):
-    """The list changed, or the folder died, since it was read. What was concluded from it is void."""
+    """The list, its folder or a new holder changed since it was read. What was concluded is void."""
 
 
 @dataclass
@@ -32,20 +33,23 @@ class CopyList:
     def __str__(self) -> str:
         return self.file.path(self.folder)
 
-    def add(self, node: str) -> None:
-        self._swap(Copies((*self.copies.nodes, node), _without(self.copies.leaving, node)))
+    def add(self, holder: Member) -> None:
+        """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
+        node = holder.name
+        self._swap((*self.copies.nodes, node), _without(self.copies.leaving, node), holder.is_unchanged)
 
     def strike(self, node: str) -> None:
         """The node has no good copy, and is unlinking nothing."""
-        self._swap(Copies(_without(self.copies.nodes, node), _without(self.copies.leaving, node)))
+        self._swap(_without(self.copies.nodes, node), _without(self.copies.leaving, node))
 
     def fence(self, node: str) -> None:
         """From now until the node itself says otherwise, nobody counts on it or sends it the file."""
-        self._swap(Copies(_without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node)))
+        self._swap(_without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node))
 
-    def _swap(self, copies: Copies) -> None:
+    def _swap(self, nodes: tuple[str, ...], leaving: tuple[str, ...], *conditions: Clause) -> None:
         key = keys.copies(self.folder, self.file.name)
-        unchanged = [Exists(keys.manifest(self.folder)), Modified(key, self.revision)]
+        copies = replace(self.copies, nodes=nodes, leaving=leaving)
+        unchanged = [Exists(keys.manifest(self.folder)), Modified(key, self.revision), *conditions]
         outcome = self.etcd.txn(unchanged, [Put(key, copies.encode())])
         if not outcome.succeeded:
             raise Overtaken

@@ -4,9 +4,10 @@ import base64
 import json
 import zlib
 from collections.abc import Iterable
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, field
 from typing import NamedTuple, Self
 
+from kestrel.cluster import schema
 from kestrel.errors import KestrelError
 
 #: Copies of every durable file, each on a host of its own.
@@ -55,18 +56,26 @@ class Manifest:
     def decode(cls, value: dict) -> Self:
         body = _checked(value)
         columns = unpack(body["files"])
-        files = [DurableFile(*head, tuple(nodes)) for *head, nodes in zip(*columns, strict=True)]
+        rows = zip(*columns[: len(DurableFile._fields)], strict=True)  # A newer release may append columns.
+        files = [DurableFile(*head, tuple(nodes)) for *head, nodes in rows]
         return cls(body["owner"], files)
 
 
+@dataclass(frozen=True)
 class _Record:
+    #: The fields that a newer release wrote and this one does not know.
+    _unknown: dict = field(default_factory=dict, kw_only=True, compare=False, repr=False)
+
     def encode(self) -> dict:
-        return {"version": FORMAT_VERSION, **asdict(self)}
+        fields = asdict(self)
+        return {"version": FORMAT_VERSION, **fields.pop("_unknown"), **fields}
 
     @classmethod
     def decode(cls, value: dict) -> Self:
-        fields = _checked(value)
-        return cls(**{name: tuple(v) if isinstance(v, list) else v for name, v in fields.items()})
+        known, unknown = schema.split(cls, _checked(value))
+        return cls(
+            **{name: tuple(v) if isinstance(v, list) else v for name, v in known.items()}, _unknown=unknown
+        )
 
 
 @dataclass(frozen=True)

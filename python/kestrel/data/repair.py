@@ -75,7 +75,7 @@ class Repair:
             self._remove(listed)
         elif state == State.GOOD and self._make_durable(listed):
             # From an older disk, or a repair cut short. It may be the last copy there is.
-            listed.add(self.node)
+            listed.add(self.members[self.node])
             log.info("took %s back into use", listed)
 
     def _staying(self, nodes: Collection[str]) -> list[str]:
@@ -115,7 +115,7 @@ class Repair:
                 log.warning("cannot copy %s to %s: %s", listed, target, failure)
                 continue
             _native.failpoint("repair.after_copy")
-            listed.add(target)
+            listed.add(self.members[target])
             log.info("copied %s to %s", listed, target)
             return
 

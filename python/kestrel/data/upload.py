@@ -10,8 +10,8 @@ from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Get, Session
-from kestrel.cluster.membership import NODES, Member
+from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
+from kestrel.cluster.membership import Member
 from kestrel.data import catalog, keys
 from kestrel.data.failures import explain
 from kestrel.data.health import hosts_of
@@ -19,9 +19,6 @@ from kestrel.data.manifest import COPY_COUNT, DurableFile
 from kestrel.data.placement import Ring, shard_bounds
 from kestrel.errors import UnavailableError
 from kestrel.parallel import in_parallel
-
-# Of a transaction's 128 comparisons.
-_HOLDERS_COMPARED_MAX = 120
 
 
 class FolderLost(Exception):
@@ -79,10 +76,7 @@ class Upload:
     def holders_stay(self) -> list[Clause]:
         """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
         its record could otherwise acknowledge copies that are long gone."""
-        holders = {m.name: m.incarnation for shard in self._stored.values() for m in shard.members}
-        # Any beyond these were seen a moment ago, and the lease ends a sleep of more than a few seconds.
-        compared = list(holders.items())[:_HOLDERS_COMPARED_MAX]
-        return [Created(NODES + name, incarnation) for name, incarnation in compared]
+        return list({member.is_unchanged for shard in self._stored.values() for member in shard.members})
 
     def _plan(self) -> dict[int, Iterable[str]]:
         points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")

@@ -8,8 +8,9 @@ from collections.abc import Callable
 from dataclasses import asdict
 
 from kestrel import _native
+from kestrel.cluster import schema
 from kestrel.cluster.errors import Unknown
-from kestrel.cluster.etcd import Delete, Etcd, Get, Mirror, Session
+from kestrel.cluster.etcd import Delete, Etcd, Exists, Get, Mirror, Session
 from kestrel.data import catalog, datasets, keys
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
 from kestrel.jobs import records
@@ -42,8 +43,10 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = [job.put(), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
         writes += [] if old else catalog.pin(dataset, job_id)
+        # A dataset goes with its last batch, and a job that pinned nothing could never run.
+        has_points = [] if old else [Exists(keys.dataset(dataset))]
         try:
-            outcome = etcd.txn([job.is_unchanged], writes + reads, reads)
+            outcome = etcd.txn([job.is_unchanged, *has_points], writes + reads, reads)
         except Unknown:
             if time.monotonic() > deadline:
                 raise
@@ -59,9 +62,11 @@ def _empty(dataset: str) -> NotFoundError:
 
 
 def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
-    was = {"dataset": job.dataset, **asdict(JobOptions(**job.options))}
+    known, _ = schema.split(JobOptions, job.options)
+    was = {"dataset": job.dataset, **asdict(JobOptions(**known))}
     now = {"dataset": dataset, **asdict(options)}
     differences = [f"{name} {was[name]}, not {now[name]}" for name in was if was[name] != now[name]]
+    differences += [f"{name} {value}" for name, value in records.unknown_options(job.options).items()]
     if differences:
         raise ConflictError(
             f"job {job.id} exists with {' and '.join(differences)}: choose another id, "

@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 from kestrel.cluster.etcd import Clause
-from kestrel.data import catalog
+from kestrel.data import catalog, keys
 from kestrel.data.manifest import DurableFile, Result
 from kestrel.jobs.progress import outline
 from kestrel.jobs.records import COMMITTED, Job
 
 _SPANS_MAX = 25_000
 _FAULTS_MAX = 1_000
-#: For keys, comparisons and framing.
+#: For keys, framing and the comparisons that every commit has.
 _SPARE_BYTES = 16 << 10
+#: For the comparison that a holder is unchanged, beside its name: the key's prefix and a revision.
+_HOLDER_BYTES = 80
 #: What the job's record leaves out of the report.
 _DETAILS = ("timeline", "faults", "kinds", "rounds", "batches")
 
@@ -23,12 +25,17 @@ def commit_writes(
     summary = {name: value for name, value in report.items() if name not in _DETAILS}
     record = job.put(state=COMMITTED, summary=summary | {"plan": outline(report["plan"])})
     spans = min(len(report["timeline"]), _SPANS_MAX)
+    holders = {node for file in files for node in file.nodes}
+    spare_bytes = _SPARE_BYTES + sum(_HOLDER_BYTES + len(node) for node in holders)
     while True:
         details = {"timeline": _longest(report["timeline"], spans), "faults": report["faults"][:_FAULTS_MAX]}
         writes = [record, *catalog.commit_result(result, files, report | details)]
-        if not spans or sum(len(write.text) for write in writes) + _SPARE_BYTES <= request_bytes_max:
+        sizes = {write.key: len(write.text) for write in writes}
+        excess = sum(sizes.values()) + spare_bytes - request_bytes_max
+        if not spans or excess <= 0:
             return writes
-        spans //= 2
+        # The report is nearly all spans. Aiming a little low saves another try.
+        spans = max(0, int(0.98 * spans * (1 - excess / sizes[keys.report(job.id)])))
 
 
 def _longest(timeline: list[dict], count: int) -> list[dict]:

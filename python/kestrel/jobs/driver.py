@@ -14,6 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 from kestrel import _native
+from kestrel.cluster.membership import Member
 from kestrel.jobs.roster import Post, Roster
 
 log = logging.getLogger(__name__)
@@ -60,6 +61,10 @@ class Driver:
     def tell(self, event: str, body: object) -> None:
         """From any thread."""
         self._events.put(json.dumps({event: body}))
+
+    def member(self, node: str) -> Member:
+        """The node as the schedule knows it, which is as it was when it confirmed its files."""
+        return self._posts[node].member
 
     def in_background(self, work: Callable[[], None]) -> None:
         self._pool.submit(work)
@@ -172,7 +177,7 @@ class Driver:
             self.tell("cpu", {"node": node, **reply.result()})
 
     def _peer(self, node: str) -> tuple[str, str]:
-        return self._posts[node].member.peer
+        return self.member(node).peer
 
     def _copy(self, target: tuple[str, str], source: tuple[str, str], action: dict) -> list[str]:
         try:

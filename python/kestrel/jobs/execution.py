@@ -43,10 +43,11 @@ class Execution:
         self._leadership, self._roster = leadership, roster
 
     def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
-        """Returns once the job has committed or failed, or `is_over` says that it is no longer ours."""
+        """Returns once the job has failed, its commit has been tried, or `is_over` says it is not ours."""
         is_takeover = job.state == records.RUNNING
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
+        _check_options(job.options)
         snapshot, excused = catalog.snapshot(self._etcd, job.dataset, job.id), self._excused()
         if not is_takeover:
             spec = self._spec(snapshot, job.options, excused)
@@ -130,8 +131,9 @@ class Execution:
             ):
                 break
             time.sleep(0.01)
-        what = f"took over as coordinator from {earlier.get('coordinator', 'another node')}"
-        driver.tell("fault", {"time": driver.now(), "node": self._context.node.name, "what": what})
+        here, former = self._context.node.name, earlier.get("coordinator", "another node")
+        what = "took the job up again" if former == here else f"took over as coordinator from {former}"
+        driver.tell("fault", {"time": driver.now(), "node": here, "what": what})
         driver.inherit()
 
     def _relocate(self, job: Job, driver: Driver) -> None:
@@ -140,7 +142,11 @@ class Execution:
         driver.tell("shards-located", [shard.file.nodes for shard in shards])
 
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
-        """The one step that makes a result exist. The schedule has confirmed each file on two live hosts."""
+        """The one step that makes a result exist. The schedule has confirmed each file on two live hosts.
+
+        If a holder has left or restarted since, etcd refuses. The job is then still running, so the
+        coordinator takes it up again, and makes the missing copies.
+        """
         files = [
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
@@ -155,8 +161,9 @@ class Execution:
         }
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
         writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
+        holders_stay = [driver.member(node).is_unchanged for node in {n for f in files for n in f.nodes}]
         _native.failpoint("commit.before")
-        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder), writes)
+        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder) + holders_stay, writes)
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if outcome.succeeded else "the commit was refused")
 
@@ -167,6 +174,7 @@ class Execution:
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
         """The job's spec and plan, or None if `is_over` first."""
+        _check_options(request.value["options"])
         snapshot, excused = catalog.snapshot(self._etcd, request.value["dataset"]), self._excused()
         spec = self._spec(snapshot, request.value["options"], excused) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
@@ -185,6 +193,14 @@ class Execution:
     def answer(self, request: Entry, answer: dict) -> None:
         put = Put(request.key, request.value | answer, request.lease)
         self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
+
+
+def _check_options(options: dict) -> None:
+    if unknown := records.unknown_options(options):
+        raise JobFailedError(
+            f"the coordinator runs an older Kestrel, which does not know the option {', '.join(unknown)}: "
+            "upgrade every host, and run it again"
+        )
 
 
 def _explain(failure: dict, snapshot: Snapshot) -> str:

@@ -11,10 +11,12 @@ cancelled job keeps its pin, and is queued again with a new folder.
 
 from __future__ import annotations
 
-from dataclasses import asdict, dataclass, replace
+from dataclasses import asdict, dataclass, field, replace
 
+from kestrel.cluster import schema
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Modified, Put
 from kestrel.errors import NotFoundError
+from kestrel.options import JobOptions
 
 JOBS = "jobs/"
 PROGRESS = "progress/"
@@ -45,10 +47,13 @@ class Job:
     #: The revisions at which the record was first and last written; 0 if never. Not themselves stored.
     pinned: int = 0
     revision: int = 0
+    #: The fields that a newer release wrote and this one does not know.
+    _unknown: dict = field(default_factory=dict)
 
     @classmethod
     def decode(cls, entry: Entry) -> Job:
-        return cls(**entry.value, pinned=entry.created, revision=entry.modified)
+        known, unknown = schema.split(cls, entry.value)
+        return cls(**known, pinned=entry.created, revision=entry.modified, _unknown=unknown)
 
     @property
     def is_active(self) -> bool:
@@ -61,7 +66,13 @@ class Job:
     def put(self, **changes: object) -> Clause:
         fields = asdict(replace(self, **changes))
         del fields["pinned"], fields["revision"]
-        return Put(JOBS + self.id, fields)
+        return Put(JOBS + self.id, fields.pop("_unknown") | fields)
+
+
+def unknown_options(options: dict) -> dict:
+    """The options that a newer client has set and this release lacks. Unlike other unknown fields they
+    cannot be passed over, since they may change the answer. One that is null is not set."""
+    return {name: value for name, value in schema.split(JobOptions, options)[1].items() if value is not None}
 
 
 def find(etcd: Etcd, job_id: str) -> Job:

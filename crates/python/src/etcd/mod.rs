@@ -16,6 +16,7 @@ use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
+use tonic::Code;
 
 /// One thread, which neither the GIL nor a busy store can keep from renewing a lease.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -23,6 +24,11 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
 });
 const REPLY_BYTES_MAX: usize = 256 << 20;
+/// etcd's default limit on the comparisons, and on the operations, of a transaction (`--max-txn-ops`).
+/// A nested transaction may use what its parent leaves of it.
+const CLAUSES_MAX: usize = 128;
+/// A lease that does not exist: etcd grants only positive ids unless a client picks its own.
+const NO_SUCH_LEASE: i64 = -1;
 
 pyo3::create_exception!(
     _native,
@@ -78,6 +84,25 @@ fn all<T>(clauses: Vec<Clause>, convert: fn(Clause) -> PyResult<T>) -> PyResult<
     clauses.into_iter().map(convert).collect()
 }
 
+/// Moves the comparisons that one transaction has no room for into nested transactions, 64 in each.
+///
+/// A nested transaction cannot choose its parent's branch, but it can veto it. If its comparisons fail
+/// it puts a key under a lease that does not exist, and etcd then rejects the whole request before it
+/// applies any of it. There is room for 64 vetoes less the parent's own operations: 3,000 comparisons
+/// and more.
+fn vetoes(when: &mut Vec<Clause>) -> PyResult<Vec<TxnOp>> {
+    if when.len() <= CLAUSES_MAX {
+        return Ok(Vec::new());
+    }
+    let veto = |(number, group): (usize, &[Clause])| {
+        // The key is never written, but etcd wants each put of a request to have its own.
+        let key = format!("{}/veto-{number}", group[0].1);
+        let refusal = TxnOp::put(key, "", Some(PutOptions::new().with_lease(NO_SUCH_LEASE)));
+        Ok(TxnOp::txn(Txn::new().when(all(group.to_vec(), comparison)?).or_else([refusal])))
+    };
+    when.split_off(CLAUSES_MAX / 2).chunks(CLAUSES_MAX / 2).enumerate().map(veto).collect()
+}
+
 #[pyclass(frozen)]
 struct EtcdClient(Arc<Members>);
 
@@ -104,18 +129,28 @@ impl EtcdClient {
     }
 
     /// Whether the comparisons held, the revision, and what each read found.
+    ///
+    /// With more than 128 comparisons, a failure may run neither branch and give 0 for the revision,
+    /// and a put under an expired lease is reported as such a failure.
     fn txn(
         &self,
         py: Python<'_>,
-        when: Vec<Clause>,
+        mut when: Vec<Clause>,
         then: Vec<Clause>,
         otherwise: Vec<Clause>,
     ) -> PyResult<(bool, i64, Vec<Vec<Entry>>)> {
+        let mut operations = vetoes(&mut when)?;
+        let has_vetoes = !operations.is_empty();
+        operations.extend(all(then, operation)?);
         let txn = Txn::new().when(all(when, comparison)?);
-        let txn = txn.and_then(all(then, operation)?).or_else(all(otherwise, operation)?);
+        let txn = txn.and_then(operations).or_else(all(otherwise, operation)?);
         let reply = self.send(py, |client| async move {
-            client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX).txn(txn).await
+            match client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX).txn(txn).await {
+                Err(Error::GRpcStatus(status)) if has_vetoes && status.code() == Code::NotFound => Ok(None),
+                reply => reply.map(Some),
+            }
         })?;
+        let Some(reply) = reply else { return Ok((false, 0, Vec::new())) };
         let reads = reply.op_responses().into_iter().filter_map(|response| match response {
             TxnOpResponse::Get(found) => Some(found.kvs().iter().map(entry).collect()),
             _ => None,
