@@ -3,21 +3,26 @@
 The cluster is laid out as for separate machines.
 """
 
+import contextlib
 import http.client
 import json
+import shutil
 import socket
 import ssl
 import subprocess
 from pathlib import Path
 
 import grpc
+import kestrel
+import numpy as np
 import pytest
 from kestrel import _native
 from kestrel.cluster import etcd, gateway, web
-from kestrel.cluster.config import Config
+from kestrel.cluster.config import Config, allow_many_connections
+from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import Site
 from kestrel.cluster.secrets import Secrets
-from kestrel.errors import AccessDeniedError
+from kestrel.errors import AccessDeniedError, ConflictError
 
 
 @pytest.fixture(scope="module")
@@ -189,3 +194,118 @@ def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
     for path in filter(Path.is_file, files):
         assert not any(secret.encode() in path.read_bytes() for secret in hidden), path
     assert all(path.stat().st_mode & 0o077 == 0 for path in [secrets.folder, *secrets.folder.iterdir()])
+
+
+@pytest.mark.parametrize("manner", ["silent", "dribbling"])
+def test_idle_strangers_do_not_lock_readers_out(cluster, manner):
+    allow_many_connections()
+    config, reader = cluster.config, Config.load(cluster.dir / "read-only")
+    host, node = config.hosts["host0"], config.nodes["host0-0"]
+    context, dribblers = tls_context(config.secrets.authority), []
+    with contextlib.ExitStack() as idle:
+        for port in [host.port, node.metrics_port, node.port] * 400:
+            # Shorter than the server's own timeout, which would make room in the end.
+            stranger = idle.enter_context(socket.create_connection((host.address, port), timeout=4))
+            if manner == "dribbling":
+                dribblers.append(idle.enter_context(context.wrap_socket(stranger)))
+                for each in dribblers if len(dribblers) % 30 == 0 else ():
+                    with contextlib.suppress(OSError):
+                        each.send(b"G")
+        assert web.fetch(reader, (host.address, host.port), gateway.PATH, "[[], [], []]", timeout=4)
+        assert web.fetch(reader, (host.address, node.metrics_port), "/metrics", timeout=4)
+        reader.store_client().list((node.name, node.endpoint))
+
+
+def start_hosts(cluster):
+    cluster.children += [
+        cluster.popen("host", "--name", name, stdout=None, stderr=None) for name in cluster.config.hosts
+    ]
+    cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+
+
+def ports_that_admit(cluster, secrets, tokens, folder) -> set[int]:
+    """Tries every port as a thief would, who does not care whose certificate the server shows."""
+    config, files, admitting = cluster.config, identity_files(secrets, folder), set()
+    etcd_ports = {port for host in config.hosts.values() for port in (host.etcd_port, host.etcd_peer_port)}
+    web_ports = {host.port for host in config.hosts.values()} | {
+        n.metrics_port for n in config.nodes.values()
+    }
+    stores = {node.port: (node.name, node.endpoint) for node in config.nodes.values()}
+    ray_kinds = {}
+    for host in config.hosts.values():
+        ray_kinds |= {host.head_port: "head", host.raylet_port: "raylet", host.object_port: "objects"}
+    context = tls_context(config.secrets.authority, files)
+    context.verify_mode = ssl.CERT_NONE
+
+    def admits(port: int, token: str) -> bool:
+        if port in etcd_ports | web_ports:
+            connection = http.client.HTTPSConnection("127.0.0.1", port, context=context, timeout=60)
+            connection.request("GET", "/version", headers={"Authorization": f"Bearer {token}"})
+            return connection.getresponse().status != 401
+        if port in stores:
+            trust = {"cluster": config.settings.id, "ca_pem": config.secrets.authority}
+            return _native.StoreClient(token=token, **trust).list(stores[port]) is not None
+        certificate, key = (path.read_bytes() for path in files)
+        tls = grpc.ssl_channel_credentials(config.secrets.authority.encode(), key, certificate)
+        with grpc.secure_channel(f"localhost:{port}", tls, [("grpc.enable_http_proxy", 0)]) as channel:
+            method = RAY_METHODS[ray_kinds.get(port, "worker")]
+            channel.unary_unary(f"/{method}")(
+                b"", metadata=[("authorization", f"Bearer {token}")], timeout=60
+            )
+        return True
+
+    for _, port in listening(cluster):
+        for token in tokens:
+            with contextlib.suppress(OSError, _native.StoreError, grpc.RpcError):
+                admitting |= {port} if admits(port, token) else set()
+    return admitting
+
+
+def test_after_a_rotation_every_port_refuses_the_old_credentials(start_machines, tmp_path):
+    cluster = start_machines(3)
+    kestrel.connect(cluster.file).ingest("cards", np.eye(30, dtype=np.float32), batch="kept")
+    shutil.copytree(cluster.dir / "secrets", tmp_path / "secrets")
+    old = Config.load(shutil.copy(cluster.file, tmp_path))
+    tokens = old.secrets.token, old.secrets.read_token
+    assert ports_that_admit(cluster, old.secrets, tokens, tmp_path) == {
+        port for _, port in listening(cluster)
+    }
+
+    assert cluster.kestrel("rotate", cluster.dir, check=False).returncode == ConflictError.exit_code
+    for child in cluster.children:
+        child.terminate()
+    for child in cluster.children:
+        child.wait()
+    cluster.kestrel("rotate", cluster.dir)
+    start_hosts(cluster)
+
+    assert not ports_that_admit(cluster, old.secrets, tokens, tmp_path)
+    refused = cluster.kestrel("drop", "cards", "kept", "--cluster", old.path, check=False)
+    assert refused.returncode == AccessDeniedError.exit_code
+    cluster.kestrel("run", "cards", "--job=after")
+    assert len(kestrel.connect(cluster.dir / "read-only").result("after").to_arrow()) == 30
+
+
+def test_a_host_refuses_a_new_token_beside_the_old_authority(start_cluster):
+    """Whoever had the old token has the authority's key too, and etcd asks for nothing else."""
+    cluster = start_cluster(1)
+    cluster.down()
+    (cluster.dir / "secrets/token").write_text("0" * 64)
+    for command in (("host",), ("up", cluster.dir)):
+        refused = cluster.kestrel(*command, check=False)
+        assert refused.returncode == ConfigError.exit_code and "kestrel rotate" in refused.stderr
+    cluster.kestrel("rotate", cluster.dir)
+    cluster.up()
+
+
+def test_the_read_only_credential_can_be_rotated_alone(start_cluster, tmp_path):
+    cluster = start_cluster(1)
+    shutil.copytree(cluster.dir / "read-only", tmp_path / "old")
+    token = cluster.config.secrets.token
+    cluster.kestrel("rotate", cluster.dir, "--read-only")
+    cluster.down()
+    cluster.up()
+    refused = cluster.kestrel("jobs", "--cluster", tmp_path / "old", check=False)
+    assert refused.returncode == AccessDeniedError.exit_code
+    cluster.kestrel("jobs", "--cluster", cluster.dir / "read-only")
+    assert cluster.config.secrets.token == token

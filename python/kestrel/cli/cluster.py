@@ -1,4 +1,4 @@
-"""Starting and stopping machines: `up`, `down`, `init`, `host` and `node`."""
+"""Starting and stopping machines: `up`, `down`, `init`, `rotate`, `host` and `node`."""
 
 import argparse
 import os
@@ -35,6 +35,18 @@ def register(commands) -> None:
     add("--port", type=_count, default=7400, help="the first port on each machine (default: %(default)s)")
     _add_layout_options(init, "1, not enforced")
     init.set_defaults(run=_init)
+
+    rotate = commands.add_parser(
+        "rotate",
+        help="replace the cluster's credentials",
+        description="Writes a new certificate authority and new tokens to DIR. Stop every host first. Once "
+        "they have DIR and are started again, every port refuses the old credentials.",
+    )
+    rotate.add_argument("dir", metavar="DIR", type=Path, help="as given to `init` or `up`")
+    rotate.add_argument(
+        "--read-only", action="store_true", help="just the readers' token; hosts can then restart one by one"
+    )
+    rotate.set_defaults(run=_rotate)
 
     host = commands.add_parser("host", help="run one machine of a cluster, with all of its nodes")
     host.add_argument("--name", help="(default: the host whose address is this machine's)")
@@ -129,6 +141,19 @@ def _init(arguments: argparse.Namespace) -> None:
     print(f"Wrote {config.path}: {len(config.nodes)} nodes, on ports {arguments.port} to {last_port}.")
     print(f"Copy {config.path.parent} to every machine, and run there: kestrel host --cluster {config.path}")
     print(f"Give those who may only read {config.path.parent / 'read-only'} alone.")
+
+
+def _rotate(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import credentials
+    from kestrel.cluster.config import Config
+
+    config = Config.load(arguments.dir)
+    credentials.rotate(config, read_only=arguments.read_only)
+    print(f"Wrote new secrets. Copy {config.path.parent} to every machine, and start each host afresh:")
+    print("the old credential works on any that has not been.")
+    print(f"Give those who may only read {config.path.parent / 'read-only'} again.")
+    if not arguments.read_only and (config.settings.etcd_endpoints or config.settings.ray_address):
+        print("The credentials of your own etcd or Ray are unchanged: replace them yourself.")
 
 
 def _host(arguments: argparse.Namespace) -> None:

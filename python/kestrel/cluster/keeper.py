@@ -16,7 +16,7 @@ import signal
 import socket
 import time
 
-from kestrel.cluster import etcd_marks, gateway, web
+from kestrel.cluster import credentials, etcd_marks, gateway, web
 from kestrel.cluster.config import Config, Host, allow_many_connections
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect
@@ -68,6 +68,10 @@ class Keeper:
         site = self._site
         if site.lock() is None:
             raise ConflictError(f"{site.host.name} is already running here")
+        if credentials.take_up(site):
+            # What outlived the last keeper would go on admitting the old credential.
+            for name in ("etcd", *(self._nodes if self._with_nodes else ())):
+                site.kill(name)
         site.record("keeper", os.getpid(), linger=self._linger)
         log_to_stderr()
         allow_many_connections()

@@ -7,15 +7,14 @@ import json
 import os
 import random
 import re
-import shutil
 import socket
 from dataclasses import dataclass, fields
 from pathlib import Path
 
+from kestrel.cluster import credentials
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config, Host, Node, Settings
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import private_folder
-from kestrel.cluster.secrets import READ_ONLY_FILES, write_private
 from kestrel.errors import ConflictError
 
 #: Clusters on one machine take whole blocks of ports, above Ray's usual ones and below the system's.
@@ -60,10 +59,7 @@ def _write(config: Config) -> Config:
     config.path.parent.mkdir(parents=True, exist_ok=True)
     config.secrets.generate()
     config.save()
-    reader = config.path.parent / "read-only"
-    for name in READ_ONLY_FILES:
-        write_private(reader / "secrets" / name, (config.secrets.folder / name).read_text())
-    shutil.copy(config.path, reader)
+    credentials.write_read_only(config)
     return config
 
 

@@ -9,6 +9,7 @@ import shutil
 import time
 from collections.abc import Sequence
 
+from kestrel.cluster import credentials
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect, connect_to
@@ -37,6 +38,8 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
     nodes = [node for node in nodes if not ((found := sites[node.host].find(node.name)) and found.paused)]
     if not config.settings.etcd_endpoints:
         find_binary(config)
+    for site in sites.values():
+        credentials.check(site)
     was_down = not any(any(site.running()) for site in sites.values())
     if was_down:
         _check_ports(config)

@@ -2,6 +2,7 @@
 
 The full credential is `token` (Flight, Ray, HTTP) and `ca-key.pem`, from which each process signs its own
 certificate (etcd, TLS). The read-only credential is a folder with `read-token` and `ca.pem` alone.
+`credentials` replaces them.
 """
 
 from __future__ import annotations
@@ -22,10 +23,13 @@ class Secrets:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
-    def generate(self) -> None:
-        certificate, key = _native.new_authority()
-        tokens = {name: os.urandom(32).hex() for name in ("token", "read-token")}
-        for name, text in {**tokens, "ca.pem": certificate, "ca-key.pem": key}.items():
+    def generate(self, *, read_only: bool = False) -> None:
+        """Writes a new authority and new tokens over any that are there, or just a new `read-token`."""
+        texts = {"read-token": os.urandom(32).hex()}
+        if not read_only:
+            certificate, key = _native.new_authority()
+            texts |= {"token": os.urandom(32).hex(), "ca.pem": certificate, "ca-key.pem": key}
+        for name, text in texts.items():
             write_private(self.folder / name, text, durable=True)
 
     def read(self, name: str) -> str:

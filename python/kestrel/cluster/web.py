@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import hmac
 import http.client
+import socket
 import socketserver
 import ssl
 import threading
+from collections import Counter
 from collections.abc import Callable
 from functools import cache
 from http.server import BaseHTTPRequestHandler
@@ -17,9 +20,43 @@ from kestrel.cluster.processes import Site
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
-CONNECTIONS_MAX = 64
+#: How many requests with a token are served at once.
+REQUESTS_MAX = 64
+#: How many connections may be waiting to show a token. Each costs a thread.
+STRANGERS_MAX = 256
+#: How long a connection may be silent, and how long a request may wait for its turn.
+TIMEOUT_SECONDS = 5
 #: From a request's body to the reply's. No route changes anything, so either token may call any.
 Route = Callable[[bytes], str]
+
+
+class _Strangers:
+    """The connections that have not shown a token yet.
+
+    A newcomer never waits for room, or idle sockets could keep everyone out. It displaces the oldest
+    connection of the address that has the most, so a flood from one machine displaces only itself.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        #: The address of each, oldest first.
+        self._addresses: dict[ssl.SSLSocket, str] = {}
+
+    def add(self, connection: ssl.SSLSocket, address: str) -> None:
+        with self._lock:
+            if len(self._addresses) >= STRANGERS_MAX:
+                ((busiest, _),) = Counter(self._addresses.values()).most_common(1)
+                oldest = next(each for each, source in self._addresses.items() if source == busiest)
+                del self._addresses[oldest]
+                # Beneath TLS, which its own thread is using. That thread wakes, and closes it.
+                with contextlib.suppress(OSError):
+                    socket.socket.shutdown(oldest, socket.SHUT_RDWR)
+            self._addresses[connection] = address
+
+    def remove(self, connection: ssl.SSLSocket) -> None:
+        """Call it before closing the connection, whose descriptor may then become another's."""
+        with self._lock:
+            self._addresses.pop(connection, None)
 
 
 class _Handler(BaseHTTPRequestHandler):
@@ -41,10 +78,19 @@ class _Handler(BaseHTTPRequestHandler):
         length = self.headers.get("Content-Length", "0")
         if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
             return 413, "the request is too large"
-        body = self.rfile.read(int(length))
         offered = self.headers.get("Authorization", "").encode()
         if not any(hmac.compare_digest(offered, f"Bearer {token}".encode()) for token in self.server.tokens):
+            self.rfile.read(int(length))  # Closing with it unread could reset the connection, reply and all.
             return 401, "the token is missing or wrong"
+        self.server.strangers.remove(self.connection)
+        if not self.server.turns.acquire(timeout=TIMEOUT_SECONDS):
+            return 503, "too many requests"
+        try:
+            return self._route(self.rfile.read(int(length)))
+        finally:
+            self.server.turns.release()
+
+    def _route(self, body: bytes) -> tuple[int, str]:
         if self.path not in self.server.routes:
             return 404, "no such page"
         try:
@@ -62,28 +108,31 @@ class _Handler(BaseHTTPRequestHandler):
 
 class _Server(socketserver.TCPServer):
     allow_reuse_address = True
-    request_queue_size = 128
+    request_queue_size = 1024
 
     def __init__(
         self, address: tuple[str, int], tls: ssl.SSLContext, tokens: list[str], routes: dict
     ) -> None:
         super().__init__(address, _Handler)
         self.tls, self.tokens, self.routes = tls, tokens, routes
-        self._slots = threading.Semaphore(CONNECTIONS_MAX)
+        self.strangers, self.turns = _Strangers(), threading.Semaphore(REQUESTS_MAX)
 
     def process_request(self, request, client_address) -> None:
-        self._slots.acquire()
-        threading.Thread(target=self._serve, args=(request, client_address), daemon=True).start()
+        request.settimeout(TIMEOUT_SECONDS)
+        with request, contextlib.suppress(OSError):  # The client has left already.
+            connection = self.tls.wrap_socket(request, server_side=True, do_handshake_on_connect=False)
+            self.strangers.add(connection, client_address[0])
+            threading.Thread(target=self._serve, args=(connection, client_address), daemon=True).start()
 
-    def _serve(self, request, client_address) -> None:
+    def _serve(self, connection: ssl.SSLSocket, client_address) -> None:
         try:
-            request.settimeout(5)
-            with request, self.tls.wrap_socket(request, server_side=True) as secured:
-                self.finish_request(secured, client_address)
+            connection.do_handshake()
+            self.finish_request(connection, client_address)
         except OSError:
             pass  # A stranger, or a client that gave up.
         finally:
-            self._slots.release()
+            self.strangers.remove(connection)
+            connection.close()
 
 
 def serve(site: Site, name: str, address: tuple[str, int], routes: dict[str, Route]) -> None:

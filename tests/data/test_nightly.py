@@ -1,0 +1,36 @@
+"""The nightly script of docs/operations.md, run as it is printed."""
+
+import os
+import re
+import subprocess
+import sys
+from datetime import date, timedelta
+from pathlib import Path
+
+OPERATIONS = Path(__file__).parents[2] / "docs/operations.md"
+
+
+def days_ago(count: int) -> str:
+    return str(date.today() - timedelta(count))
+
+
+def test_a_night_catches_up_on_what_failed_nights_left(rig):
+    kept, expired = [days_ago(29), "1-reference"], [days_ago(33), days_ago(31), days_ago(30)]
+    for number, batch in enumerate(kept + expired, 1):
+        rig.client.ingest("cards", rig.points(50, 50 * number), batch=batch)
+    for job in (days_ago(9), days_ago(7), days_ago(6), "1-trial"):
+        rig.client.run("cards", job)
+    for folder in ("feeds", "reports"):
+        (rig.folder / folder).mkdir()
+    (feed := rig.folder / "feeds" / days_ago(0)).mkdir()
+    rig.parquet(50).rename(feed / "part.parquet")
+
+    script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
+    script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
+    script = re.sub(r"/(feeds|reports)/", rf"{rig.folder}/\1/", script)
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    for _ in range(2):  # It is safe to repeat.
+        subprocess.run(["sh", "-euc", script], env=os.environ | {"PATH": path}, check=True)
+        assert [batch.name for batch in rig.client.batches("cards")] == [*kept, days_ago(0)]
+        assert [job["id"] for job in rig.client.jobs()] == [days_ago(6), "1-trial", days_ago(0)]
+    assert rig.client.result(days_ago(0)).report["batches"] == [*kept, days_ago(0)]
