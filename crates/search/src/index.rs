@@ -1,12 +1,14 @@
-//! The index of one region: building it, storing it, and the two kinds of search.
+//! The index of one region: building it, storing it, and the three kinds of search.
+
+use std::ops::Range;
 
 use rayon::prelude::*;
 
-use crate::cell::{Cell, REPEATED, copies};
+use crate::cell::{Cell, REPEATED};
 use crate::layout::{Arranged, Matrix, arrange};
-use crate::query::{Batch, Partners, Search, batch_rows};
-use crate::simd::{Simd, with_simd};
-use crate::{Kernel, Lists, Points};
+use crate::query::{Batch, Join, Partners, Search, Wanted, batch_rows};
+use crate::simd::{Simd, prefetch_row, vectorised, with_simd};
+use crate::{Ball, Kernel, Lists, Matches, Points};
 
 /// Polled between one cell and the next; once it returns true the work is given up.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
@@ -76,23 +78,37 @@ impl Index {
     /// For each position, its `min(k, len - 1)` nearest other points; with `wanted`, the rows of the
     /// other positions are empty. `None` if cancelled.
     pub fn self_neighbours(&self, k: usize, wanted: Option<&[bool]>, cancelled: Cancelled) -> Option<Lists> {
-        assert!(wanted.is_none_or(|wanted| wanted.len() == self.points.len()));
-        let points = matrix(&self.points);
-        let is_wanted = |position: u32| wanted.is_none_or(|wanted| wanted[position as usize]);
+        self.self_neighbours_in(0..self.points.len(), k, wanted, cancelled)
+    }
+
+    /// As [`Index::self_neighbours`], for a range of positions only. Row 0 of the lists, and the first of
+    /// `wanted`, are for the start of the range. Neighbours come from the whole index.
+    pub fn self_neighbours_in(
+        &self,
+        positions: Range<usize>,
+        k: usize,
+        wanted: Option<&[bool]>,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
+        assert!(
+            positions.end <= self.points.len() && wanted.is_none_or(|flags| flags.len() == positions.len())
+        );
+        let (points, Range { start, end }) = (matrix(&self.points), positions.clone());
+        let wanted = &Wanted { positions: start as u32..end as u32, flags: wanted };
         let batches_of = |(home, cell): (usize, &Cell)| {
-            let mut queries =
-                if cell.positions.clone().any(is_wanted) { cell.entries(points) } else { Vec::new() };
-            queries.retain(|&entry| copies(points, entry).any(is_wanted));
+            let overlaps = (cell.positions.start as usize) < end && start < cell.positions.end as usize;
+            let mut queries = if overlaps { cell.entries(points) } else { Vec::new() };
+            queries.retain(|&entry| wanted.among(points, entry).next().is_some());
             let batch = |entries: &[u32]| Batch::Own { home, entries: entries.to_vec(), wanted };
             queries.chunks(batch_rows(k, points.dim)).map(batch).collect::<Vec<_>>()
         };
         let batches = self.cells.par_iter().enumerate().flat_map_iter(batches_of).collect();
         let mut partners = Partners::default();
-        if wanted.is_none() {
+        if wanted.flags.is_none() && positions.len() == self.points.len() {
             partners =
                 with_simd!(self.kernel, simd => Partners::find(simd, self.search(&partners, cancelled), k))?;
         }
-        self.answer(self.search(&partners, cancelled), batches, self.points.len(), k)
+        self.answer(self.search(&partners, cancelled), batches, positions.len(), k)
     }
 
     /// For each row of `queries`, the first `k` points by (squared distance, id) whose squared distance
@@ -110,6 +126,38 @@ impl Index {
         let batches = arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
+    }
+
+    /// For each row of `queries`, the positions that [match](Ball::matches) its ball, where `radii` has each
+    /// position's own radius. A query with more than `matches_max` is abandoned. `None` if cancelled.
+    ///
+    /// Queries are searched in the order given, so it is faster if near ones come together.
+    pub fn join(
+        &self,
+        queries: &[f32],
+        balls: &[Ball],
+        radii: &[f32],
+        matches_max: usize,
+        cancelled: Cancelled,
+    ) -> Option<Matches> {
+        assert_eq!((queries.len(), radii.len()), (balls.len() * self.points.dim, self.points.len()));
+        let (queries, partners) = (Matrix { dim: self.points.dim, coords: queries }, Partners::default());
+        let join = Join::new(self.search(&partners, cancelled), queries, balls, radii, matches_max);
+        with_simd!(self.kernel, simd => join.run(simd))
+    }
+
+    /// Appends to `out` the contract's squared distance from `vector` to each of the given positions.
+    pub fn squared_distances(&self, vector: &[f32], positions: &[u32], out: &mut Vec<f64>) {
+        assert_eq!(vector.len(), self.points.dim);
+        let points = matrix(&self.points);
+        with_simd!(self.kernel, simd => vectorised!(simd, {
+            for &position in positions.iter().take(64) {
+                prefetch_row(simd, points.coords, points.dim, position);
+            }
+            for rows in positions.chunks(8) {
+                out.extend_from_slice(&points.squared_distances(simd, vector, rows)[..rows.len()]);
+            }
+        }))
     }
 
     fn search<'a>(&'a self, partners: &'a Partners, cancelled: Cancelled<'a>) -> Search<'a> {

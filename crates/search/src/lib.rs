@@ -18,11 +18,13 @@ mod cell;
 mod index;
 mod layout;
 mod lists;
+mod matches;
 mod points;
 mod query;
 pub mod simd;
 
 pub use index::{Cancelled, Index};
 pub use lists::Lists;
+pub use matches::{Ball, Matches};
 pub use points::{Points, ROUND_UP, squared_distance};
 pub use simd::Kernel;

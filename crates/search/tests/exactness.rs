@@ -4,7 +4,7 @@ mod shapes;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kestrel_search::{Index, Kernel, Lists, Points, squared_distance};
+use kestrel_search::{Ball, Index, Kernel, Lists, Points, ROUND_UP, squared_distance};
 use proptest::prelude::*;
 use rayon::prelude::*;
 use shapes::{Random, SHAPES, Shape};
@@ -63,6 +63,71 @@ fn check_own_points(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64, 
     for (kernel, index) in &indexes {
         let lists = index.self_neighbours(k, (one_in > 1).then_some(&wanted), &|| false).unwrap();
         assert_rows(index, &lists, &expected, &(shape, kernel));
+
+        let start = random.below(rows + 1);
+        let range = start..start + random.below((rows - start).min(3000) + 1);
+        let flags = (one_in > 1).then_some(&wanted[range.clone()]);
+        let lists = index.self_neighbours_in(range.clone(), k, flags, &|| false).unwrap();
+        assert_rows(index, &lists, &expected[range], &(shape, kernel));
+    }
+}
+
+/// Every ball has a point just on its edge, by the query's radius or by the point's own, or just beyond it.
+fn check_join(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64) {
+    const QUERIES: usize = 200;
+    let mut random = Random(seed);
+    let all = shape.points(&mut random, rows + QUERIES, dim);
+    let strangers = SHAPES[random.below(SHAPES.len())].points(&mut random, QUERIES / 5, dim);
+    let queries = [&all.coords[rows.saturating_sub(QUERIES / 4) * dim..], &strangers.coords].concat();
+    let indexes = indexes(&all.select(&(0..rows as u32).collect::<Vec<_>>()));
+    let points = indexes[0].1.points();
+    let lists = indexes[0].1.self_neighbours(k.min(30), None, &|| false).unwrap();
+    let radius = |row: usize| {
+        let usual = lists.row(row).1.last().map_or(1.0, |squared| squared.sqrt() as f32);
+        usual * [0.0, 0.3, 1.0, 1.0, 1.0, 1.0, 2.0][random.below(7)]
+    };
+    let mut radii: Vec<f32> = (0..rows).map(radius).map(|radius| radius.max(0.0)).collect();
+    radii.iter_mut().step_by(97).for_each(|radius| *radius = f32::INFINITY);
+
+    let ask = |(number, query): (usize, &[f32])| {
+        let mut random = Random(seed ^ number as u64);
+        let squared: Vec<f64> = (0..rows).map(|row| squared_distance(query, points.vector(row))).collect();
+        let mut nearest: Vec<usize> = (0..rows).collect();
+        nearest.sort_by_key(|&row| squared[row].to_bits());
+        let chosen = nearest.get(random.below(2 * k));
+        let (distance, own) = chosen.map_or((1.0, 1.0), |&row| (squared[row].sqrt(), f64::from(radii[row])));
+        let edge = distance / ROUND_UP * [1.0 + 1e-15, 1.0 + 1e-15, 1.0 - 1e-15][random.below(3)];
+        let (radius, error, reverse_radius_max) = match random.below(12) {
+            0 => (f64::INFINITY, 0.0, own),
+            1 => (0.0, 0.0, f64::INFINITY),
+            2 => (-1.0, edge, own.next_down()),
+            3 | 4 => (edge, 0.0, 0.0),
+            5 | 6 => (0.875 * edge, 0.125 * edge, own),
+            7 | 8 => (0.0, (edge - own).max(0.0), 1e3 * own),
+            _ => (-1.0, (edge - own).max(0.0), own),
+        };
+        let is_within = |row: usize, radius: f64| squared[row].sqrt() <= (radius + error) * ROUND_UP;
+        let matches = |&row: &usize| {
+            let own = f64::from(radii[row]);
+            radius >= 0.0 && is_within(row, radius)
+                || 0.0 < own && own <= reverse_radius_max && is_within(row, own)
+        };
+        let row: (Vec<u32>, Vec<f64>) =
+            (0..rows).filter(matches).map(|row| (row as u32, squared[row])).unzip();
+        (Ball { radius, error, reverse_radius_max }, row)
+    };
+    let (balls, expected): (Vec<Ball>, Vec<_>) = queries.par_chunks(dim).enumerate().map(ask).unzip();
+    let matches_max = [usize::MAX, 0, k, 600][random.below(4)];
+    for (kernel, index) in &indexes {
+        let matches = index.join(&queries, &balls, &radii, matches_max, &|| false).unwrap();
+        for (query, (positions, squared)) in expected.iter().enumerate() {
+            let expected = (positions.len() <= matches_max).then_some((&positions[..], &squared[..]));
+            assert_eq!(matches.row(query), expected, "{:?} of {shape:?} on {kernel:?}", balls[query]);
+
+            let mut measured = Vec::new();
+            index.squared_distances(&queries[query * dim..][..dim], positions, &mut measured);
+            assert_eq!(&measured, squared);
+        }
     }
 }
 
@@ -117,6 +182,13 @@ proptest! {
     ) {
         check_foreign_queries(shape, rows, dim, k, seed);
     }
+
+    #[test]
+    fn a_join_finds_exactly_the_points_that_match(
+        shape in prop::sample::select(&SHAPES[..]), (rows, k) in counts(), dim in dims(), seed: u64,
+    ) {
+        check_join(shape, rows, dim, k, seed);
+    }
 }
 
 #[test]
@@ -125,6 +197,7 @@ fn searches_across_many_cells_are_exact() {
         check_own_points(shape, 18_000, 3, 20, seed as u64, 1);
         check_own_points(shape, 70_000, 24, 20, seed as u64, 200);
         check_foreign_queries(shape, 70_000, 6, 20, seed as u64);
+        check_join(shape, 20_000, 5, 20, seed as u64);
     }
 }
 
@@ -272,5 +345,7 @@ fn work_stops_when_cancelled() {
     let polls = AtomicUsize::new(0);
     assert!(index.self_neighbours(5, None, &|| polls.fetch_add(1, Ordering::Relaxed) >= 3).is_none());
     assert!(index.neighbours_of(&[0.0; 8], &[f64::INFINITY], 5, &|| true).is_none());
+    let ball = Ball { radius: 1.0, error: 0.0, reverse_radius_max: 0.0 };
+    assert!(index.join(&[0.0; 8], &[ball], &vec![0.0; 50_000], 5, &|| true).is_none());
     assert!(Index::build_with(index.into_points(), Kernel::chosen(), &|| true).is_none());
 }

@@ -12,11 +12,19 @@
 //! under 0.6. Three margins leave over 0.4 steps for rounding in f32 numbers that matter only below 2¹⁴.
 
 use super::SLACK;
-use super::shortlist::Shortlists;
 use crate::cell::{BoxRow, Cell, Level, Tiles};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix, RADIUS_STEPS};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
 use crate::squared_distance;
+
+/// What a far query's candidates are given to.
+pub(super) trait Seeker {
+    /// No vector is wanted whose contract distance is above this.
+    fn reach(&self) -> f64;
+
+    /// Takes some entries that may be within reach.
+    fn offer<S: Simd>(&mut self, simd: S, entries: &[u32]);
+}
 
 /// A query as a distant cell sees it.
 struct Bearing {
@@ -29,18 +37,12 @@ struct Bearing {
     margin: f64,
 }
 
-/// Offers a query's shortlist every vector of the cell that may be within its reach, likeliest groups first.
+/// Offers a query every vector of the cell that may be within its reach, likeliest groups first.
 #[inline(always)]
-pub(super) fn offer<S: Simd>(
-    simd: S,
-    points: Matrix,
-    cell: &Cell,
-    query: usize,
-    shortlists: &mut Shortlists,
-) {
-    let (vector, frame) = (shortlists.vector(query), &cell.frame);
+pub(super) fn offer<S: Simd>(simd: S, points: Matrix, cell: &Cell, vector: &[f32], seeker: &mut impl Seeker) {
+    let frame = &cell.frame;
     let distance = squared_distance(vector, &frame.centre).sqrt();
-    if distance / SLACK - frame.radius * SLACK > f64::from(shortlists.reach(query)) {
+    if distance / SLACK - frame.radius * SLACK > seeker.reach() {
         return;
     }
     let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), cell.tiles(simd, points));
@@ -52,13 +54,13 @@ pub(super) fn offer<S: Simd>(
     }
     groups.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
     for (lead, group) in groups {
-        let needed = bearing.lead_needed(shortlists.reach(query));
+        let needed = bearing.lead_needed(seeker.reach());
         if needed > lead {
             break;
         }
         let (boxes, present) = tiles.boxes(Level::Leaf, group);
         for lane in set_bits(present & !simd.above(simd.splat(needed), bearing.box_leads(simd, boxes))) {
-            bearing.offer_leaf(simd, tiles, group * LANES + lane, query, shortlists);
+            bearing.offer_leaf(simd, tiles, group * LANES + lane, seeker);
         }
     }
 }
@@ -83,8 +85,8 @@ impl Bearing {
 
     /// A computed lead under this is out of reach. Minus infinity if the reach is infinite.
     #[inline(always)]
-    fn lead_needed(&self, reach: f32) -> f32 {
-        let (distance, reach) = (self.distance / SLACK, f64::from(reach) * SLACK);
+    fn lead_needed(&self, reach: f64) -> f32 {
+        let (distance, reach) = (self.distance / SLACK, reach * SLACK);
         let lead = (distance - reach) * (distance + reach) / (2.0 * distance);
         (lead * self.scale - 3.0 * self.margin) as f32
     }
@@ -112,15 +114,8 @@ impl Bearing {
     }
 
     #[inline(always)]
-    fn offer_leaf<S: Simd>(
-        &self,
-        simd: S,
-        tiles: &Tiles,
-        leaf: usize,
-        query: usize,
-        shortlists: &mut Shortlists,
-    ) {
-        let needed = simd.splat(self.lead_needed(shortlists.reach(query)));
+    fn offer_leaf<S: Simd>(&self, simd: S, tiles: &Tiles, leaf: usize, seeker: &mut impl Seeker) {
+        let needed = simd.splat(self.lead_needed(seeker.reach()));
         for (part, entries) in tiles.entries()[leaf * LEAF..].chunks(LANES).take(LEAF_TILES).enumerate() {
             let (tile, mut dots) = (tiles.tile(leaf * LEAF_TILES + part), simd.splat_int(0));
             for (&words, &word) in tile.words().iter().zip(&self.words) {
@@ -131,7 +126,7 @@ impl Bearing {
                 first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
             let mut chosen = [0; LANES];
             chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
-            shortlists.offer_exactly(simd, query, &chosen[..passed.count_ones() as usize]);
+            seeker.offer(simd, &chosen[..passed.count_ones() as usize]);
         }
     }
 }

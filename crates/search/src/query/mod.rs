@@ -14,12 +14,15 @@
 //! Steps 1 to 3 only discard points that are provably *farther* than `k` others or than the query's
 //! limit, so neither the kernel nor the order of the work can change a result.
 //!
+//! The range [`join`] shares steps 1 and 2.
+//!
 //! Cells between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 
 mod both_ways;
 mod boxes;
 mod column;
 mod far;
+mod join;
 mod partners;
 mod probes;
 mod queries;
@@ -29,6 +32,7 @@ mod settle;
 mod shortlist;
 mod sieve;
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use rayon::prelude::*;
@@ -38,11 +42,12 @@ use crate::layout::Matrix;
 use crate::lists::{RowWriter, Stripe};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
+pub(crate) use join::Join;
 pub(crate) use partners::Partners;
 use probes::Probes;
 use queries::Queries;
 use scan::Scanner;
-use shortlist::Shortlists;
+use shortlist::{FarQuery, Shortlists};
 
 /// Makes up for rounding in f64 sums of up to 1,024 squares (2⁻⁴³), with plenty to spare.
 const SLACK: f64 = 1.0 + 1e-9;
@@ -53,13 +58,31 @@ pub(crate) enum Batch<'a> {
     Own {
         home: usize,
         entries: Vec<u32>,
-        wanted: Option<&'a [bool]>,
+        wanted: &'a Wanted<'a>,
     },
     Foreign {
         queries: Matrix<'a>,
         rows: &'a [u32],
         limits_squared: &'a [f64],
     },
+}
+
+/// The positions whose neighbours are asked for. The first of the range has row 0.
+pub(crate) struct Wanted<'a> {
+    pub positions: Range<u32>,
+    /// One for each row; without them, all are wanted.
+    pub flags: Option<&'a [bool]>,
+}
+
+impl Wanted<'_> {
+    /// The wanted positions among the copies of an entry.
+    #[inline(always)]
+    pub fn among(&self, points: Matrix, entry: u32) -> impl Iterator<Item = u32> {
+        let Range { start, end } = self.positions;
+        copies(points, entry).take_while(move |&position| position < end).filter(move |&position| {
+            position >= start && self.flags.is_none_or(|flags| flags[(position - start) as usize])
+        })
+    }
 }
 
 /// How many queries make a batch: a group, unless their state would then overflow the cache.
@@ -131,11 +154,9 @@ impl<'a> Worker<'a> {
                 let mut writer = RowWriter::new(k, stripes);
                 vectorised!(simd, {
                     for (query, &entry) in entries.iter().enumerate() {
-                        let is_wanted =
-                            |&position: &u32| wanted.is_none_or(|wanted| wanted[position as usize]);
                         let ranking = self.shortlists.settle(simd, query);
-                        for position in copies(points, entry).filter(is_wanted) {
-                            ranking.write_without(position, &mut writer);
+                        for position in wanted.among(points, entry) {
+                            ranking.write_without(position, position - wanted.positions.start, &mut writer);
                         }
                     }
                 });
@@ -192,7 +213,11 @@ impl<'a> Worker<'a> {
         let cell = &search.cells[number];
         probes.aim(simd, &cell.frame, queries, shortlists.reaches());
         for &query in &probes.far {
-            vectorised!(simd, far::offer(simd, search.points, cell, query as usize, shortlists));
+            let mut seeker = FarQuery { shortlists, query: query as usize };
+            vectorised!(
+                simd,
+                far::offer(simd, search.points, cell, queries.vectors[query as usize], &mut seeker)
+            );
         }
         if !probes.near.is_empty() {
             scanner.scan(simd, cell.tiles(simd, search.points), probes, shortlists);

@@ -3,7 +3,7 @@
 use super::column::Column;
 use super::queries::{Balls, Queries};
 use crate::layout::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
-use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
+use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, set_bits, specialised, vectorised};
 
 /// No image of a near query is farther than this from that of a point, in steps.
 const DISTANCE_MAX: f32 = NEAR_STEPS + RADIUS_STEPS + 100.0;
@@ -127,7 +127,7 @@ impl Probes {
                 let touching = simd.mul(simd.add(steps, simd.splat(RADIUS_STEPS)), simd.splat(SLACK));
                 // A norm that overflowed proves nothing.
                 let outside = simd.above(norms, simd.mul(touching, touching)) & !simd.above(norms, simd.splat(f32::MAX));
-                let inside = first_lanes(balls.count - tile * LANES) & !outside;
+                let inside = balls.present[tile] & !outside;
                 let far = inside & simd.above(norms, simd.splat(NEAR_STEPS * NEAR_STEPS));
                 let (mut near, mut gaps) = (inside & !far, simd.splat(0.0));
                 for (block, extents) in frame.extents.chunks(AXES_BLOCK).enumerate() {
@@ -144,6 +144,13 @@ impl Probes {
                 [near, far]
             })
         )
+    }
+
+    /// Keeps a query out of the rest of this cell.
+    pub fn abandon(&mut self, query: usize) {
+        for (_, lanes) in self.near.iter_mut().filter(|near| near.0 == query / LANES) {
+            *lanes &= !(1 << (query % LANES));
+        }
     }
 
     /// Some of the near queries, of which there must be one, evenly spread.

@@ -3,12 +3,13 @@
 use super::SLACK;
 use crate::cell::Cell;
 use crate::layout::Matrix;
-use crate::simd::{Floats, LANES, Simd, gather_tile, prefetch_row};
+use crate::simd::{Floats, LANES, Simd, first_lanes, gather_tile, prefetch_row};
 
 /// Vectors as tiles, with a reach for each.
 #[derive(Clone, Copy)]
 pub(super) struct Balls<'a> {
-    pub count: usize,
+    /// For each tile, the lanes that hold a ball.
+    pub present: &'a [u16],
     pub tiles: &'a [Floats],
     pub reaches: &'a [Floats],
 }
@@ -18,6 +19,8 @@ pub(super) struct Balls<'a> {
 #[derive(Default)]
 pub(super) struct Queries<'a> {
     pub vectors: Vec<&'a [f32]>,
+    /// For each tile, the lanes of the queries that are still searching, and likewise for the hulls.
+    present: [Vec<u16>; 2],
     tiles: Vec<Floats>,
     hull_tiles: Vec<Floats>,
     hull_reaches: Vec<Floats>,
@@ -35,6 +38,8 @@ impl<'a> Queries<'a> {
         let (dim, tile_count) = (matrix.dim, rows.len().div_ceil(LANES));
         self.vectors.clear();
         self.vectors.extend(rows.iter().map(|&row| matrix.row(row)));
+        self.present = [rows.len(), tile_count]
+            .map(|count| (0..count).step_by(LANES).map(|first| first_lanes(count - first)).collect());
         self.tiles.resize(tile_count * dim, Floats::default());
         self.offsets.resize(tile_count, [0.0; LANES]);
         let mut centres = vec![0.0; tile_count * dim];
@@ -65,6 +70,11 @@ impl<'a> Queries<'a> {
         }
     }
 
+    /// Keeps a query out of all further cells.
+    pub fn abandon(&mut self, query: usize) {
+        self.present[0][query / LANES] &= !(1 << (query % LANES));
+    }
+
     /// Shrinks the hulls of the given tiles to the queries' present reaches.
     #[inline(always)]
     pub fn fit_hulls(&mut self, tiles: impl Iterator<Item = usize>, reaches: &[Floats]) {
@@ -80,12 +90,12 @@ impl<'a> Queries<'a> {
 
     #[inline(always)]
     pub fn balls<'b>(&'b self, reaches: &'b [Floats]) -> Balls<'b> {
-        Balls { count: self.vectors.len(), tiles: &self.tiles, reaches }
+        Balls { present: &self.present[0], tiles: &self.tiles, reaches }
     }
 
     #[inline(always)]
     pub fn hulls(&self) -> Balls<'_> {
-        Balls { count: self.offsets.len(), tiles: &self.hull_tiles, reaches: &self.hull_reaches }
+        Balls { present: &self.present[1], tiles: &self.hull_tiles, reaches: &self.hull_reaches }
     }
 
     /// The cells whose balls meet one around all the hulls, nearest centre first.

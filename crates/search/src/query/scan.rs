@@ -5,6 +5,8 @@
 //! passes are *measured* in full. Each stage writes masks or lists for the next, so that no branch depends
 //! on a single comparison, and what the next will read can be fetched meanwhile.
 
+use std::ops::Range;
+
 use super::boxes::{Tag, Visitors, nearest_groups};
 use super::column::{BATCH_MAX, Column};
 use super::probes::Probes;
@@ -32,12 +34,14 @@ pub(super) struct Scanner {
     sieved: Vec<[u16; LANES]>,
     /// The masks of the whole group that were not empty, numbered as if every leaf had [`BATCH_MAX`] tags.
     hits: Vec<i32>,
+    pub hit_count: usize,
+    widths: Widths,
     /// Pairs of a query and a leaf, in the last cell scanned.
     pub leaves_sieved: usize,
 }
 
 /// How many leading words the box tests and the sieve read. Any choice gives the same answers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Widths {
     boxes: usize,
     sieve: usize,
@@ -51,10 +55,43 @@ impl Scanner {
             tags: Box::new([Column::ZERO; LANES]),
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
             hits: Vec::new(),
+            hit_count: 0,
+            widths: Widths::default(),
             leaves_sieved: 0,
         }
     }
 
+    /// Starts on a cell, and returns the groups that the probes may reach, nearest first.
+    pub fn enter<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes) -> Vec<usize> {
+        let sieve = sieve_width::<S>(tiles, probes);
+        let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
+        (self.widths, self.leaves_sieved) = (Widths { boxes, sieve }, 0);
+        vectorised!(simd, nearest_groups(simd, tiles, probes, boxes))
+    }
+
+    /// Finds the *hits* in a group: the pairs of a query and a tile that have a point past the sieve.
+    pub fn sieve_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes, group: usize) {
+        let (widths, boxes) = (self.widths, tiles.boxes(Level::Group, group / LANES).0);
+        vectorised!(
+            simd,
+            self.visitors.gather(simd, probes, &boxes[..widths.boxes], group % LANES, widths.sieve)
+        );
+        self.hit_count = match self.visitors.count {
+            0 => 0,
+            _ => vectorised!(simd, self.sieve_leaves(simd, tiles, group, widths)),
+        };
+    }
+
+    /// The query of a hit, and the number of its tile in the group.
+    #[inline(always)]
+    pub fn hit(&self, number: usize) -> (usize, usize) {
+        let hit = self.hits[number] as u32 as usize;
+        let (place, part) = (hit / LEAF_TILES, hit % LEAF_TILES);
+        let tag = Tag(self.tags[place / BATCH_MAX % LANES].get(place));
+        (tag.query(), tag.leaf() * LEAF_TILES + part)
+    }
+
+    /// Offers the shortlists every point of a cell that may be within reach.
     pub fn scan<S: Simd>(
         &mut self,
         simd: S,
@@ -62,20 +99,13 @@ impl Scanner {
         probes: &mut Probes,
         shortlists: &mut Shortlists,
     ) {
-        let sieve = sieve_width::<S>(tiles, probes);
-        let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
-        let widths = Widths { boxes, sieve };
-        self.leaves_sieved = 0;
-
-        for group in vectorised!(simd, nearest_groups(simd, tiles, probes, widths.boxes)) {
-            let boxes = &tiles.boxes(Level::Group, group / LANES).0[..widths.boxes];
-            vectorised!(simd, self.visitors.gather(simd, probes, boxes, group % LANES, widths.sieve));
-            if self.visitors.count == 0 {
+        for group in self.enter(simd, tiles, probes) {
+            self.sieve_group(simd, tiles, probes, group);
+            if self.hit_count == 0 {
                 continue;
             }
-            let hits = vectorised!(simd, self.sieve_group(simd, tiles, group, widths));
-            let mut hits = self.hits[..hits].iter();
-            while let Some(full) = measure(simd, tiles, group, probes, &self.tags, &mut hits, shortlists) {
+            let mut hits = 0..self.hit_count;
+            while let Some(full) = measure(simd, tiles, group, probes, self, &mut hits, shortlists) {
                 tighten(simd, probes, shortlists, full / LANES, 1);
             }
             vectorised!(simd, {
@@ -93,7 +123,7 @@ impl Scanner {
 
     /// Lists the hits of the visitors in a group, and counts them.
     #[inline(always)]
-    fn sieve_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, group: usize, widths: Widths) -> usize {
+    fn sieve_leaves<S: Simd>(&mut self, simd: S, tiles: &Tiles, group: usize, widths: Widths) -> usize {
         let ((boxes, present), mut hits) = (tiles.boxes(Level::Leaf, group), 0);
         let counts = vectorised!(simd, self.visitors.deal(simd, &boxes[..widths.boxes], &mut self.tags));
         let reached = (0..LANES).fold(0, |mask, leaf| mask | u16::from(counts[leaf] > 0) << leaf) & present;
@@ -185,8 +215,8 @@ fn measure<S: Simd>(
     tiles: &Tiles,
     group: usize,
     probes: &Probes,
-    tags: &[Column; LANES],
-    hits: &mut std::slice::Iter<i32>,
+    scanner: &Scanner,
+    hits: &mut Range<usize>,
     shortlists: &mut Shortlists,
 ) -> Option<usize> {
     let width = tiles.width;
@@ -195,10 +225,9 @@ fn measure<S: Simd>(
         specialised!(width in [TUNED_DIM / 2], {
             let (group, mut inbox) = (tiles.group(group), shortlists.inbox());
             let (mut rest, mut full) = (hits.clone(), None);
-            for &hit in &mut rest {
-                let (place, part) = (hit as u32 as usize / LEAF_TILES, hit as usize % LEAF_TILES);
-                let tag = Tag(tags[place / BATCH_MAX % LANES].get(place));
-                let (query, tile) = (tag.query(), group.tile(tag.leaf() * LEAF_TILES + part, width));
+            for hit in &mut rest {
+                let (query, tile) = scanner.hit(hit);
+                let tile = group.tile(tile, width);
                 let squared = squared_steps(simd, tile, probes, query);
                 let within = simd.at_most(squared, simd.splat_int(probes.limits.get(query)));
                 if inbox.add(simd, query, within, tile.entries(), squared) {

@@ -152,10 +152,10 @@ impl<'a> Ranking<'a> {
 
     /// Writes the row of one of the index's own points, which is not its own neighbour.
     #[inline(always)]
-    pub fn write_without(&mut self, own: u32, writer: &mut RowWriter) {
+    pub fn write_without(&mut self, own: u32, row: u32, writer: &mut RowWriter) {
         let (positions, squared) = (&self.positions[..self.len], &self.squared[..self.len]);
         if positions[0] == own {
-            return writer.write(own, &positions[1..], &squared[1..]);
+            return writer.write(row, &positions[1..], &squared[1..]);
         }
         let (other_positions, other_squared) = &mut self.others;
         positions.clone_into(other_positions);
@@ -164,6 +164,6 @@ impl<'a> Ranking<'a> {
             other_positions.remove(place);
             other_squared.remove(place);
         }
-        writer.write(own, other_positions, other_squared);
+        writer.write(row, other_positions, other_squared);
     }
 }

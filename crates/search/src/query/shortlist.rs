@@ -10,6 +10,7 @@
 //! and later *absorbed* for a tile of queries at once. All must be absorbed before the next cell.
 
 use super::SLACK;
+use super::far::Seeker;
 use super::probes::Ruler;
 use super::settle::Ranking;
 use crate::cell::REPEATED;
@@ -102,16 +103,6 @@ impl<'a> Shortlists<'a> {
     #[inline(always)]
     pub fn keep(&self) -> usize {
         self.keep
-    }
-
-    #[inline(always)]
-    pub fn vector(&self, query: usize) -> &'a [f32] {
-        self.queries[query].0
-    }
-
-    #[inline(always)]
-    pub fn reach(&self, query: usize) -> f32 {
-        lane(&self.reaches, query)
     }
 
     /// For each tile of queries, their reaches.
@@ -231,8 +222,8 @@ impl<'a> Shortlists<'a> {
 
     /// Offers vectors by their exact distances, for a query that is too far from their cell for its frame.
     #[inline(always)]
-    pub fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, entries: &[u32]) {
-        let vector = self.vector(query);
+    fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, entries: &[u32]) {
+        let vector = self.queries[query].0;
         for entries in entries.chunks(8) {
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
@@ -274,6 +265,24 @@ impl<'a> Shortlists<'a> {
 
         self.ranking.rank(simd, vector, bytemuck::cast_slice(entries), limit_squared, self.keep);
         &mut self.ranking
+    }
+}
+
+/// A query on its way through a cell that is too far off for its frame.
+pub(super) struct FarQuery<'a, 'b> {
+    pub shortlists: &'b mut Shortlists<'a>,
+    pub query: usize,
+}
+
+impl Seeker for FarQuery<'_, '_> {
+    #[inline(always)]
+    fn reach(&self) -> f64 {
+        lane(&self.shortlists.reaches, self.query).into()
+    }
+
+    #[inline(always)]
+    fn offer<S: Simd>(&mut self, simd: S, entries: &[u32]) {
+        self.shortlists.offer_exactly(simd, self.query, entries);
     }
 }
 

@@ -1,0 +1,81 @@
+//! What a range join asks, and what it answers.
+
+use std::ops::Range;
+
+use crate::ROUND_UP;
+
+/// A query of [`Index::join`](crate::Index::join), whose true position is within `error` of its given vector.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ball {
+    /// The query wants every point within this distance. It may be infinite; if negative, it wants none.
+    pub radius: f64,
+    /// Not negative.
+    pub error: f64,
+    /// A point wants the query if it is within the point's own radius, provided that the radius is positive
+    /// and at most this.
+    pub reverse_radius_max: f64,
+}
+
+impl Ball {
+    /// Whether a point with this radius of its own, at this squared distance from the given vector, matches.
+    /// This is the definition of the join.
+    #[inline]
+    pub fn matches(&self, squared: f64, point_radius: f32) -> bool {
+        let point_radius = f64::from(point_radius);
+        let is_within = |radius: f64| squared.sqrt() <= (radius + self.error) * ROUND_UP;
+        self.radius >= 0.0 && is_within(self.radius)
+            || 0.0 < point_radius && point_radius <= self.reverse_radius_max && is_within(point_radius)
+    }
+
+    /// No point whose own radius is at most `point_radius_max` matches from farther away than this.
+    #[inline]
+    pub(crate) fn reach(&self, point_radius_max: f32) -> f64 {
+        let reverse = self.reverse_radius_max.min(point_radius_max.into());
+        (self.radius.max(reverse).max(0.0) + self.error) * ROUND_UP
+    }
+}
+
+/// The points that match each query of a join.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Matches {
+    /// Each query's part of the other two, or `None` if it overflowed.
+    rows: Vec<Option<Range<usize>>>,
+    positions: Vec<u32>,
+    squared: Vec<f64>,
+}
+
+impl Matches {
+    /// Positions ascending, with the contract's squared distances. `None` if the query has more than
+    /// `matches_max`.
+    #[inline]
+    pub fn row(&self, query: usize) -> Option<(&[u32], &[f64])> {
+        let range = self.rows[query].clone()?;
+        Some((&self.positions[range.clone()], &self.squared[range]))
+    }
+
+    /// Appends the row of the next query.
+    pub(crate) fn push(&mut self, row: Option<&[(u32, f64)]>) {
+        let start = self.positions.len();
+        self.positions.extend(row.unwrap_or_default().iter().map(|found| found.0));
+        self.squared.extend(row.unwrap_or_default().iter().map(|found| found.1));
+        self.rows.push(row.map(|_| start..self.positions.len()));
+    }
+
+    /// The rows of all the parts, in order.
+    pub(crate) fn concatenated(parts: Vec<Self>) -> Self {
+        let count = parts.iter().map(|part| part.positions.len()).sum();
+        let mut all = Self {
+            rows: Vec::new(),
+            positions: Vec::with_capacity(count),
+            squared: Vec::with_capacity(count),
+        };
+        for part in parts {
+            let start = all.positions.len();
+            all.rows
+                .extend(part.rows.into_iter().map(|row| row.map(|row| start + row.start..start + row.end)));
+            all.positions.extend(part.positions);
+            all.squared.extend(part.squared);
+        }
+        all
+    }
+}

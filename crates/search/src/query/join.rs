@@ -1,0 +1,291 @@
+//! The range join: every point within a query's radius, and every point whose own radius holds the query.
+//!
+//! It takes the same way through the cells as a search for neighbours, but its reaches never shrink. A query's
+//! reach into a cell or a group comes from the longer of its own radius and the longest radius there. What is
+//! within reach is only a candidate: [`Ball::matches`] decides, on the contract's distance, so neither the
+//! kernel nor the order of the work can change a result.
+
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+
+use super::far::{self, Seeker};
+use super::probes::Probes;
+use super::queries::Queries;
+use super::scan::{Scanner, squared_steps};
+use super::{Search, batch_rows};
+use crate::cell::{Cell, REPEATED, Tiles, copies};
+use crate::layout::{GROUP, Matrix};
+use crate::simd::{Floats, LANES, Simd, prefetch_row, set_bits, vectorised};
+use crate::{Ball, Matches};
+
+/// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
+const UNCHECKED_MAX: usize = 256;
+
+/// One call's arguments, which all its threads share.
+pub(crate) struct Join<'a> {
+    search: Search<'a>,
+    queries: Matrix<'a>,
+    balls: &'a [Ball],
+    radii: &'a [f32],
+    matches_max: usize,
+    /// A longer radius than this counts for no query.
+    radius_max: f64,
+    /// For each cell, the longest radius that counts, and its vectors' radii once a query has reached it.
+    cell_radii: Vec<(f32, OnceLock<CellRadii>)>,
+}
+
+/// The longest radius that counts among the copies of each vector of a cell, and in each of its groups.
+struct CellRadii {
+    tiles: Vec<Floats>,
+    groups: Vec<f32>,
+}
+
+/// One query's matches so far.
+#[derive(Default)]
+struct Row {
+    /// Entries that may match.
+    unchecked: Vec<u32>,
+    matches: Vec<(u32, f64)>,
+}
+
+/// One thread's state, reused from batch to batch.
+struct Worker<'a> {
+    join: &'a Join<'a>,
+    queries: Queries<'a>,
+    probes: Probes,
+    scanner: Scanner,
+    /// The number of the batch's first query.
+    first: usize,
+    rows: Vec<Row>,
+    /// For each tile of queries, the parts of their balls, rounded up: radii, errors and reverse radii.
+    balls: Vec<[Floats; 3]>,
+    reaches: Vec<Floats>,
+}
+
+impl<'a> Join<'a> {
+    pub fn new(
+        search: Search<'a>,
+        queries: Matrix<'a>,
+        balls: &'a [Ball],
+        radii: &'a [f32],
+        matches_max: usize,
+    ) -> Self {
+        let radius_max = balls.iter().map(|ball| ball.reverse_radius_max).fold(0.0, f64::max);
+        let mut join =
+            Self { search, queries, balls, radii, matches_max, radius_max, cell_radii: Vec::new() };
+        let longest =
+            |cell: &Cell| (join.longest_radius(cell.positions.start, cell.positions.end), OnceLock::new());
+        join.cell_radii = search.cells.iter().map(longest).collect();
+        join
+    }
+
+    /// `None` if cancelled.
+    pub fn run<S: Simd>(&self, simd: S) -> Option<Matches> {
+        let batch = batch_rows(0, self.queries.dim);
+        let parts = (0..self.balls.len().div_ceil(batch)).into_par_iter().map_init(
+            || Worker::new(self),
+            |worker, number| {
+                worker.answer(simd, number * batch, batch.min(self.balls.len() - number * batch))
+            },
+        );
+        Some(Matches::concatenated(parts.collect::<Option<_>>()?))
+    }
+
+    /// The longest radius that counts among some positions, or 0.
+    fn longest_radius(&self, start: u32, end: u32) -> f32 {
+        // Bits order as positive values do, and their maximum vectorises.
+        let bits =
+            |&radius: &f32| if f64::from(radius) <= self.radius_max { radius.to_bits() as i32 } else { 0 };
+        f32::from_bits(self.radii[start as usize..end as usize].iter().map(bits).fold(0, i32::max) as u32)
+    }
+
+    fn radii_of(&self, cell: usize, tiles: &Tiles) -> &CellRadii {
+        self.cell_radii[cell].1.get_or_init(|| {
+            let starts = tiles.entries().iter().map(|entry| entry & !REPEATED);
+            let ends = starts.clone().skip(1).chain([self.search.cells[cell].positions.end]);
+            let mut by_tile = vec![Floats::default(); tiles.count.next_multiple_of(GROUP) / LANES];
+            let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
+            for (radius, (start, end)) in radii.iter_mut().zip(starts.zip(ends)) {
+                *radius = self.longest_radius(start, end);
+            }
+            let groups = radii.chunks(GROUP).map(|radii| radii.iter().copied().fold(0.0, f32::max)).collect();
+            CellRadii { tiles: by_tile, groups }
+        })
+    }
+
+    /// Moves those of a query's candidates that match to its matches, unless it has overflowed.
+    #[inline(always)]
+    fn check<S: Simd>(&self, simd: S, query: usize, row: &mut Row) {
+        let (points, ball) = (self.search.points, &self.balls[query]);
+        for entries in row.unchecked.chunks(8) {
+            let rows: [u32; 8] =
+                std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
+            let distances = points.squared_distances(simd, self.queries.row(query as u32), &rows);
+            for (&entry, squared) in entries.iter().zip(distances) {
+                for position in copies(points, entry) {
+                    if self.overflows(row) {
+                        break;
+                    } else if ball.matches(squared, self.radii[position as usize]) {
+                        row.matches.push((position, squared));
+                    }
+                }
+            }
+        }
+        row.unchecked.clear();
+    }
+
+    #[inline(always)]
+    fn overflows(&self, row: &Row) -> bool {
+        row.matches.len() > self.matches_max
+    }
+}
+
+impl<'a> Worker<'a> {
+    fn new(join: &'a Join<'a>) -> Self {
+        Self {
+            join,
+            queries: Queries::default(),
+            probes: Probes::new(join.queries.dim),
+            scanner: Scanner::new(join.queries.dim.div_ceil(2)),
+            first: 0,
+            rows: Vec::new(),
+            balls: Vec::new(),
+            reaches: Vec::new(),
+        }
+    }
+
+    /// The matches of `count` queries from `first` on. `None` if cancelled.
+    fn answer<S: Simd>(&mut self, simd: S, first: usize, count: usize) -> Option<Matches> {
+        let join = self.join;
+        vectorised!(simd, self.load(simd, first, count));
+        for cell in vectorised!(simd, self.queries.nearby_cells(simd, join.search.cells)) {
+            if (join.search.cancelled)() {
+                return None;
+            }
+            self.visit(simd, cell);
+        }
+        let mut matches = Matches::default();
+        vectorised!(simd, {
+            for query in 0..count {
+                for &entry in self.rows.get(query + 1).map_or(&[][..], |next| &next.unchecked) {
+                    prefetch_row(simd, join.search.points.coords, join.queries.dim, entry & !REPEATED);
+                }
+                let row = &mut self.rows[query];
+                join.check(simd, first + query, row);
+                row.matches.sort_unstable_by_key(|found| found.0);
+                matches.push((!join.overflows(row)).then_some(&row.matches));
+                row.matches.clear();
+                row.matches.shrink_to(UNCHECKED_MAX);
+            }
+        });
+        Some(matches)
+    }
+
+    #[inline(always)]
+    fn load<S: Simd>(&mut self, simd: S, first: usize, count: usize) {
+        let (join, rows) = (self.join, (first as u32..(first + count) as u32).collect::<Vec<_>>());
+        self.first = first;
+        self.queries.load(simd, join.queries, &rows);
+        self.rows.resize_with(count, Row::default);
+        self.balls = vec![Default::default(); count.div_ceil(LANES)];
+        for (query, ball) in join.balls[first..][..count].iter().enumerate() {
+            let parts = [ball.radius, ball.error, ball.reverse_radius_max];
+            for (lanes, part) in self.balls[query / LANES].iter_mut().zip(parts) {
+                lanes.0[query % LANES] = (part.max(0.0) as f32).next_up();
+            }
+        }
+        self.reach_for(simd, f32::INFINITY);
+        self.queries.fit_hulls(0..self.reaches.len(), &self.reaches);
+    }
+
+    /// Sets every query's reach for points whose radii are at most the given one.
+    #[inline(always)]
+    fn reach_for<S: Simd>(&mut self, simd: S, radius: f32) {
+        self.reaches.clear();
+        for &balls in &self.balls {
+            self.reaches.push(reaches(simd, balls, simd.splat(radius)));
+        }
+    }
+
+    fn visit<S: Simd>(&mut self, simd: S, number: usize) {
+        let (join, points) = (self.join, self.join.search.points);
+        let (cell, longest) = (&join.search.cells[number], join.cell_radii[number].0);
+        vectorised!(simd, self.reach_for(simd, longest));
+        self.probes.aim(simd, &cell.frame, &self.queries, &self.reaches);
+        for &query in &self.probes.far {
+            let (row, query) = (&mut self.rows[query as usize], self.first + query as usize);
+            let mut seeker = FarQuery { join, query, reach: join.balls[query].reach(longest), row };
+            vectorised!(simd, far::offer(simd, points, cell, join.queries.row(query as u32), &mut seeker));
+        }
+        if self.probes.near.is_empty() {
+            return;
+        }
+        let tiles = cell.tiles(simd, points);
+        let radii = join.radii_of(number, tiles);
+        for group in self.scanner.enter(simd, tiles, &self.probes) {
+            vectorised!(simd, self.scan_group(simd, tiles, radii, group));
+        }
+    }
+
+    #[inline(always)]
+    fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &CellRadii, group: usize) {
+        let Self { join, probes, scanner, rows, balls, .. } = self;
+        for &(tile, _) in &probes.near {
+            let reaches = reaches(simd, balls[tile], simd.splat(radii.groups[group]));
+            probes.limits.set_tile(tile, probes.ruler.limits(simd, reaches));
+        }
+        scanner.sieve_group(simd, tiles, probes, group);
+        let mut abandoned = Vec::new();
+        for hit in 0..scanner.hit_count {
+            let (query, tile) = scanner.hit(hit);
+            let (number, [radius, error, reverse]) = (group * GROUP / LANES + tile, &balls[query / LANES]);
+            let lane = query % LANES;
+            let ball = [simd.splat(radius.0[lane]), simd.splat(error.0[lane]), simd.splat(reverse.0[lane])];
+            let limits = probes.ruler.limits(simd, reaches(simd, ball, radii.tiles[number]));
+            let (tile, row) = (tiles.tile(number), &mut rows[query]);
+            for lane in set_bits(simd.at_most(squared_steps(simd, tile, probes, query), limits)) {
+                row.unchecked.push(tile.entries().0[lane] as u32);
+            }
+            if row.unchecked.len() >= UNCHECKED_MAX {
+                vectorised!(simd, join.check(simd, self.first + query, row));
+                abandoned.extend(join.overflows(row).then_some(query));
+            }
+        }
+        for query in abandoned {
+            self.queries.abandon(query);
+            probes.abandon(query);
+        }
+    }
+}
+
+/// How far queries reach for points with the given radii. The factor makes up for the rounding of the sum,
+/// and for [`ROUND_UP`](crate::ROUND_UP).
+#[inline(always)]
+fn reaches<S: Simd>(simd: S, [radius, error, reverse]: [Floats; 3], point_radii: Floats) -> Floats {
+    let longer = simd.max(radius, simd.min(reverse, point_radii));
+    simd.mul(simd.add(longer, error), simd.splat(1.0 + 2.0 * f32::EPSILON))
+}
+
+/// A query on its way through a cell that is too far off for its frame.
+struct FarQuery<'a> {
+    join: &'a Join<'a>,
+    query: usize,
+    reach: f64,
+    row: &'a mut Row,
+}
+
+impl Seeker for FarQuery<'_> {
+    #[inline(always)]
+    fn reach(&self) -> f64 {
+        if self.join.overflows(self.row) { 0.0 } else { self.reach }
+    }
+
+    #[inline(always)]
+    fn offer<S: Simd>(&mut self, simd: S, entries: &[u32]) {
+        self.row.unchecked.extend_from_slice(entries);
+        if self.row.unchecked.len() >= UNCHECKED_MAX {
+            vectorised!(simd, self.join.check(simd, self.query, self.row));
+        }
+    }
+}
