@@ -88,6 +88,9 @@ pub struct Receipt {
     /// This task's alone, though others shared the process.
     pub cpu_seconds: f64,
     pub waits: Waits,
+    /// The space that was free on its node's disk when it ended, if that could be told.
+    #[serde(default)]
+    pub disk_free_bytes: Option<u64>,
 }
 
 /// The seconds of an attempt in which it did not compute.

@@ -213,6 +213,11 @@ impl Tally {
         traffic.copied_bytes += bytes;
     }
 
+    /// All that tasks have written so far, second copies included.
+    pub fn written_bytes(&self) -> u64 {
+        self.kinds.values().map(|traffic| traffic.written_bytes + traffic.copied_bytes).sum()
+    }
+
     /// The second copies of scratch files so far.
     pub fn spare_bytes(&self) -> u64 {
         self.kinds

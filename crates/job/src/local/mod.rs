@@ -210,6 +210,7 @@ impl Job<'_> {
             missing: Vec::new(),
             seconds: self.started.elapsed().as_secs_f64() - start,
             cpu_seconds: 0.0,
+            disk_free_bytes: None,
         }
     }
 

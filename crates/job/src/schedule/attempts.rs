@@ -61,6 +61,8 @@ impl Schedule {
             return;
         }
         self.learn_files(receipt);
+        let node = self.nodes.id(&receipt.node);
+        self.nodes[node].disk_free_bytes = receipt.disk_free_bytes;
         for (file, holder) in &receipt.missing {
             let holder = self.nodes.id(holder);
             if self.lineage.file(*file).is_some_and(|file| file.holders.contains(&holder)) {

@@ -11,8 +11,9 @@ use super::{Action, Failure, Schedule};
 use crate::protocol::NodeId;
 
 const COPIES_PER_NODE_MAX: u32 = 2;
-/// Above this many times the input on all disks, scratch that only a recovery would read goes too.
-const STORED_PER_INPUT_MAX: u64 = 9;
+/// However little the forecast says is left to write, a node wants room for this many times its share of
+/// the input. One task can write about that much: an index, its lists and its mail.
+const FREE_PER_INPUT_MIN: u64 = 3;
 
 /// Spare copies of scratch stop at this share of the input, and need this much room under the limit.
 const SPARE_SHARE_MAX: f64 = 0.05;
@@ -248,12 +249,24 @@ impl Schedule {
         }
     }
 
-    /// Deletes scratch that no single fault could make useful again; and, when disks fill, all that
-    /// only a recovery would read.
+    /// For each node, whether its disk has less space free than the rest of the job may need there.
+    /// The nodes of one host are taken to share a disk.
+    fn filling_disks(&self) -> Vec<bool> {
+        let spec = &self.setup.spec;
+        let forecast = self.plan().map_or(0, |plan| plan.chosen.disk_bytes);
+        let to_write = forecast.saturating_sub(self.tally.written_bytes());
+        let per_node = to_write.max(FREE_PER_INPUT_MIN * spec.input_bytes()) / u64::from(spec.workers.max(1));
+        let is_filling = |node| {
+            let free = self.nodes[node].disk_free_bytes;
+            free.is_some_and(|free| free < per_node * self.nodes.host_mates(node).len() as u64)
+        };
+        self.nodes.ids().map(is_filling).collect()
+    }
+
+    /// Deletes scratch that no single fault could make useful again; and, from a disk that is filling,
+    /// all that only a recovery would read.
     pub(super) fn free_scratch(&mut self, survey: &Survey) {
-        let held = |kind| self.lineage.files(kind).map(|(_, file)| file.bytes * file.holders.len() as u64);
-        let stored: u64 = kinds().flat_map(held).sum();
-        let is_tight = stored > STORED_PER_INPUT_MAX * self.setup.spec.input_bytes();
+        let is_filling = self.filling_disks();
         let (mut retired, mut doomed) = (Vec::new(), Vec::new());
         for kind in kinds().filter(|kind| !kind.is_durable()).collect::<Vec<_>>().into_iter().rev() {
             if readers(kind).any(|stage| survey.needs_stage(stage) || self.lineage.count(stage).is_none()) {
@@ -263,12 +276,15 @@ impl Schedule {
             if made_from_it.all(|made| made.is_durable() || retired.contains(made)) {
                 retired.push(kind);
             }
-            doomed.extend((is_tight || retired.contains(&kind)).then_some(kind));
+            doomed.push(kind);
         }
         let mut deletions: BTreeMap<NodeId, Vec<FileId>> = BTreeMap::new();
         for kind in doomed {
             for (id, file) in self.lineage.files_mut(kind) {
-                file.holders.drain(..).for_each(|node| deletions.entry(node).or_default().push(id));
+                let goes = |node: &mut NodeId| retired.contains(&kind) || is_filling[*node as usize];
+                file.holders
+                    .extract_if(.., goes)
+                    .for_each(|node| deletions.entry(node).or_default().push(id));
             }
         }
         for (node, files) in deletions.into_iter().filter(|(node, _)| self.nodes[*node].is_up) {

@@ -48,6 +48,8 @@ pub struct Node {
     /// It gets only the tasks whose state it holds.
     pub slow: Penalty,
     pub speed: Speed,
+    /// The free space on its disk, as its latest receipt told it.
+    pub disk_free_bytes: Option<u64>,
     /// When a task last succeeded there.
     pub delivered_at: f64,
     /// Several hosts cannot reach it, though the coordinator can.

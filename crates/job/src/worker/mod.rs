@@ -82,6 +82,7 @@ impl Worker {
             seconds: started.elapsed().as_secs_f64(),
             cpu_seconds: cpu_seconds + own_cpu.elapsed().as_secs_f64(),
             waits: *attempt.waits.lock().unwrap(),
+            disk_free_bytes: self.folder.space().ok().map(|space| space.free_bytes),
         };
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let _ = attempt.keep(&receipt);

@@ -32,6 +32,8 @@ pub struct Machine {
     pub host: usize,
     pub incarnation: u64,
     pub disk: BTreeMap<FileId, Stored>,
+    /// The size of the disk. `None` is ample.
+    pub disk_bytes: Option<u64>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
     pub cpu_seconds: f64,
@@ -51,6 +53,11 @@ pub struct Machine {
 }
 
 impl Machine {
+    fn free_bytes(&self, model: &Model) -> u64 {
+        let stored = || self.disk.keys().map(|id| model.truth[id].bytes).sum();
+        self.disk_bytes.map_or(1 << 50, |size| size.saturating_sub(stored()))
+    }
+
     pub fn answers(&self) -> bool {
         !self.is_dead && !self.is_silent
     }
@@ -91,6 +98,7 @@ impl Machines {
             seconds: 0.0,
             cpu_seconds: 0.0,
             waits: Waits::default(),
+            disk_free_bytes: None,
         };
         let seconds_left = model.seconds(assignment.task, &assignment.wanted);
         let mut task =
@@ -204,6 +212,7 @@ impl Machines {
             }
             Ok(model.facts(assignment.task, &assignment.wanted))
         });
+        receipt.disk_free_bytes = Some(self.all[node].free_bytes(model));
         let keeper = mirrors().next().filter(|mirror| self.reaches(node, *mirror));
         [node].into_iter().chain(keeper).for_each(|holder| self.all[holder].receipts.push(receipt.clone()));
         receipt

@@ -115,6 +115,36 @@ fn a_node_lost_in_round_three_costs_only_its_own_work_spread_over_many_nodes() {
     assert_eq!(report.digest, calm.digest);
 }
 
+/// Eight regions on eight nodes, with lists so long that the results are over ten times the input.
+fn long_lists() -> Model {
+    let mut model = Model::new(0, 8, 24, 8);
+    let results = model.truth.iter_mut().filter(|(id, _)| id.kind.class() == Class::Result);
+    results.for_each(|(_, file)| file.bytes *= 24);
+    model
+}
+
+#[test]
+fn large_results_on_ample_disks_do_not_make_a_late_death_repeat_round_one() {
+    let model = long_lists();
+    let mut world = World::new(&model, 1, 0);
+    world.fault_round = 3;
+    let report = world.run(&[forever(Trouble::Destroy, 5)]).unwrap();
+    let was_on_it = |task| report.timeline.iter().any(|span| span.task == task && span.node == "n5");
+    let late = report.timeline.iter().filter(|span| span.start >= report.faults[0].time);
+    let redone: Vec<_> = late.map(|span| span.task).filter(|task| task.stage <= Stage::Home).collect();
+    assert!(!redone.is_empty() && redone.iter().all(|task| was_on_it(*task)), "{redone:?}");
+}
+
+#[test]
+fn only_a_node_whose_disk_is_filling_gives_up_what_a_recovery_would_read() {
+    let model = long_lists();
+    let mut world = World::new(&model, 1, 0);
+    world.machines.all[2].disk_bytes = Some(model.spec.input_bytes() / 8);
+    world.run(&[]).unwrap();
+    let has_points = |node: &usize| world.machines.all[*node].disk.keys().any(|id| id.kind == Kind::Points);
+    assert_eq!(Vec::from_iter((0..8).filter(has_points)), [0, 1, 3, 4, 5, 6, 7]);
+}
+
 #[test]
 fn a_slow_sick_or_half_connected_node_is_worked_around() {
     let calm = long_job(0, &[]).unwrap();
