@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Facts, FileId, JobSpec, Kind, TaskError, TaskId};
+use kestrel_task::{Facts, FileId, JobSpec, Kind, StageSpec, TaskError, TaskId};
 use serde::{Deserialize, Serialize};
 
 /// A node's number, as one coordinator counts them.
@@ -19,6 +19,10 @@ pub struct Assignment {
     pub task: TaskId,
     pub attempt: AttemptId,
     pub spec: JobSpec,
+    /// The task's stage, as this job's graph has it.
+    pub stage: StageSpec,
+    /// The outputs whose keys the receipt must list.
+    pub mail: Vec<Kind>,
     /// The node that is to run it, and to keep its outputs.
     pub node: NodeId,
     /// Seconds into the job, by the coordinator's clock.
@@ -112,7 +116,7 @@ pub struct Written {
     pub bytes: u64,
     /// The store's checksum of the whole file.
     pub checksum: String,
-    /// The distinct keys of its sections, ascending. Only for kinds that some stage reads as mail.
+    /// The distinct keys of its sections, ascending. Only for the kinds in [`Assignment::mail`].
     pub keys: Vec<u32>,
     /// The node that took the second copy.
     pub mirror: Option<String>,
@@ -125,10 +129,4 @@ pub struct Read {
     pub bytes: u64,
     /// The part of `bytes` that came from other nodes.
     pub remote_bytes: u64,
-}
-
-/// Whether [`Written::keys`] must be filled for `kind`.
-pub fn is_mail(kind: Kind) -> bool {
-    let mail = kestrel_task::Input::Mail(kind);
-    kestrel_task::Stage::ALL.iter().any(|stage| stage.spec().inputs.contains(&mail))
 }

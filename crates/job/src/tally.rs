@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use kestrel_task::{Class, Facts, JobSpec, Kind, PileFinding, PlanSummary, Scoring, Stage, TaskId};
+use kestrel_task::{Class, Facts, Graph, JobSpec, Kind, PileFinding, PlanSummary, Scoring, Stage, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Read, Receipt, Waits};
@@ -268,7 +268,7 @@ impl Tally {
     }
 
     /// `result_copies` is how often each result is stored.
-    pub fn report(&self, seconds: f64, result_copies: u64) -> Report {
+    pub fn report(&self, graph: &Graph, seconds: f64, result_copies: u64) -> Report {
         let (kinds, copies) = self.traffic();
         let of_class = |class| kinds.iter().filter(move |(kind, _)| kind.class() == class).map(|(_, t)| t);
         let cpu_seconds: f64 = self.timeline.iter().map(|span| span.cpu_seconds).sum();
@@ -295,7 +295,7 @@ impl Tally {
             tasks_run: self.timeline.len() as u64,
             tasks_redone: (self.timeline.len() - self.first_successes.len()) as u64,
             digest: format!("{:016x}{:016x}", self.digest[0], self.digest[1]),
-            rounds: (0..=4).map(|round| self.round(round, &kinds)).collect(),
+            rounds: (0..=4).map(|round| self.round(graph, round, &kinds)).collect(),
             kinds,
             plan: self.plan.clone(),
             scores: self.spec.scores,
@@ -305,14 +305,16 @@ impl Tally {
         }
     }
 
-    fn round(&self, round: u8, kinds: &BTreeMap<Kind, Traffic>) -> Round {
-        let spans = || self.timeline.iter().filter(|span| span.task.stage.spec().round == round);
+    fn round(&self, graph: &Graph, round: u8, kinds: &BTreeMap<Kind, Traffic>) -> Round {
+        let stages: Vec<_> =
+            graph.stages().iter().filter(|spec| spec.round == round).map(|spec| spec.stage).collect();
+        let spans = || self.timeline.iter().filter(|span| stages.contains(&span.task.stage));
         let start = spans().map(|span| span.start).reduce(f64::min).unwrap_or(0.0);
-        let is_written_here = |kind: &Kind| kind.producer().is_some_and(|stage| stage.spec().round == round);
+        let is_written_here = |kind: &Kind| graph.producer(*kind).is_some_and(|spec| spec.round == round);
         let written_here = kinds.iter().filter(|(kind, _)| is_written_here(kind));
         Round {
             round,
-            stages: Stage::ALL.iter().copied().filter(|stage| stage.spec().round == round).collect(),
+            stages: stages.clone(),
             start,
             seconds: spans().map(|span| span.end - start).fold(0.0, f64::max),
             cpu_seconds: spans().fold(0.0, |sum, span| sum + span.cpu_seconds),

@@ -14,7 +14,9 @@ use kestrel_job::protocol::{Assignment, NodeId, Receipt, Shard, Source, receipt_
 use kestrel_job::worker::{Program, Worker};
 use kestrel_search::Points;
 use kestrel_store::{Client, Credentials, Durability, Folder, Name, Peer, Server, ServerConfig};
-use kestrel_task::{Facts, FileId, Files, JobSpec, Kind, Result, Stage, TaskError, TaskId};
+use kestrel_task::{
+    Facts, FileId, Files, Input, JobSpec, Kind, Result, Stage, StageSpec, TaskError, TaskId, Width,
+};
 use tempfile::TempDir;
 
 /// Numbered after the three real nodes.
@@ -79,18 +81,27 @@ impl Nodes {
         for &(kind, index, holders) in inputs {
             sources.entry(kind).or_default().push(Source(index, holders.to_vec()));
         }
+        let outputs = [Kind::HomeRows, Kind::Settled, Kind::Index, Kind::Open, Kind::Sketches];
         Assignment {
             folder: "job".into(),
             task: TaskId { stage, index: 7 },
             attempt: 1,
             spec: serde_json::from_str(spec).unwrap(),
+            stage: StageSpec::new(
+                stage,
+                1,
+                Width::Regions,
+                &[Input::Every(Kind::Points), Input::Every(Kind::Plan)],
+                &outputs,
+            ),
+            mail: vec![Kind::Sketches],
             node: 1,
             start: 0.0,
             peers: self.peers.clone(),
             relays: BTreeMap::new(),
             shard: None,
             inputs: sources,
-            wanted: stage.spec().outputs.to_vec(),
+            wanted: outputs.to_vec(),
             mirrors: vec![2],
             spare_bytes_max: 0,
         }
@@ -374,4 +385,25 @@ fn a_small_scratch_file_gets_a_spare_copy_if_the_assignment_allows() {
     let receipt = nodes.worker(write_outputs).run(&assignment);
     assert!(receipt.written.iter().all(|file| file.mirror.as_deref() == Some("n2")));
     assert!(nodes.holds(2, Kind::Sketches));
+}
+
+#[test]
+fn a_decoded_file_is_kept_until_a_task_of_another_region_comes_or_the_job_ends() {
+    fn decode(task: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
+        let writer = files.cached_as(Kind::Points, || Ok(files.read(Kind::Points, task.index)?[0].from))?;
+        Ok(Facts { rows: u64::from(*writer), ..Facts::default() })
+    }
+    let nodes = Nodes::start();
+    let worker = nodes.worker(decode);
+    [1, 2].into_iter().for_each(|index| nodes.store(0, Kind::Points, index));
+    let reads = |index| {
+        let receipt = worker.run(&nodes.assignment(Stage::Home, &[(Kind::Points, index, &[0])]));
+        assert_eq!(receipt.outcome.unwrap().rows, u64::from(index));
+        !receipt.read.is_empty()
+    };
+    assert_eq!([1, 1, 2, 2, 1].map(reads), [true, false, true, false, true]);
+    worker.release(Some("another job"));
+    assert!(!reads(1));
+    worker.release(Some("job"));
+    assert!(reads(1));
 }

@@ -94,6 +94,7 @@ fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tili
     Outlook {
         forecast: Forecast {
             regions: loads.len() as u32,
+            parts: 1,
             exchange,
             replication: (written + tiling) / input_bytes,
             seconds: seconds(spec, &home_seconds, &later_seconds),

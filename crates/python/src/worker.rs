@@ -48,9 +48,20 @@ impl Worker {
         self.0.computing_seconds()
     }
 
-    /// Returns to the system the memory that has long been free, or with `at_once` all that is free.
+    /// Returns to the system the memory that has long been free, or with `at_once` all that is free,
+    /// and an idle worker's cache with it.
     fn trim(&self, py: Python<'_>, at_once: bool) {
-        py.detach(|| mimalloc::collect(at_once));
+        py.detach(|| {
+            if at_once {
+                self.0.release(None);
+            }
+            mimalloc::collect(at_once);
+        });
+    }
+
+    /// Drops what was cached for a job that has ended.
+    fn release(&self, py: Python<'_>, folder: &str) {
+        py.detach(|| self.0.release(Some(folder)));
     }
 
     fn give_up_on(&self, node: String, address: String, is_down: bool) {

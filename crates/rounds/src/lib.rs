@@ -46,7 +46,6 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::CheckIds => ids::check(context),
         Stage::Home => home::home(context),
         Stage::Repeats => repeats::answer(context),
-        Stage::Support if is_direct()? => Ok(Facts::default()),
         Stage::Tighten if is_direct()? => direct::ask(context),
         Stage::Reach if is_direct()? => direct::answer(context),
         Stage::Finish if is_direct()? => direct::merge(context),

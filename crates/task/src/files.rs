@@ -1,13 +1,15 @@
 //! A task's only window on the world.
 
+use std::any::Any;
 use std::fs::File;
 use std::io::Write;
+use std::sync::Arc;
 
 use arrow_array::RecordBatch;
 use bytes::Bytes;
 use kestrel_search::Points;
 
-use crate::{Kind, Result};
+use crate::{Kind, Result, TaskError};
 
 /// Tasks cut what they write into batches no larger than this, so that a store can bound its buffers.
 pub const BATCH_BYTES_MAX: usize = 16 << 20;
@@ -27,6 +29,9 @@ pub enum RowsFile {
     OnDisk(File),
 }
 
+/// What a task made of one of its input files, kept for later tasks. See [`Files::cached`].
+pub type Cached = Arc<dyn Any + Send + Sync>;
+
 /// The inputs and outputs of one attempt at one task. The executor counts every byte that passes.
 pub trait Files: Sync {
     /// The validated points of this task's shard, always in the same order.
@@ -39,6 +44,15 @@ pub trait Files: Sync {
 
     /// Every batch filed under `key` in this task's inputs of `kind`, ordered by writer and then as written.
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>>;
+
+    /// What `load` makes of this task's one file of `kind`, or what it made for an earlier task of this
+    /// worker that had the same file. A hit reads nothing, and so counts nothing.
+    ///
+    /// The value must depend on nothing but that file and the job, and every stage must load a kind in the
+    /// same way. The stage that writes the file may offer the value too, to spare its readers the decoding.
+    fn cached(&self, _kind: Kind, load: &mut dyn FnMut() -> Result<Cached>) -> Result<Cached> {
+        load()
+    }
 
     /// This task's own [`crate::Class::Result`] input of `kind`, if there is one.
     fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>>;
@@ -62,4 +76,17 @@ pub trait Files: Sync {
 
     /// Long loops poll this, and return [`crate::TaskError::Cancelled`].
     fn cancelled(&self) -> bool;
+}
+
+impl dyn Files + '_ {
+    /// [`Files::cached`], for a value of a known type.
+    pub fn cached_as<T: Any + Send + Sync>(
+        &self,
+        kind: Kind,
+        load: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let mut load = Some(load);
+        let value = self.cached(kind, &mut || Ok(Arc::new(load.take().expect("it is loaded once")()?)))?;
+        value.downcast().map_err(|_| TaskError::Malformed(format!("cache: {kind:?} was loaded as two types")))
+    }
 }

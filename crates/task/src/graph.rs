@@ -1,8 +1,13 @@
 //! The stages of a job and the files between them, as data. Schedulers know nothing else of the method.
+//!
+//! A job's [`Graph`] is built from its options and its plan by `stages`, the one table in this file.
 
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+use crate::{Exchange, Forecast, JobSpec, PlanSummary};
 
 /// A set of like tasks. Stages are declared in an order in which they can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -97,24 +102,30 @@ pub enum Class {
 }
 
 /// How many tasks a stage has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Width {
     Fixed(u32),
     Shards,
     IdBuckets,
-    /// Known once the plan is.
     Regions,
+    /// [`Forecast::parts`] tasks for each region, which share its work. The index of one is
+    /// `region * parts + part`, and is also the key of its mail and its name as a sender.
+    Parts,
 }
 
 /// Which files of a kind a task reads. A producer that wrote no such file contributes nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Input {
     /// The file with this task's own index. The task runs best where that file is.
     Own(Kind),
+    /// For a part, the file of its region. The task runs best where that file is.
+    Region(Kind),
+    /// For a region's task, the files of all its parts.
+    Parts(Kind),
     /// Every file of the kind, once its whole stage has run.
     Every(Kind),
     /// Those that hold this task's index as a key, once their whole stage has run, or all their
-    /// [`Kind::correspondents`].
+    /// [`Graph::correspondents`].
     Mail(Kind),
     /// What an earlier attempt at this very task wrote, if it still exists. Never waited for.
     Earlier(Kind),
@@ -122,7 +133,12 @@ pub enum Input {
 
 impl Input {
     pub const fn kind(self) -> Kind {
-        let (Self::Own(kind) | Self::Every(kind) | Self::Mail(kind) | Self::Earlier(kind)) = self;
+        let (Self::Own(kind)
+        | Self::Region(kind)
+        | Self::Parts(kind)
+        | Self::Every(kind)
+        | Self::Mail(kind)
+        | Self::Earlier(kind)) = self;
         kind
     }
 }
@@ -144,66 +160,254 @@ impl Correspondents {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+/// One stage, as one job runs it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StageSpec {
+    pub stage: Stage,
     pub round: u8,
     pub width: Width,
-    pub inputs: &'static [Input],
-    pub outputs: &'static [Kind],
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Kind>,
     /// A task that has no input file of this kind has nothing to do, and is not run.
     pub idle_without: Option<Kind>,
 }
 
-impl Stage {
-    pub const ALL: &[Stage] = &[
-        Stage::Sample,
-        Stage::Survey,
-        Stage::Probe,
-        Stage::Plan,
-        Stage::Route,
-        Stage::CheckIds,
-        Stage::Home,
-        Stage::Repeats,
-        Stage::Support,
-        Stage::Tighten,
-        Stage::Reach,
-        Stage::Finish,
-        Stage::Radii,
-        Stage::Spreads,
-        Stage::Scores,
-    ];
+impl StageSpec {
+    /// A stage all of whose tasks run.
+    pub fn new(stage: Stage, round: u8, width: Width, inputs: &[Input], outputs: &[Kind]) -> Self {
+        Self { stage, round, width, inputs: inputs.to_vec(), outputs: outputs.to_vec(), idle_without: None }
+    }
 
-    #[rustfmt::skip]
-    pub const fn spec(self) -> StageSpec {
-        use Input::{Earlier, Every, Mail, Own};
-        use Kind as K;
-        use Width::{Fixed, IdBuckets, Regions, Shards};
-        let (round, width, inputs, outputs, idle_without): (_, _, &[Input], &[Kind], _) = match self {
-            Stage::Sample   => (0, Shards,    &[Own(K::Shard)],                       &[K::Sample, K::Reserve], None),
-            Stage::Survey   => (0, Fixed(1),  &[Every(K::Sample)],                    &[K::Survey, K::Probes], None),
-            Stage::Probe    => (0, Shards,    &[Own(K::Reserve), Every(K::Probes)],   &[K::Hits],       Some(K::Reserve)),
-            Stage::Plan     => (0, Fixed(1),  &[Own(K::Survey), Every(K::Hits)],      &[K::Plan],       None),
-            Stage::Route    => (1, Shards,    &[Own(K::Shard), Every(K::Plan)],       &[K::Points, K::Ids, K::Surplus], None),
-            Stage::CheckIds => (1, IdBuckets, &[Every(K::Ids)],                       &[],              None),
-            Stage::Home     => (1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
-                                &[K::HomeRows, K::Settled, K::Index, K::Open, K::Sketches, K::Sketched, K::Piles, K::HomeWants], None),
-            Stage::Repeats  => (2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],     &[K::RepeatRows, K::RepeatScores], Some(K::Surplus)),
-            Stage::Support  => (2, Regions,   &[Own(K::Index), Mail(K::Sketches), Every(K::Plan)],
-                                &[K::Distances, K::Pairs, K::Heard],                                    Some(K::Sketches)),
-            Stage::Tighten  => (3, Regions,   &[Own(K::Open), Mail(K::Distances), Every(K::Plan)],
-                                &[K::Requests, K::Limits],                                              Some(K::Open)),
-            Stage::Reach    => (3, Regions,   &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests), Every(K::Plan)],
-                                &[K::Loans],                                                            Some(K::Requests)),
-            Stage::Finish   => (4, Regions,   &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans), Every(K::Plan)],
-                                &[K::FinishRows, K::FinishWants],                                       Some(K::Open)),
-            Stage::Radii    => (4, Regions,   &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::HomeWants), Mail(K::FinishWants)],
-                                &[K::Radii, K::OwnRadii],                                               Some(K::HomeWants)),
-            Stage::Spreads  => (4, Regions,   &[Own(K::OwnRadii), Mail(K::Radii), Own(K::HomeRows), Own(K::FinishRows)],
-                                &[K::Spreads, K::OwnSpreads],                                           Some(K::OwnRadii)),
-            Stage::Scores   => (4, Regions,   &[Own(K::OwnSpreads), Mail(K::Spreads), Own(K::HomeRows), Own(K::FinishRows)],
-                                &[K::HomeScores, K::FinishScores],                                      Some(K::OwnSpreads)),
+    /// The same stage, less the tasks that have no input file of `kind`.
+    pub fn idle_without(self, kind: Kind) -> Self {
+        Self { idle_without: Some(kind), ..self }
+    }
+
+    /// How the stage reads `kind`, if it does.
+    pub fn input(&self, kind: Kind) -> Option<Input> {
+        self.inputs.iter().copied().find(|input| input.kind() == kind)
+    }
+
+    /// Whether each task works on one region, or on a part of one.
+    pub fn is_regional(&self) -> bool {
+        matches!(self.width, Width::Regions | Width::Parts)
+    }
+}
+
+/// The stages of a job, in the order of [`Stage`]. Until there is a plan, they are those of round 0.
+/// A stage may list inputs that only some jobs write: [`Graph::of`] drops the others.
+#[rustfmt::skip]
+fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
+    use Input::{Earlier, Every, Mail, Own};
+    use Width::{Fixed, IdBuckets, Regions, Shards};
+    use {Kind as K, Stage as S};
+    let stage = StageSpec::new;
+    let mut stages = vec![
+        stage(S::Sample, 0, Shards,   &[Own(K::Shard)],                     &[K::Sample, K::Reserve]),
+        stage(S::Survey, 0, Fixed(1), &[Every(K::Sample)],                  &[K::Survey, K::Probes]),
+        stage(S::Probe,  0, Shards,   &[Own(K::Reserve), Every(K::Probes)], &[K::Hits]).idle_without(K::Reserve),
+        stage(S::Plan,   0, Fixed(1), &[Own(K::Survey), Every(K::Hits)],    &[K::Plan]),
+    ];
+    let Some(plan) = plan else { return stages };
+    stages.extend([
+        stage(S::Route,    1, Shards,    &[Own(K::Shard), Every(K::Plan)], &[K::Points, K::Ids, K::Surplus]),
+        stage(S::CheckIds, 1, IdBuckets, &[Every(K::Ids)],                 &[]),
+        stage(S::Home,     1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
+              &[K::HomeRows, K::Settled, K::Index, K::Open, K::Sketches, K::Sketched, K::Piles, K::HomeWants]),
+        stage(S::Repeats,  2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],
+              &[K::RepeatRows, K::RepeatScores]).idle_without(K::Surplus),
+    ]);
+    if plan.regions > 1 && plan.exchange == Exchange::Frugal {
+        stages.push(
+            stage(S::Support, 2, Regions, &[Own(K::Index), Mail(K::Sketches), Every(K::Plan)],
+                  &[K::Distances, K::Pairs, K::Heard]).idle_without(K::Sketches),
+        );
+    }
+    if plan.regions > 1 {
+        stages.extend([
+            stage(S::Tighten, 3, Regions, &[Own(K::Open), Mail(K::Distances), Every(K::Plan)],
+                  &[K::Requests, K::Limits]).idle_without(K::Open),
+            stage(S::Reach,   3, Regions, &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests), Every(K::Plan)],
+                  &[K::Loans]).idle_without(K::Requests),
+            stage(S::Finish,  4, Regions, &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans), Every(K::Plan)],
+                  &[K::FinishRows, K::FinishWants]).idle_without(K::Open),
+        ]);
+    }
+    if spec.scores.is_some() {
+        stages.extend([
+            stage(S::Radii,   4, Regions, &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::HomeWants), Mail(K::FinishWants)],
+                  &[K::Radii, K::OwnRadii]).idle_without(K::HomeWants),
+            stage(S::Spreads, 4, Regions, &[Own(K::OwnRadii), Mail(K::Radii), Own(K::HomeRows), Own(K::FinishRows)],
+                  &[K::Spreads, K::OwnSpreads]).idle_without(K::OwnRadii),
+            stage(S::Scores,  4, Regions, &[Own(K::OwnSpreads), Mail(K::Spreads), Own(K::HomeRows), Own(K::FinishRows)],
+                  &[K::HomeScores, K::FinishScores]).idle_without(K::OwnSpreads),
+        ]);
+    }
+    stages
+}
+
+/// The stages that one job has, and how many tasks each has.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Graph {
+    stages: Vec<StageSpec>,
+    shards: u32,
+    id_buckets: u32,
+    regions: u32,
+    parts: u32,
+}
+
+impl Graph {
+    /// Without a plan, the graph has only the stages that make one. The whole graph begins with the same stages.
+    pub fn new(spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
+        Graph::of(stages(spec, plan.map(|plan| &plan.chosen)), spec, plan)
+    }
+
+    /// A graph of any stages, less their inputs that none of them writes.
+    ///
+    /// # Panics
+    /// If the stages are out of order, or their inputs and outputs do not fit together.
+    pub fn of(mut stages: Vec<StageSpec>, spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
+        let written: Vec<Kind> = stages.iter().flat_map(|stage| stage.outputs.clone()).collect();
+        for stage in &mut stages {
+            stage.inputs.retain(|input| input.kind() == Kind::Shard || written.contains(&input.kind()));
+        }
+        let (regions, parts) = plan.map_or((0, 1), |plan| (plan.chosen.regions, plan.chosen.parts));
+        let graph = Graph { stages, shards: spec.shards, id_buckets: spec.id_buckets(), regions, parts };
+        assert!(graph.stages.is_sorted_by(|a, b| a.stage < b.stage), "the stages are out of order");
+        graph.stages.iter().for_each(|stage| graph.check(stage));
+        graph
+    }
+
+    fn check(&self, spec: &StageSpec) {
+        let stage = spec.stage;
+        assert!(spec.idle_without.is_none_or(|kind| spec.input(kind).is_some()), "{stage:?} is always idle");
+        for &kind in &spec.outputs {
+            assert_eq!(
+                self.producer(kind).map(|first| first.stage),
+                Some(stage),
+                "two stages write {kind:?}"
+            );
+        }
+        for &input in &spec.inputs {
+            let Some(producer) = self.producer(input.kind()) else { continue };
+            let (readers, writers) = (self.tasks(stage), self.tasks(producer.stage));
+            let fits = producer.stage < stage
+                && match input {
+                    Input::Own(_) => readers == writers,
+                    Input::Region(_) => writers == self.regions && readers == writers * self.parts,
+                    Input::Parts(_) => readers == self.regions && writers == readers * self.parts,
+                    Input::Every(_) | Input::Mail(_) => true,
+                    Input::Earlier(_) => false,
+                };
+            let is_its_own = matches!(input, Input::Earlier(_)) && producer.stage == stage;
+            assert!(fits || is_its_own, "{stage:?} cannot read {input:?} from {:?}", producer.stage);
+        }
+    }
+
+    /// In an order in which they can run.
+    pub fn stages(&self) -> &[StageSpec] {
+        &self.stages
+    }
+
+    /// `None` if this job has no such stage.
+    pub fn get(&self, stage: Stage) -> Option<&StageSpec> {
+        self.stages.iter().find(|spec| spec.stage == stage)
+    }
+
+    /// # Panics
+    /// If this job has no such stage.
+    pub fn spec(&self, stage: Stage) -> &StageSpec {
+        self.get(stage).unwrap_or_else(|| panic!("this job has no stage {stage:?}"))
+    }
+
+    /// How many tasks the stage has, idle ones included.
+    pub fn tasks(&self, stage: Stage) -> u32 {
+        match self.spec(stage).width {
+            Width::Fixed(count) => count,
+            Width::Shards => self.shards,
+            Width::IdBuckets => self.id_buckets,
+            Width::Regions => self.regions,
+            Width::Parts => self.regions * self.parts,
+        }
+    }
+
+    /// Zero until there is a plan.
+    pub fn regions(&self) -> u32 {
+        self.regions
+    }
+
+    /// How many tasks each region has in a stage of [`Width::Parts`].
+    pub fn parts(&self) -> u32 {
+        self.parts
+    }
+
+    /// The region that the task works on, if it works on one.
+    pub fn region(&self, task: TaskId) -> Option<u32> {
+        match self.spec(task.stage).width {
+            Width::Regions => Some(task.index),
+            Width::Parts => Some(task.index / self.parts),
+            Width::Fixed(_) | Width::Shards | Width::IdBuckets => None,
+        }
+    }
+
+    /// The job's input, and then every kind that a stage writes, in the order of the stages.
+    pub fn kinds(&self) -> impl DoubleEndedIterator<Item = Kind> {
+        std::iter::once(Kind::Shard).chain(self.stages.iter().flat_map(|spec| spec.outputs.iter().copied()))
+    }
+
+    /// `None` for the job's input, and for a kind that this job does not write.
+    pub fn producer(&self, kind: Kind) -> Option<&StageSpec> {
+        self.stages.iter().find(|spec| spec.outputs.contains(&kind))
+    }
+
+    /// The stages that list `kind` as an input.
+    pub fn readers(&self, kind: Kind) -> impl Iterator<Item = &StageSpec> {
+        self.stages.iter().filter(move |spec| spec.input(kind).is_some())
+    }
+
+    /// Whether no task ever waits for this stage.
+    pub fn is_leaf(&self, stage: Stage) -> bool {
+        self.spec(stage).outputs.iter().all(|kind| self.readers(*kind).next().is_none())
+    }
+
+    /// The indexes of the files that task `index` may read for this input. Of mail, it reads only
+    /// those that hold its key.
+    pub fn sources(&self, input: Input, index: u32) -> Range<u32> {
+        match input {
+            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Region(_) => index / self.parts..index / self.parts + 1,
+            Input::Parts(_) => index * self.parts..(index + 1) * self.parts,
+            Input::Every(kind) | Input::Mail(kind) => {
+                0..self.producer(kind).map_or(self.shards, |spec| self.tasks(spec.stage))
+            }
+        }
+    }
+
+    /// The inverse of [`Self::sources`]: the tasks of `stage` that may read file `index` for this input.
+    pub fn consumers(&self, stage: Stage, input: Input, index: u32) -> Range<u32> {
+        match input {
+            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Region(kind) => self.sources(Input::Parts(kind), index),
+            Input::Parts(kind) => self.sources(Input::Region(kind), index),
+            Input::Every(_) | Input::Mail(_) => 0..self.tasks(stage),
+        }
+    }
+
+    /// Whether a scheduler must know which keys a file of `kind` holds.
+    pub fn is_mail(&self, kind: Kind) -> bool {
+        let is_first = |other| self.correspondents(other).is_some_and(|those| those.first() == kind);
+        self.readers(kind).any(|spec| spec.input(kind) == Some(Input::Mail(kind)))
+            || self.kinds().any(is_first)
+    }
+
+    /// Which tasks can write mail of `kind` to a reader, where that is fewer than all. It is known only
+    /// if both kinds of mail pass between whole regions.
+    pub fn correspondents(&self, kind: Kind) -> Option<Correspondents> {
+        let is_between_regions = |kind| {
+            let is_whole = |spec: &StageSpec| spec.is_regional() && self.tasks(spec.stage) == self.regions;
+            self.producer(kind).is_some_and(is_whole) && self.readers(kind).all(is_whole)
         };
-        StageSpec { round, width, inputs, outputs, idle_without }
+        kind.correspondents().filter(|those| is_between_regions(kind) && is_between_regions(those.first()))
     }
 }
 
@@ -249,17 +453,12 @@ impl Kind {
     }
 
     /// Every later message follows a sketch, there or back.
-    pub const fn correspondents(self) -> Option<Correspondents> {
+    const fn correspondents(self) -> Option<Correspondents> {
         match self {
             Kind::Distances | Kind::Loans => Some(Correspondents::AddressedBy(Kind::Sketches)),
             Kind::Requests => Some(Correspondents::Addressing(Kind::Sketches)),
             _ => None,
         }
-    }
-
-    /// `None` for the job's input.
-    pub fn producer(self) -> Option<Stage> {
-        Stage::ALL.iter().copied().find(|stage| stage.spec().outputs.contains(&self))
     }
 }
 

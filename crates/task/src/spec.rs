@@ -101,6 +101,9 @@ pub enum Exchange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     pub regions: u32,
+    /// How many tasks share each region's work in a stage of [`crate::Width::Parts`]. At least 1.
+    #[serde(default = "one_part")]
+    pub parts: u32,
     #[serde(default)]
     pub exchange: Exchange,
     pub replication: f64,
@@ -109,4 +112,8 @@ pub struct Forecast {
     pub task_memory_bytes: u64,
     /// The peak over all workers together.
     pub disk_bytes: u64,
+}
+
+fn one_part() -> u32 {
+    1
 }

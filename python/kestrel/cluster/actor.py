@@ -103,6 +103,11 @@ class NodeWorker:
         self._worker.cancel(folder, attempt)
 
     @ray.method(concurrency_group="control")
+    def release(self, folder: str) -> None:
+        """Frees the memory that was kept for the job in `folder`."""
+        self._worker.release(folder)
+
+    @ray.method(concurrency_group="control")
     def give_up_on(self, peers: list[tuple[str, str, bool]]) -> None:
         """Frees the tasks that wait for these nodes: (name, address, whether down or only slow)."""
         for peer in peers:

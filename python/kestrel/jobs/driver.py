@@ -88,6 +88,9 @@ class Driver:
             self._pool.shutdown(wait=False, cancel_futures=True)
             for attempt in list(self._actors):
                 self._cancel(attempt)
+            for post in self._posts.values():
+                if post.actor:
+                    post.actor.release.remote(self._folder)
 
     def _gather(self) -> list[str]:
         events = []

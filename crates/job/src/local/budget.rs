@@ -1,7 +1,7 @@
 //! How `--memory` is divided.
 
 use kestrel_tables::Input;
-use kestrel_task::{PlanSummary, Stage, Width};
+use kestrel_task::{PlanSummary, Width};
 
 use super::Options;
 
@@ -43,12 +43,12 @@ impl Budget {
     }
 
     /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.
-    pub fn tasks_at_once(&self, stage: Stage, plan: Option<&PlanSummary>) -> usize {
-        let bytes = match (stage.spec().width, plan) {
+    pub fn tasks_at_once(&self, width: Width, plan: Option<&PlanSummary>) -> usize {
+        let bytes = match (width, plan) {
             (Width::Shards, _) => self.shard_task_bytes,
             (Width::IdBuckets, _) => ID_BUCKET_BYTES,
-            (Width::Regions, Some(plan)) => plan.chosen.task_memory_bytes,
-            (Width::Fixed(_), _) | (Width::Regions, None) => self.task_bytes,
+            (Width::Regions | Width::Parts, Some(plan)) => plan.chosen.task_memory_bytes,
+            (Width::Fixed(_), _) | (Width::Regions | Width::Parts, None) => self.task_bytes,
         };
         (self.task_bytes / bytes.max(1)).clamp(1, self.threads) as usize
     }

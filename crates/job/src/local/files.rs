@@ -9,13 +9,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
-use kestrel_task::{Class, FileId, Files, Input, Kind, Result, RowsFile, Section, TaskError, TaskId};
+use kestrel_task::{
+    Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowsFile, Section, TaskError, TaskId,
+};
 
 use super::{Job, last_inputs};
 use crate::protocol::{Read, Written};
 
 pub(super) struct TaskFiles<'a> {
     job: &'a Job<'a>,
+    graph: &'a Graph,
     task: TaskId,
     written: Tab,
     read: Tab,
@@ -39,10 +42,12 @@ impl Tab {
 
 impl<'a> TaskFiles<'a> {
     /// A task that is alone in its stage is the last to need the stage's mail, which may be the whole input.
-    pub fn new(job: &'a Job, task: TaskId, is_alone: bool) -> Self {
-        let mail = last_inputs(task.stage).map(Input::kind).filter(|kind| kind.class() == Class::Exchange);
+    pub fn new(job: &'a Job, graph: &'a Graph, task: TaskId) -> Self {
+        let is_alone = graph.spec(task.stage).is_regional() && graph.tasks(task.stage) == 1;
+        let mail =
+            last_inputs(graph, task.stage).map(Input::kind).filter(|kind| kind.class() == Class::Exchange);
         let consumed = mail.filter(|_| is_alone).map(|kind| (kind, AtomicBool::new(false))).collect();
-        Self { job, task, written: Tab::default(), read: Tab::default(), consumed }
+        Self { job, graph, task, written: Tab::default(), read: Tab::default(), consumed }
     }
 
     pub fn into_traffic(self) -> (Vec<Written>, Vec<Read>) {
@@ -52,7 +57,11 @@ impl<'a> TaskFiles<'a> {
     }
 
     fn output(&self, kind: Kind) -> FileId {
-        assert!(self.task.stage.spec().outputs.contains(&kind), "{} may not write {kind:?}", self.task);
+        assert!(
+            self.graph.spec(self.task.stage).outputs.contains(&kind),
+            "{} may not write {kind:?}",
+            self.task
+        );
         FileId { kind, index: self.task.index }
     }
 }
@@ -66,7 +75,7 @@ impl Files for TaskFiles<'_> {
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
         let mut sections = Vec::new();
-        for file in self.job.shelf.inputs(self.task, kind) {
+        for file in self.job.shelf.inputs(self.graph, self.task, kind) {
             let (batches, bytes) = self.job.shelf.read(&file, key)?;
             self.read.add(kind, bytes);
             sections.extend(batches.into_iter().map(|batch| Section { from: file.id.index, batch }));
@@ -76,6 +85,19 @@ impl Files for TaskFiles<'_> {
             self.job.shelf.discard(kind, ..);
         }
         Ok(sections)
+    }
+
+    fn cached(&self, kind: Kind, load: &mut dyn FnMut() -> Result<Cached>) -> Result<Cached> {
+        let spec = self.graph.spec(self.task.stage);
+        let index = match spec.input(kind) {
+            Some(input @ (Input::Own(_) | Input::Region(_))) => {
+                self.graph.sources(input, self.task.index).start
+            }
+            _ if spec.outputs.contains(&kind) => self.task.index,
+            _ => return load(),
+        };
+        // Nobody waits here, since the tasks that share a file run one after another.
+        self.job.cache.entry((String::new(), FileId { kind, index })).get_or_load(load, || ())
     }
 
     fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {

@@ -16,9 +16,10 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
-use kestrel_task::{FileId, Input, JobSpec, PlanSummary, Result, Scoring, Stage, TaskError, TaskId, Width};
+use kestrel_task::{FileId, Graph, Input, JobSpec, PlanSummary, Result, Scoring, Stage, TaskError, TaskId};
 use serde::{Deserialize, Serialize};
 
+use crate::cache::Cache;
 use crate::protocol::Receipt;
 use crate::tally::{Report, Tally};
 use budget::Budget;
@@ -79,17 +80,20 @@ pub fn run(
     let pool = pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))?;
     let shelf = Shelf::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
-    let job = Job { input, shards, spec, folder, shelf, budget, pool, started, observe, cancelled, failed };
+    let cache = Cache::default();
+    let job =
+        Job { input, shards, spec, folder, shelf, cache, budget, pool, started, observe, cancelled, failed };
 
     let mut tally = Tally::new(job.spec.clone());
-    for &stage in Stage::ALL {
-        for receipt in job.run_stage(stage, tally.plan())? {
+    let (mut graph, mut stages_run) = (Graph::new(&job.spec, None), 0);
+    while let Some(stage) = graph.stages().get(stages_run).map(|spec| spec.stage) {
+        stages_run += 1;
+        for receipt in job.run_stage(&graph, stage, tally.plan())? {
             tally.add(&receipt);
-            receipt
-                .outcome
-                .iter()
-                .flat_map(|facts| &facts.plan)
-                .for_each(|plan| observe(Event::Planned(plan)));
+            if let Some(plan) = receipt.outcome.iter().find_map(|facts| facts.plan.as_ref()) {
+                observe(Event::Planned(plan));
+                graph = Graph::new(&job.spec, Some(plan));
+            }
         }
     }
     if tally.rows() != input.rows() {
@@ -99,7 +103,7 @@ pub fn run(
             input.rows()
         )));
     }
-    Ok(tally.report(started.elapsed().as_secs_f64(), 1))
+    Ok(tally.report(&graph, started.elapsed().as_secs_f64(), 1))
 }
 
 /// A thread that waits for its task's subtasks may start another task on the same stack.
@@ -111,6 +115,7 @@ struct Job<'a> {
     spec: JobSpec,
     folder: &'a Path,
     shelf: Shelf,
+    cache: Cache,
     budget: Budget,
     pool: rayon::ThreadPool,
     started: Instant,
@@ -125,35 +130,51 @@ impl Job<'_> {
     }
 
     /// Returns receipts of success, in the order of their tasks.
-    fn run_stage(&self, stage: Stage, plan: Option<&PlanSummary>) -> Result<Vec<Receipt>> {
-        let (tasks, cpu_before) = (self.tasks(stage, plan), ProcessTime::now());
-        let round = stage.spec().round;
+    fn run_stage(&self, graph: &Graph, stage: Stage, plan: Option<&PlanSummary>) -> Result<Vec<Receipt>> {
+        let (tasks, cpu_before) = (self.tasks(graph, stage, plan), ProcessTime::now());
+        let (round, width) = (graph.spec(stage).round, graph.spec(stage).width);
         let report = |done| (self.observe)(Event::Progress { round, stage, done, tasks: tasks.len() });
-        let is_alone =
-            stage.spec().width == Width::Regions && plan.is_some_and(|plan| plan.chosen.regions == 1);
         report(0);
 
-        let (queue, receipts) = (Mutex::new(tasks.iter()), Mutex::new(Vec::new()));
-        let next = || queue.lock().unwrap().next().filter(|_| !self.is_stopping());
+        // One lane runs all the parts of a region, so that they decode its files once.
+        let is_same_region =
+            |a: &TaskId, b: &TaskId| graph.region(*a).is_some_and(|a| graph.region(*b) == Some(a));
+        let groups: Vec<_> = tasks.chunk_by(is_same_region).collect();
+        let lanes = self.budget.tasks_at_once(width, plan);
+        let (queue, receipts) = (Mutex::new(groups.iter()), Mutex::new(Vec::new()));
+        let next = || queue.lock().unwrap().next();
         // The lanes wait outside the pool. Inside it, a thread that was waiting for a subtask could
         // take up a whole lane, and hold its own task back until the end of the stage.
         let lane = || {
-            while let Some(&task) = next() {
-                let receipt = self.pool.install(|| self.run_task(task, is_alone));
-                let mut receipts = receipts.lock().unwrap();
-                receipts.push(receipt);
-                report(receipts.len());
+            while let Some(group) = next() {
+                for &task in group.iter().take_while(|_| !self.is_stopping()) {
+                    let receipt = self.pool.install(|| self.run_task(graph, task));
+                    let mut receipts = receipts.lock().unwrap();
+                    receipts.push(receipt);
+                    report(receipts.len());
+                }
+                // A region's decoded files stay for the next stage only if all regions fit in memory at once.
+                let region = graph.region(group[0]);
+                if region.is_none() || graph.regions() as usize > lanes {
+                    let is_its = |file: &FileId| {
+                        let stage = graph.producer(file.kind).map_or(stage, |spec| spec.stage);
+                        graph.region(TaskId { stage, index: file.index }) == region
+                    };
+                    self.cache.retain(|(_, file)| !is_its(file));
+                }
             }
         };
         std::thread::scope(|scope| {
-            (1..self.budget.tasks_at_once(stage, plan).min(tasks.len()))
-                .for_each(|_| drop(scope.spawn(lane)));
+            (1..lanes.min(groups.len())).for_each(|_| drop(scope.spawn(lane)));
             lane();
         });
         let mut receipts: Vec<Receipt> = receipts.into_inner().unwrap();
         receipts.sort_by_key(|receipt| receipt.task);
         self.check(&receipts)?;
-        last_inputs(stage).for_each(|input| self.shelf.discard(input.kind(), ..));
+        for input in last_inputs(graph, stage) {
+            self.shelf.discard(input.kind(), ..);
+            self.cache.retain(|(_, file)| file.kind != input.kind());
+        }
 
         // Tasks borrow each other's threads, so the stage's time is shared out by their lengths.
         let seconds: f64 = receipts.iter().map(|receipt| receipt.seconds).sum();
@@ -163,36 +184,29 @@ impl Job<'_> {
     }
 
     /// Those that have something to do, the longest first.
-    fn tasks(&self, stage: Stage, plan: Option<&PlanSummary>) -> Vec<TaskId> {
-        let mut indices: Vec<u32> = match stage.spec().width {
-            Width::Fixed(count) => (0..count).collect(),
-            Width::Shards => (0..self.spec.shards).collect(),
-            Width::IdBuckets => (0..self.spec.id_buckets()).collect(),
-            Width::Regions => {
-                let plan = plan.expect("regions come after the plan");
-                let seconds = |&region: &u32| plan.region_seconds[region as usize];
-                let mut regions: Vec<u32> = (0..plan.chosen.regions).collect();
-                regions.sort_by(|a, b| seconds(b).total_cmp(&seconds(a)));
-                regions
-            }
+    fn tasks(&self, graph: &Graph, stage: Stage, plan: Option<&PlanSummary>) -> Vec<TaskId> {
+        let mut tasks: Vec<_> = (0..graph.tasks(stage)).map(|index| TaskId { stage, index }).collect();
+        let seconds = |task: &TaskId| {
+            plan.zip(graph.region(*task)).map_or(0.0, |(plan, region)| plan.region_seconds[region as usize])
         };
-        if let Some(kind) = stage.spec().idle_without {
-            indices.retain(|&index| !self.shelf.inputs(TaskId { stage, index }, kind).is_empty());
+        tasks.sort_by(|a, b| seconds(b).total_cmp(&seconds(a)));
+        if let Some(kind) = graph.spec(stage).idle_without {
+            tasks.retain(|&task| !self.shelf.inputs(graph, task, kind).is_empty());
         }
-        indices.into_iter().map(|index| TaskId { stage, index }).collect()
+        tasks
     }
 
-    fn run_task(&self, task: TaskId, is_alone: bool) -> Receipt {
-        let (files, start) = (TaskFiles::new(self, task, is_alone), self.started.elapsed().as_secs_f64());
+    fn run_task(&self, graph: &Graph, task: TaskId) -> Receipt {
+        let (files, start) = (TaskFiles::new(self, graph, task), self.started.elapsed().as_secs_f64());
         let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, &self.spec, &files)))
             .unwrap_or_else(|_| {
                 Err(TaskError::Malformed(format!("state in {task}: this is a bug in Kestrel")))
             })
-            .and_then(|facts| self.attach_scores(task).map(|()| facts));
+            .and_then(|facts| self.attach_scores(graph, task).map(|()| facts));
         self.failed.fetch_or(outcome.is_err(), Relaxed);
-        for input in last_inputs(task.stage) {
-            if let Input::Own(kind) = input {
-                self.shelf.discard(kind, task.index..=task.index);
+        for input in last_inputs(graph, task.stage) {
+            if let Input::Own(kind) | Input::Parts(kind) = input {
+                self.shelf.discard(kind, graph.sources(input, task.index));
             }
         }
         let (written, read) = files.into_traffic();
@@ -200,7 +214,7 @@ impl Job<'_> {
             waits: Default::default(),
             task,
             attempt: 0,
-            wanted: task.stage.spec().outputs.to_vec(),
+            wanted: graph.spec(task.stage).outputs.clone(),
             start,
             node: "local".into(),
             outcome,
@@ -215,12 +229,12 @@ impl Job<'_> {
     }
 
     /// A user's folder has the scores in the same files as the lists.
-    fn attach_scores(&self, task: TaskId) -> Result<()> {
-        let outputs = if self.spec.scores.is_some() { task.stage.spec().outputs } else { &[] };
-        let kinds = Stage::ALL.iter().flat_map(|stage| stage.spec().outputs);
-        kinds
+    fn attach_scores(&self, graph: &Graph, task: TaskId) -> Result<()> {
+        let outputs = if self.spec.scores.is_some() { &graph.spec(task.stage).outputs[..] } else { &[] };
+        graph
+            .kinds()
             .filter(|kind| kind.scores().is_some_and(|scores| outputs.contains(&scores)))
-            .try_for_each(|&kind| files::attach_scores(self.folder, FileId { kind, index: task.index }))
+            .try_for_each(|kind| files::attach_scores(self.folder, FileId { kind, index: task.index }))
     }
 
     /// Fails with the first error that did not merely follow from another.
@@ -240,7 +254,7 @@ impl Job<'_> {
 }
 
 /// The inputs of `stage` that no later stage reads.
-fn last_inputs(stage: Stage) -> impl Iterator<Item = Input> {
-    let later = move || Stage::ALL.iter().filter(move |&&other| other > stage).flat_map(|s| s.spec().inputs);
-    stage.spec().inputs.iter().copied().filter(move |&input| later().all(|&read| read.kind() != input.kind()))
+fn last_inputs(graph: &Graph, stage: Stage) -> impl Iterator<Item = Input> {
+    let is_last = move |input: &Input| graph.readers(input.kind()).all(|reader| reader.stage <= stage);
+    graph.spec(stage).inputs.iter().copied().filter(is_last)
 }

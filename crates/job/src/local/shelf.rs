@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow_array::RecordBatch;
 use kestrel_store::{ErrorKind, Folder, Name, StoreError, section_bytes};
-use kestrel_task::{FileId, Input, Kind, Result, TaskError, TaskId};
+use kestrel_task::{FileId, Graph, Input, Kind, Result, TaskError, TaskId};
 
 pub(super) struct Shelf {
     files: Mutex<BTreeMap<Kind, BTreeMap<u32, Arc<File>>>>,
@@ -64,20 +64,20 @@ impl Shelf {
         Ok(bytes)
     }
 
-    /// The files of `kind` that the stage table lets `task` read, in the order of their writers.
-    pub fn inputs(&self, task: TaskId, kind: Kind) -> Vec<Arc<File>> {
-        let input = task.stage.spec().inputs.iter().find(|&&input| input.kind() == kind);
-        let input = input.unwrap_or_else(|| panic!("{task} may not read {kind:?}"));
+    /// The files of `kind` that the graph lets `task` read, in the order of their writers.
+    pub fn inputs(&self, graph: &Graph, task: TaskId, kind: Kind) -> Vec<Arc<File>> {
+        let Some(input) = graph.spec(task.stage).input(kind) else {
+            assert!(graph.producer(kind).is_none(), "{task} may not read {kind:?}");
+            return Vec::new();
+        };
+        let is_read = |file: &&Arc<File>| match input {
+            Input::Mail(_) => !file.sections(task.index).is_empty(),
+            Input::Earlier(_) => false,
+            _ => true,
+        };
         let mut files = self.files.lock().unwrap();
-        let files = files.entry(kind).or_default();
-        match input {
-            Input::Own(_) => files.get(&task.index).into_iter().cloned().collect(),
-            Input::Every(_) => files.values().cloned().collect(),
-            Input::Mail(_) => {
-                files.values().filter(|file| !file.sections(task.index).is_empty()).cloned().collect()
-            }
-            Input::Earlier(_) => Vec::new(),
-        }
+        let sources = files.entry(kind).or_default().range(graph.sources(input, task.index));
+        sources.map(|(_, file)| file).filter(is_read).cloned().collect()
     }
 
     /// The batches under `key`, and their size in a store.

@@ -18,7 +18,8 @@ impl Schedule {
         let mut is_named = vec![false; self.nodes.ids().len()];
         mirrors.iter().chain([&node]).for_each(|node| is_named[*node as usize] = true);
         let (mut shard, mut inputs) = (None, BTreeMap::<Kind, Vec<Source>>::new());
-        for &input in need.task.stage.spec().inputs {
+        let stage = self.graph.spec(need.task.stage);
+        for &input in &stage.inputs {
             let mut sources = Vec::new();
             for (id, file) in self.lineage.input_files(input, need.task.index) {
                 let holders = self.best_holders(file, node);
@@ -44,6 +45,8 @@ impl Schedule {
             task: need.task,
             attempt: self.next_attempt,
             spec: self.setup.spec.clone(),
+            stage: stage.clone(),
+            mail: stage.outputs.iter().copied().filter(|kind| self.graph.is_mail(*kind)).collect(),
             node,
             start: self.now,
             peers: named
@@ -52,7 +55,7 @@ impl Schedule {
             relays,
             shard,
             inputs,
-            wanted: need.wanted(),
+            wanted: need.wanted(&self.graph),
             mirrors,
             spare_bytes_max: self.spare_bytes_max(need),
         }

@@ -1,5 +1,7 @@
 //! The attempts in flight, and what each one's end teaches.
 
+use std::sync::Arc;
+
 use kestrel_task::{FileId, TaskError, TaskId};
 
 use super::lineage::Contradiction;
@@ -96,8 +98,10 @@ impl Schedule {
                 }
             }));
         }
-        if let Some(plan) = receipt.outcome.as_ref().ok().and_then(|facts| facts.plan.as_ref()) {
-            self.pace.set_forecast(plan);
+        if let Some(plan) = self.tally.plan().filter(|_| self.graph.regions() == 0) {
+            self.graph = Arc::new((self.build_graph)(&self.setup.spec, Some(plan)));
+            self.lineage.extend(Arc::clone(&self.graph));
+            self.pace.set_forecast(Arc::clone(&self.graph), plan);
         }
     }
 
@@ -188,7 +192,7 @@ impl Schedule {
             }
             TaskError::Unreadable { .. } if !receipt.missing.is_empty() => {}
             // Nobody is named, so trust no copy, if the file can be made again.
-            TaskError::Unreadable { file, .. } if file.kind.producer().is_some() => {
+            TaskError::Unreadable { file, .. } if self.graph.producer(file.kind).is_some() => {
                 self.lineage.file_mut(*file).into_iter().for_each(|file| file.holders.clear());
             }
             TaskError::Unreadable { .. } | TaskError::Storage(_) => {

@@ -3,10 +3,9 @@
 //! With a thousand readers, one holder would spend seconds sending the same megabyte. With about the
 //! square root of that many holders, both steps are short.
 
-use kestrel_task::{FileId, Input, Kind, Width};
+use kestrel_task::{FileId, Graph, Input, Kind, Width};
 
 use super::Schedule;
-use super::lineage::{kinds, readers};
 use super::survey::Survey;
 
 /// Below this, a holder serves all its readers in less time than a round of copies takes.
@@ -14,15 +13,18 @@ const BYTES_PER_HOLDER_MAX: u64 = 16 << 20;
 /// Readers wait no longer than this for the copies.
 const PATIENCE_SECONDS: f64 = 0.5;
 
-fn is_broadcast(kind: &Kind) -> bool {
-    let is_single = kind.producer().is_some_and(|stage| stage.spec().width == Width::Fixed(1));
-    is_single && readers(*kind).any(|stage| stage.spec().inputs.contains(&Input::Every(*kind)))
+fn is_broadcast(graph: &Graph, kind: Kind) -> bool {
+    let is_single = graph.producer(kind).is_some_and(|stage| stage.width == Width::Fixed(1));
+    is_single && graph.readers(kind).any(|stage| stage.inputs.contains(&Input::Every(kind)))
 }
 
 impl Schedule {
     /// Returns whether new tasks should wait for it. Each file is spread once.
     pub(super) fn broadcast(&mut self, survey: &Survey) -> bool {
-        for id in kinds().filter(is_broadcast).map(|kind| FileId { kind, index: 0 }) {
+        let graph = self.graph.clone();
+        for id in
+            graph.kinds().filter(|kind| is_broadcast(&graph, *kind)).map(|kind| FileId { kind, index: 0 })
+        {
             let Some(file) = self.lineage.file(id).filter(|_| !self.broadcast_at.contains_key(&id)) else {
                 continue;
             };
@@ -35,7 +37,7 @@ impl Schedule {
                 .filter(|node| self.nodes.can_store(*node) && !sources.contains(node))
                 .collect();
             let is_heavy = file.bytes * others.len() as u64 > BYTES_PER_HOLDER_MAX * sources.len() as u64;
-            if is_heavy && readers(id.kind).any(|stage| survey.needs_stage(stage)) {
+            if is_heavy && graph.readers(id.kind).any(|spec| survey.needs_stage(spec.stage)) {
                 let targets = others.iter().step_by(others.len().isqrt().max(1));
                 targets
                     .zip(sources.iter().cycle())

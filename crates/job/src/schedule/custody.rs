@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Input, Kind, Width};
+use kestrel_task::{Class, FileId, Input, Kind};
 
-use super::lineage::{File, kinds, readers};
+use super::lineage::File;
 use super::messages::{ChoreId, StoredFile};
 use super::survey::{Need, Survey};
 use super::{Action, Failure, Schedule};
@@ -63,7 +63,7 @@ impl Schedule {
     /// How large a scratch file of this task may be and still get a spare copy. Each file that survives its
     /// node takes one link out of the chain of recovery, so a little spare replication buys much time.
     pub(super) fn spare_bytes_max(&self, need: &Need) -> u64 {
-        let (spec, stage) = (&self.setup.spec, need.task.stage.spec());
+        let (spec, stage) = (&self.setup.spec, self.graph.spec(need.task.stage));
         let Some(forecast) = self.plan().map(|plan| &plan.chosen) else { return 0 };
         let input_bytes = spec.input_bytes() as f64;
         // Fixed regions leave no limit to measure the slack by, and must count what one process counts.
@@ -73,12 +73,12 @@ impl Schedule {
         // What is made from result files, which are on two hosts, is quick to make again.
         let reads_results =
             stage.inputs.iter().any(|input| matches!(input, Input::Own(kind) if is_result(kind)));
-        if !has_slack || reads_results || need.is_redo || stage.width != Width::Regions {
+        if !has_slack || reads_results || need.is_redo || !stage.is_regional() {
             return 0;
         }
         // The early files are the large ones, and must leave most of the share to the replies.
         let share = if stage.round >= 2 { 0.25 } else { 0.02 };
-        (share * input_bytes / f64::from(forecast.regions)) as u64
+        (share * input_bytes / f64::from(self.graph.tasks(stage.stage))) as u64
     }
 
     pub(super) fn lose_copy(&mut self, file: FileId, node: NodeId) {
@@ -142,7 +142,7 @@ impl Schedule {
             under_way.entry(chore.files[0]).or_default().push(chore.node);
         }
         let mut short = Vec::new();
-        for kind in kinds().filter(|kind| kind.is_durable() && *kind != Kind::Shard) {
+        for kind in self.graph.kinds().filter(|kind| kind.is_durable() && *kind != Kind::Shard) {
             for (id, file) in self.lineage.files(kind) {
                 let readable = || file.holders.iter().copied().filter(|node| self.nodes.is_readable(*node));
                 let expected = || readable().chain(under_way.get(&id).into_iter().flatten().copied());
@@ -185,7 +185,7 @@ impl Schedule {
     }
 
     fn results(&self) -> impl Iterator<Item = (FileId, &File)> {
-        kinds().filter(is_result).flat_map(|kind| self.lineage.files(kind))
+        self.graph.kinds().filter(is_result).flat_map(|kind| self.lineage.files(kind))
     }
 
     fn confirmed_holders(&self, id: FileId, file: &File) -> Vec<NodeId> {
@@ -268,11 +268,11 @@ impl Schedule {
     pub(super) fn free_scratch(&mut self, survey: &Survey) {
         let is_filling = self.filling_disks();
         let (mut retired, mut doomed) = (Vec::new(), Vec::new());
-        for kind in kinds().filter(|kind| !kind.is_durable()).collect::<Vec<_>>().into_iter().rev() {
-            if readers(kind).any(|stage| survey.needs_stage(stage) || self.lineage.count(stage).is_none()) {
+        for kind in self.graph.kinds().filter(|kind| !kind.is_durable()).rev() {
+            if self.graph.readers(kind).any(|spec| survey.needs_stage(spec.stage)) {
                 continue;
             }
-            let mut made_from_it = readers(kind).flat_map(|stage| stage.spec().outputs);
+            let mut made_from_it = self.graph.readers(kind).flat_map(|spec| &spec.outputs);
             if made_from_it.all(|made| made.is_durable() || retired.contains(made)) {
                 retired.push(kind);
             }

@@ -1,6 +1,8 @@
 //! Which tasks have run, which files they wrote, and where those are.
 
-use kestrel_task::{Correspondents, FileId, Input, JobSpec, Kind, Stage, TaskId, Width};
+use std::sync::Arc;
+
+use kestrel_task::{Correspondents, FileId, Graph, Input, Kind, Stage, TaskId};
 
 use crate::protocol::{NodeId, Receipt};
 
@@ -26,27 +28,6 @@ impl File {
     }
 }
 
-/// Every kind that the stage table mentions.
-pub fn kinds() -> impl Iterator<Item = Kind> {
-    let outputs = Stage::ALL.iter().flat_map(|stage| stage.spec().outputs.iter().copied());
-    std::iter::once(Kind::Shard).chain(outputs)
-}
-
-/// Whether no task ever waits for this stage.
-pub fn is_leaf(stage: Stage) -> bool {
-    stage.spec().outputs.iter().all(|kind| readers(*kind).next().is_none())
-}
-
-/// The length of a table indexed by kind.
-pub fn kind_count() -> usize {
-    kinds().map(|kind| kind as usize + 1).max().unwrap_or(0)
-}
-
-pub fn readers(kind: Kind) -> impl Iterator<Item = Stage> {
-    let reads = move |input: &Input| input.kind() == kind;
-    Stage::ALL.iter().copied().filter(move |stage| stage.spec().inputs.iter().any(reads))
-}
-
 /// A file that would make tasks disagree about what they read, and so could make the answer wrong.
 pub enum Contradiction {
     /// It differs from an earlier attempt's.
@@ -55,8 +36,9 @@ pub enum Contradiction {
 }
 
 pub struct Lineage {
-    /// For each stage whose width is known, whether each task has ever succeeded or was found idle.
-    ran: Vec<Option<Vec<bool>>>,
+    graph: Arc<Graph>,
+    /// By stage and index, whether each task has ever succeeded or was found idle.
+    ran: Vec<Vec<bool>>,
     /// By kind and index. `None` if the task has not run, or wrote no such file.
     files: Vec<Vec<Option<File>>>,
     /// By kind and key, the files that hold that key.
@@ -64,50 +46,58 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    pub fn new(spec: &JobSpec, shards: Vec<File>) -> Lineage {
-        let mut lineage = Lineage {
-            ran: vec![None; Stage::ALL.len()],
-            files: vec![Vec::new(); kind_count()],
-            inboxes: vec![Vec::new(); kind_count()],
-        };
+    pub fn new(graph: Arc<Graph>, shards: Vec<File>) -> Lineage {
+        let mut lineage =
+            Lineage { graph: Arc::clone(&graph), ran: Vec::new(), files: Vec::new(), inboxes: Vec::new() };
+        lineage.extend(graph);
         lineage.files[Kind::Shard as usize] = shards.into_iter().map(Some).collect();
-        for &stage in Stage::ALL {
-            match stage.spec().width {
-                Width::Fixed(width) => lineage.set_width(stage, width),
-                Width::Shards => lineage.set_width(stage, spec.shards),
-                Width::IdBuckets => lineage.set_width(stage, spec.id_buckets()),
-                Width::Regions => {}
-            }
-        }
         lineage
     }
 
-    fn set_width(&mut self, stage: Stage, width: u32) {
-        self.ran[stage as usize] = Some(vec![false; width as usize]);
-        for &kind in stage.spec().outputs {
-            self.files[kind as usize].resize(width as usize, None);
+    /// Makes room for the stages that the plan has added to the graph.
+    pub fn extend(&mut self, graph: Arc<Graph>) {
+        let kind_count = graph.kinds().map(|kind| kind as usize + 1).max().unwrap_or(0);
+        self.files.resize(kind_count, Vec::new());
+        self.inboxes.resize(kind_count, Vec::new());
+        for spec in graph.stages() {
+            let width = graph.tasks(spec.stage) as usize;
+            self.ran.resize(self.ran.len().max(spec.stage as usize + 1), Vec::new());
+            self.ran[spec.stage as usize].resize(width, false);
+            spec.outputs.iter().for_each(|kind| self.files[*kind as usize].resize(width, None));
         }
+        self.graph = graph;
+    }
+
+    pub fn graph(&self) -> &Arc<Graph> {
+        &self.graph
+    }
+
+    /// The length of a table that is indexed by kind.
+    pub fn kind_count(&self) -> usize {
+        self.files.len()
     }
 
     /// How many of a stage's tasks have run, and how many it has.
-    pub fn count(&self, stage: Stage) -> Option<(usize, usize)> {
-        self.ran[stage as usize].as_ref().map(|ran| (ran.iter().filter(|ran| **ran).count(), ran.len()))
+    pub fn count(&self, stage: Stage) -> (usize, usize) {
+        let ran = &self.ran[stage as usize];
+        (ran.iter().filter(|ran| **ran).count(), ran.len())
     }
 
+    /// `None` if the graph has no such task.
     pub fn has_run(&self, stage: Stage, index: u32) -> Option<bool> {
-        self.ran[stage as usize].as_ref()?.get(index as usize).copied()
+        self.ran.get(stage as usize)?.get(index as usize).copied()
     }
 
     pub fn is_complete(&self, kind: Kind) -> bool {
-        kind.producer().is_none_or(|stage| self.count(stage).is_some_and(|(ran, all)| ran == all))
+        self.graph.producer(kind).is_none_or(|spec| !self.ran[spec.stage as usize].contains(&false))
     }
 
     pub fn file(&self, id: FileId) -> Option<&File> {
-        self.files[id.kind as usize].get(id.index as usize)?.as_ref()
+        self.files.get(id.kind as usize)?.get(id.index as usize)?.as_ref()
     }
 
     pub fn file_mut(&mut self, id: FileId) -> Option<&mut File> {
-        self.files[id.kind as usize].get_mut(id.index as usize)?.as_mut()
+        self.files.get_mut(id.kind as usize)?.get_mut(id.index as usize)?.as_mut()
     }
 
     pub fn files(&self, kind: Kind) -> impl Iterator<Item = (FileId, &File)> {
@@ -130,12 +120,16 @@ impl Lineage {
         self.inboxes[kind as usize].get(key as usize).map_or(&[], Vec::as_slice)
     }
 
-    /// The only tasks that can send mail of `kind` to `reader`, if the stage table narrows them down and
-    /// enough has run to tell.
-    pub fn correspondents(&self, kind: Kind, reader: u32, first_is_complete: bool) -> Option<&[u32]> {
-        match kind.correspondents()? {
+    /// The only tasks that can send mail to `reader` by this rule, if enough has run to tell.
+    pub fn correspondents(
+        &self,
+        those: Correspondents,
+        reader: u32,
+        first_is_complete: bool,
+    ) -> Option<&[u32]> {
+        match those {
             Correspondents::AddressedBy(first) => {
-                let has_run = self.has_run(first.producer()?, reader) == Some(true);
+                let has_run = self.has_run(self.graph.producer(first)?.stage, reader) == Some(true);
                 has_run.then(|| {
                     self.file(FileId { kind: first, index: reader }).map_or(&[][..], |file| &file.keys)
                 })
@@ -147,11 +141,13 @@ impl Lineage {
     /// Whether a file is addressed to a task that would not have waited for it.
     fn is_unsolicited(&self, id: FileId, keys: &[u32]) -> bool {
         let addresses = |first: Kind, from: u32, to: u32| {
-            let is_unknown = first.producer().and_then(|stage| self.has_run(stage, from)) != Some(true);
+            let is_unknown =
+                self.graph.producer(first).and_then(|spec| self.has_run(spec.stage, from)) != Some(true);
             let file = self.file(FileId { kind: first, index: from });
             is_unknown || file.is_some_and(|file| file.keys.binary_search(&to).is_ok())
         };
-        keys.iter().any(|&key| match id.kind.correspondents() {
+        let those = self.graph.correspondents(id.kind);
+        keys.iter().any(|&key| match those {
             Some(Correspondents::AddressedBy(first)) => !addresses(first, key, id.index),
             Some(Correspondents::Addressing(first)) => !addresses(first, id.index, key),
             None => false,
@@ -161,9 +157,8 @@ impl Lineage {
     /// The files behind one of a task's inputs, in ascending order.
     pub fn input_files(&self, input: Input, index: u32) -> Vec<(FileId, &File)> {
         let mut indexes = match input {
-            Input::Every(kind) => return self.files(kind).collect(),
             Input::Mail(kind) => self.inbox(kind, index).to_vec(),
-            Input::Own(_) | Input::Earlier(_) => vec![index],
+            _ => self.graph.sources(input, index).collect(),
         };
         indexes.sort_unstable();
         let ids = indexes.into_iter().map(|index| FileId { kind: input.kind(), index });
@@ -180,7 +175,7 @@ impl Lineage {
             return self.compare(receipt);
         }
         // An inherited redo says nothing of the outputs that it skipped.
-        if !stage.spec().outputs.iter().all(|kind| receipt.wanted.contains(kind)) {
+        if !self.graph.spec(stage).outputs.iter().all(|kind| receipt.wanted.contains(kind)) {
             return Ok(());
         }
         for written in &receipt.written {
@@ -199,18 +194,11 @@ impl Lineage {
             self.files[written.kind as usize][index as usize] = Some(file);
         }
         self.mark_run(stage, index);
-        if let Some(plan) = &facts.plan {
-            for &stage in Stage::ALL.iter().filter(|stage| stage.spec().width == Width::Regions) {
-                if self.ran[stage as usize].is_none() {
-                    self.set_width(stage, plan.chosen.regions);
-                }
-            }
-        }
         Ok(())
     }
 
     pub fn mark_run(&mut self, stage: Stage, index: u32) {
-        self.ran[stage as usize].as_mut().expect("the stage's width is known")[index as usize] = true;
+        self.ran[stage as usize][index as usize] = true;
     }
 
     fn compare(&self, receipt: &Receipt) -> Result<(), Contradiction> {

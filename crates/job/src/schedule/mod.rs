@@ -1,7 +1,7 @@
 //! The life of one job, as a pure state machine: events and the time go in, actions come out.
 //!
 //! It reads no clock, draws no random number and does no I/O, so the coordinator and the simulation
-//! drive the very same code. It knows of the method only what the stage table says.
+//! drive the very same code. It knows of the method only what the job's graph says.
 //!
 //! Each step surveys what is still needed ([`survey`]), stops what is not ([`attempts`]), fills the
 //! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), tells each attempt where its inputs
@@ -20,12 +20,13 @@ mod progress;
 mod survey;
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
-use kestrel_task::{FileId, Kind, PlanSummary, TaskId};
+use kestrel_task::{FileId, Graph, JobSpec, Kind, PlanSummary, TaskId};
 
 use self::attempts::Attempt;
 use self::custody::Custody;
-use self::lineage::{File, Lineage, kinds};
+use self::lineage::{File, Lineage};
 pub use self::messages::{Action, ChoreId, Event, Failure, Member, Setup, StoredFile};
 use self::nodes::{Node, Nodes};
 use self::pace::Pace;
@@ -33,8 +34,13 @@ pub use self::progress::Progress;
 use crate::protocol::{self, AttemptId, NodeId, Receipt};
 use crate::tally::{Fault, Tally};
 
+/// Builds a job's graph, before its plan is known and after.
+pub type GraphBuilder = fn(&JobSpec, Option<&PlanSummary>) -> Graph;
+
 pub struct Schedule {
     setup: Setup,
+    build_graph: GraphBuilder,
+    graph: Arc<Graph>,
     /// Seconds since the job was submitted.
     now: f64,
     lineage: Lineage,
@@ -62,6 +68,12 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn new(setup: Setup, now: f64) -> Schedule {
+        Schedule::with_graph(setup, now, Graph::new)
+    }
+
+    /// Schedules a graph of the caller's own.
+    pub fn with_graph(setup: Setup, now: f64, build_graph: GraphBuilder) -> Schedule {
+        let graph = Arc::new(build_graph(&setup.spec, None));
         assert_eq!(setup.shards.len(), setup.spec.shards as usize);
         let mut nodes = Nodes::default();
         let shard = |stored: &StoredFile| {
@@ -71,9 +83,9 @@ impl Schedule {
         };
         Schedule {
             now,
-            lineage: Lineage::new(&setup.spec, setup.shards.iter().map(shard).collect()),
+            lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             nodes,
-            pace: Pace::new(setup.shards.iter().map(|shard| shard.rows).collect()),
+            pace: Pace::new(Arc::clone(&graph), setup.shards.iter().map(|shard| shard.rows).collect()),
             custody: Custody::default(),
             tally: Tally::new(setup.spec.clone()),
             attempts: BTreeMap::new(),
@@ -90,6 +102,8 @@ impl Schedule {
             actions: Vec::new(),
             is_over: false,
             setup,
+            build_graph,
+            graph,
         }
     }
 
@@ -163,7 +177,7 @@ impl Schedule {
     }
 
     fn forget(&mut self, node: NodeId, is_meant: fn(&Kind) -> bool) {
-        for kind in kinds().filter(is_meant) {
+        for kind in self.graph.kinds().filter(is_meant) {
             self.lineage.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
         }
     }
@@ -183,7 +197,8 @@ impl Schedule {
         receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
         receipts.dedup_by_key(|receipt| receipt.attempt);
         receipts.iter().for_each(|receipt| self.learn_files(receipt));
-        let written = kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
+        let written =
+            self.graph.kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
         let ids: HashMap<_, _> =
             written.map(|(id, file)| ((self.path(id), file.checksum.clone()), id)).collect();
         for (name, held) in files {
@@ -204,7 +219,7 @@ impl Schedule {
         }
         let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
         let survey = self.lineage.survey(&is_readable);
-        self.round = self.round.max(survey.round());
+        self.round = self.round.max(survey.round(&self.graph));
         self.find_late_attempts();
         self.cancel_useless_attempts(&survey);
         if self.is_over {

@@ -3,7 +3,9 @@
 //! A node's tasks take turns at its core, so a task's time here is its *service*: from its start, or
 //! from the node's last success if that was later.
 
-use kestrel_task::{Input, PlanSummary, Stage, TaskId, Width};
+use std::sync::Arc;
+
+use kestrel_task::{Graph, Input, PlanSummary, Stage, TaskId, Width};
 
 /// With too few finished tasks to compare with, a task is late after this long, plus its forecast.
 const BLIND_SECONDS: f64 = 4.0;
@@ -54,6 +56,7 @@ struct StagePace {
 }
 
 pub struct Pace {
+    graph: Arc<Graph>,
     stages: Vec<StagePace>,
     shard_rows: Vec<u64>,
     region_seconds: Vec<f32>,
@@ -66,9 +69,10 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(shard_rows: Vec<u64>) -> Pace {
+    pub fn new(graph: Arc<Graph>, shard_rows: Vec<u64>) -> Pace {
         Pace {
-            stages: vec![StagePace::default(); Stage::ALL.len()],
+            stages: vec![StagePace::default(); stage_count(&graph)],
+            graph,
             shard_rows,
             region_seconds: Vec::new(),
             region_later_seconds: Vec::new(),
@@ -78,7 +82,9 @@ impl Pace {
         }
     }
 
-    pub fn set_forecast(&mut self, plan: &PlanSummary) {
+    pub fn set_forecast(&mut self, graph: Arc<Graph>, plan: &PlanSummary) {
+        self.stages.resize(stage_count(&graph), StagePace::default());
+        self.graph = graph;
         self.region_seconds.clone_from(&plan.region_seconds);
         self.region_later_seconds.clone_from(&plan.region_later_seconds);
     }
@@ -86,8 +92,7 @@ impl Pace {
     /// Tasks of a stage start in descending order of this. The regions with most later work come first, so
     /// that they land on different nodes.
     pub fn urgency(&self, task: TaskId) -> f64 {
-        let later =
-            if task.stage.spec().width == Width::Regions { self.later_seconds(task.index) } else { 0.0 };
+        let later = self.graph.region(task).map_or(0.0, |region| self.later_seconds(region));
         self.weight(task) + LATER_WORK_URGENCY * f64::from(later)
     }
 
@@ -97,19 +102,19 @@ impl Pace {
 
     /// A task's size, comparable only within its stage.
     pub fn weight(&self, task: TaskId) -> f64 {
-        let weight = match task.stage.spec().width {
+        let weight = match self.graph.spec(task.stage).width {
             Width::Shards => self.shard_rows[task.index as usize] as f64,
-            Width::Regions => self.forecast(task),
+            Width::Regions | Width::Parts => self.forecast(task),
             _ => 1.0,
         };
         weight.max(1e-6)
     }
 
     fn forecast(&self, task: TaskId) -> f64 {
-        let seconds = self.region_seconds.get(task.index as usize);
-        seconds
-            .filter(|_| task.stage.spec().width == Width::Regions)
-            .map_or(0.0, |seconds| f64::from(*seconds))
+        let seconds = self.graph.region(task).and_then(|region| self.region_seconds.get(region as usize));
+        seconds.map_or(0.0, |seconds| {
+            f64::from(*seconds) / f64::from(self.graph.tasks(task.stage) / self.graph.regions())
+        })
     }
 
     pub fn learn(&mut self, task: TaskId, took: Took) {
@@ -126,7 +131,7 @@ impl Pace {
     /// core falls free. It errs on the late side: too late wastes one fetch's time, whereas too soon can
     /// strand a task behind one that takes twice its forecast.
     pub fn nearly_done_after(&self, task: TaskId) -> f64 {
-        if !is_predictable(task.stage) {
+        if !self.is_predictable(task.stage) {
             return 0.0;
         }
         let stage = &self.stages[task.stage as usize];
@@ -163,24 +168,29 @@ impl Pace {
     pub fn due(&self, task: TaskId, cpu_seconds: f64) -> Option<f64> {
         let usual = self.usual(task)?;
         let by_cpu = cpu_seconds * self.computing_total / self.cpu_total.max(1e-6) + DISPATCH_SECONDS;
-        Some(if is_predictable(task.stage) { by_cpu.min(usual) } else { by_cpu })
+        Some(if self.is_predictable(task.stage) { by_cpu.min(usual) } else { by_cpu })
     }
 
     /// The service after which a second attempt is worth its bytes. Each false alarm raises it.
     pub fn late_after(&self, task: TaskId) -> f64 {
         let stage = &self.stages[task.stage as usize];
         let limit = match (self.usual(task), stage.services.0.last()) {
-            (Some(usual), _) if is_predictable(task.stage) => 1.5 * usual + SLACK_SECONDS,
+            (Some(usual), _) if self.is_predictable(task.stage) => 1.5 * usual + SLACK_SECONDS,
             (Some(_), Some(longest)) => 2.0 * longest + self.forecast(task) + 4.0 * SLACK_SECONDS,
             _ => BLIND_SECONDS + 3.0 * self.forecast(task),
         };
         limit * 1.25f64.powi(stage.false_alarms.min(8))
     }
+
+    /// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
+    fn is_predictable(&self, stage: Stage) -> bool {
+        !self.graph.spec(stage).inputs.iter().any(|input| matches!(input, Input::Mail(_)))
+    }
 }
 
-/// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
-fn is_predictable(stage: Stage) -> bool {
-    !stage.spec().inputs.iter().any(|input| matches!(input, Input::Mail(_)))
+/// The length of a table that is indexed by stage.
+fn stage_count(graph: &Graph) -> usize {
+    graph.stages().last().map_or(0, |spec| spec.stage as usize + 1)
 }
 
 /// The evidence that a node is slow.

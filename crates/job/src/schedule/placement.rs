@@ -8,10 +8,9 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
 
 use super::attempts::Attempt;
-use super::lineage::is_leaf;
 use super::survey::{Need, Survey};
 use super::{Action, Schedule};
 use crate::protocol::NodeId;
@@ -78,9 +77,10 @@ impl Schedule {
         let has_redo = waiting.iter().any(|need| need.is_redo);
         self.redo_waits_since = self.redo_waits_since.or(Some(self.now)).filter(|_| has_redo);
         // Recovery first; then stages in order, but those that no task waits for last; most urgent first.
-        let leaves: Vec<bool> = Stage::ALL.iter().copied().map(is_leaf).collect();
+        let stages = self.graph.stages().iter().map(|spec| spec.stage);
+        let leaves: Vec<Stage> = stages.filter(|stage| self.graph.is_leaf(*stage)).collect();
         waiting.sort_by_cached_key(|Need { task, is_redo, .. }| {
-            (leaves[task.stage as usize], !is_redo, task.stage, Reverse(self.pace.urgency(*task).to_bits()))
+            (leaves.contains(&task.stage), !is_redo, task.stage, Reverse(self.pace.urgency(*task).to_bits()))
         });
         for tasks in waiting.chunk_by(|a, b| (a.task.stage, a.is_redo) == (b.task.stage, b.is_redo)) {
             self.place_stage(tasks, &mut room);
@@ -100,7 +100,7 @@ impl Schedule {
     fn can_afford_restarts(&self, stage: Stage) -> bool {
         let spec = &self.setup.spec;
         let limit =
-            spec.max_replication.filter(|_| spec.regions.is_none() && stage.spec().width == Width::Regions);
+            spec.max_replication.filter(|_| spec.regions.is_none() && self.graph.spec(stage).is_regional());
         limit.zip(self.plan()).is_none_or(|(limit, plan)| {
             let share = self.slow_nodes_max() as f64 / f64::from(plan.chosen.regions);
             plan.chosen.replication * (1.0 + share) < limit
@@ -221,11 +221,17 @@ impl Schedule {
             }
     }
 
-    /// The forecast seconds of the rounds after `home` that are pinned to each node, or soon will be.
+    /// The forecast seconds of later tasks that are pinned to each node, or soon will be. A region's first
+    /// task decides where its state lies.
     fn later_work_by_node(&self) -> Vec<f32> {
-        let stored =
-            self.lineage.files(Kind::Index).filter_map(|(id, file)| Some((id.index, *file.holders.last()?)));
-        let homes = self.attempts.values().filter(|attempt| attempt.task.stage == Stage::Home);
+        let first = self.graph.stages().iter().find(|spec| spec.is_regional());
+        let state = first.and_then(|spec| spec.outputs.iter().find(|kind| kind.class() == Class::State));
+        let files = state.into_iter().flat_map(|kind| self.lineage.files(*kind));
+        let stored = files.filter_map(|(id, file)| Some((id.index, *file.holders.last()?)));
+        let homes = self
+            .attempts
+            .values()
+            .filter(|attempt| first.is_some_and(|spec| spec.stage == attempt.task.stage));
         let mut owed = vec![0.0; self.nodes.ids().len()];
         for (region, node) in stored.chain(homes.map(|attempt| (attempt.task.index, attempt.node))) {
             owed[node as usize] += self.pace.later_seconds(region);
@@ -256,8 +262,10 @@ impl Schedule {
 
     /// Who holds the largest of those of the task's own inputs that count.
     fn own_holders(&self, task: TaskId, counts: fn(Kind) -> bool) -> &[NodeId] {
-        let own = task.stage.spec().inputs.iter().filter_map(|input| match *input {
-            Input::Own(kind) if counts(kind) => self.lineage.file(FileId { kind, index: task.index }),
+        let own = self.graph.spec(task.stage).inputs.iter().filter_map(|&input| match input {
+            Input::Own(kind) | Input::Region(kind) if counts(kind) => {
+                self.lineage.file(FileId { kind, index: self.graph.sources(input, task.index).start })
+            }
             _ => None,
         });
         own.max_by_key(|file| file.bytes).map_or(&[], |file| &file.holders)

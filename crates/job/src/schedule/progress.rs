@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Stage, TaskId};
+use kestrel_task::{StageSpec, TaskId};
 use serde::Serialize;
 
 use super::Schedule;
+use super::survey::LAST_ROUND;
 use crate::tally::Report;
 
 #[derive(Clone, Debug, Serialize)]
@@ -29,10 +30,11 @@ impl Schedule {
     }
 
     pub fn progress(&self) -> Progress {
-        let mut rounds: BTreeMap<u8, (usize, usize)> = BTreeMap::new();
-        for &stage in Stage::ALL {
-            let (ran, all) = self.lineage.count(stage).unwrap_or((0, 0));
-            let round = rounds.entry(stage.spec().round).or_default();
+        let mut rounds: BTreeMap<u8, (usize, usize)> =
+            (0..=LAST_ROUND).map(|round| (round, (0, 0))).collect();
+        for spec in self.graph.stages() {
+            let (ran, all) = self.lineage.count(spec.stage);
+            let round = rounds.entry(spec.round).or_default();
             *round = (round.0 + ran, round.1 + all);
         }
         Progress {
@@ -49,12 +51,12 @@ impl Schedule {
     fn seconds_left(&self) -> Option<f64> {
         let forecast = self.tally.plan()?.chosen.seconds - (self.now - self.planned_at?);
         let workers = self.nodes.ids().filter(|node| self.nodes.can_work(*node)).count().max(1);
-        let stage_left = |&stage: &Stage| {
-            let (ran, all) = self.lineage.count(stage)?;
+        let stage_left = |&StageSpec { stage, .. }: &StageSpec| {
+            let (ran, all) = self.lineage.count(stage);
             let tasks = (0..all as u32).filter_map(|index| self.pace.expected(TaskId { stage, index }));
-            Some(tasks.sum::<f64>() * (all - ran) as f64 / all.max(1) as f64)
+            tasks.sum::<f64>() * (all - ran) as f64 / all.max(1) as f64
         };
-        Some(forecast.max(Stage::ALL.iter().filter_map(stage_left).sum::<f64>() / workers as f64).max(0.0))
+        Some(forecast.max(self.graph.stages().iter().map(stage_left).sum::<f64>() / workers as f64).max(0.0))
     }
 
     /// Those marked slow, then those whose tasks are overdue.
@@ -77,6 +79,6 @@ impl Schedule {
         for (attempt, end) in std::mem::take(&mut self.unreported).into_values().chain(running) {
             self.tally.add_lost(attempt.task, self.nodes[attempt.node].name.clone(), attempt.start, end);
         }
-        self.tally.report(seconds, 2)
+        self.tally.report(&self.graph, seconds, 2)
     }
 }

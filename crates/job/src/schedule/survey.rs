@@ -4,9 +4,14 @@
 //! stages backwards, so a task runs again only if a file that is still needed has no readable copy.
 //! It is linear in tasks and files, and looks at pairs only for mail that is lost or still awaited.
 
-use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
+use std::sync::Arc;
 
-use super::lineage::{File, Lineage, is_leaf, kind_count, kinds};
+use kestrel_task::{Class, FileId, Graph, Input, Kind, Stage, TaskId};
+
+use super::lineage::{File, Lineage};
+
+/// Every job ends in this round, even one that has no stage in it.
+pub const LAST_ROUND: u8 = 4;
 
 /// A task that must run, or run again.
 #[derive(Clone, Copy, Debug)]
@@ -20,8 +25,8 @@ pub struct Need {
 }
 
 impl Need {
-    pub fn wanted(&self) -> Vec<Kind> {
-        let outputs = self.task.stage.spec().outputs.iter().enumerate();
+    pub fn wanted(&self, graph: &Graph) -> Vec<Kind> {
+        let outputs = graph.spec(self.task.stage).outputs.iter().enumerate();
         outputs.filter(|(bit, _)| self.wanted >> bit & 1 == 1).map(|(_, kind)| *kind).collect()
     }
 }
@@ -40,11 +45,12 @@ impl Survey {
     }
 
     /// The earliest round that others still wait for. Rounds overlap, and a redo does not go back to one.
-    pub fn round(&self) -> u8 {
+    pub fn round(&self, graph: &Graph) -> u8 {
         let stages = self.needs.chunk_by(|a, b| a.task.stage == b.task.stage);
         let mut open =
             stages.filter(|needs| needs.iter().any(|need| !need.is_redo)).map(|needs| needs[0].task.stage);
-        open.find(|stage| !is_leaf(*stage)).unwrap_or(Stage::ALL[Stage::ALL.len() - 1]).spec().round
+        open.find(|stage| !graph.is_leaf(*stage))
+            .map_or(if graph.regions() == 0 { 0 } else { LAST_ROUND }, |stage| graph.spec(stage).round)
     }
 
     pub fn needs_stage(&self, stage: Stage) -> bool {
@@ -57,28 +63,38 @@ impl Lineage {
     /// Returns a test of whether a task's mail of `kind` has all been written.
     fn mail_is_in(&self, kind: Kind) -> impl Fn(u32) -> bool {
         let is_complete = self.is_complete(kind);
-        let first_is_complete = kind.correspondents().is_some_and(|those| self.is_complete(those.first()));
-        let producer = kind.producer().expect("mail has a writer");
+        let those = self.graph().correspondents(kind);
+        let first_is_complete = those.is_some_and(|those| self.is_complete(those.first()));
+        let producer = self.graph().producer(kind).expect("mail has a writer").stage;
         move |reader| {
             let have_run =
                 |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
-            is_complete || self.correspondents(kind, reader, first_is_complete).is_some_and(have_run)
+            is_complete
+                || those
+                    .and_then(|those| self.correspondents(those, reader, first_is_complete))
+                    .is_some_and(have_run)
         }
     }
 
     /// Marks as run the tasks that are now known to have nothing to do.
     fn skip_idle_tasks(&mut self) {
-        for &stage in Stage::ALL {
-            let spec = stage.spec();
-            let (Some(kind), Some((_, width))) = (spec.idle_without, self.count(stage)) else { continue };
-            let open = (0..width as u32).filter(|index| self.has_run(stage, *index) == Some(false));
-            let idle: Vec<u32> = if spec.inputs.contains(&Input::Mail(kind)) {
+        let graph = Arc::clone(self.graph());
+        for spec in graph.stages() {
+            let (stage, Some(input)) = (spec.stage, spec.idle_without.and_then(|kind| spec.input(kind)))
+            else {
+                continue;
+            };
+            let open = (0..graph.tasks(stage)).filter(|index| self.has_run(stage, *index) == Some(false));
+            let idle: Vec<u32> = if let Input::Mail(kind) = input {
                 let mail_is_in = self.mail_is_in(kind);
                 open.filter(|&index| self.inbox(kind, index).is_empty() && mail_is_in(index)).collect()
             } else {
-                let producer = kind.producer().expect("a task cannot lack its shard");
-                let has_run = |index| self.has_run(producer, index) == Some(true);
-                open.filter(|&index| has_run(index) && self.file(FileId { kind, index }).is_none()).collect()
+                let kind = input.kind();
+                let producer = graph.producer(kind).expect("a task cannot lack its shard").stage;
+                let wrote_none = |index| {
+                    self.has_run(producer, index) == Some(true) && self.file(FileId { kind, index }).is_none()
+                };
+                open.filter(|&index| graph.sources(input, index).all(wrote_none)).collect()
             };
             idle.into_iter().for_each(|index| self.mark_run(stage, index));
         }
@@ -87,16 +103,16 @@ impl Lineage {
     /// What must run, given which nodes' files can be read.
     pub fn survey(&mut self, is_readable: &[bool]) -> Survey {
         self.skip_idle_tasks();
-        let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); kind_count()];
-        for kind in kinds() {
+        let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); self.kind_count()];
+        for kind in self.graph().kinds() {
             let is_lost = |file: &File| !file.holders.iter().any(|node| is_readable[*node as usize]);
             let is_missed = kind.class() == Class::Result;
             let files = self.files(kind).filter(|(_, file)| is_lost(file));
             lost[kind as usize] = files.map(|(id, _)| Loss { index: id.index, is_missed }).collect();
         }
         let mut needs = Vec::new();
-        for &stage in Stage::ALL.iter().rev() {
-            needs.extend(self.survey_stage(stage, &mut lost).into_iter().flatten().rev());
+        for spec in self.graph().stages().iter().rev() {
+            needs.extend(self.survey_stage(spec.stage, &mut lost).into_iter().flatten().rev());
         }
         needs.reverse();
         let lost_shard = lost[Kind::Shard as usize].iter().find(|loss| loss.is_missed).map(|loss| loss.index);
@@ -105,39 +121,44 @@ impl Lineage {
 
     /// The stage's needs by index, given that later stages have marked the losses that they miss.
     fn survey_stage(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
-        let Some((_, width)) = self.count(stage) else { return Vec::new() };
+        let spec = self.graph().spec(stage);
         let need =
             |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
-        let mut needs: Vec<_> = (0..width as u32)
+        let mut needs: Vec<_> = (0..self.graph().tasks(stage))
             .map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX)))
             .collect();
-        for (bit, &kind) in stage.spec().outputs.iter().enumerate() {
+        for (bit, &kind) in spec.outputs.iter().enumerate() {
             for loss in lost[kind as usize].iter().filter(|loss| loss.is_missed) {
                 needs[loss.index as usize].get_or_insert(need(loss.index, true, 0)).wanted |= 1 << bit;
             }
         }
         if needs.iter().any(Option::is_some) {
-            for &input in stage.spec().inputs {
-                self.wait_for(input, &mut needs, &mut lost[input.kind() as usize]);
+            for &input in &spec.inputs {
+                self.wait_for(stage, input, &mut needs, &mut lost[input.kind() as usize]);
             }
         }
         needs
     }
 
     /// Marks the needs that must wait for this input, and the losses that they wait for.
-    fn wait_for(&self, input: Input, needs: &mut [Option<Need>], lost: &mut [Loss]) {
+    fn wait_for(&self, stage: Stage, input: Input, needs: &mut [Option<Need>], lost: &mut [Loss]) {
         fn block(need: Option<&mut Option<Need>>) -> bool {
             need.and_then(Option::as_mut).map(|need| need.is_ready = false).is_some()
         }
         let all_must_wait = match input {
             Input::Earlier(_) => false,
-            Input::Own(kind) => {
-                if let Some(stage) = kind.producer() {
+            Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
+                let graph = self.graph();
+                if let Some(producer) = graph.producer(kind) {
+                    let has_run = |index| self.has_run(producer.stage, index) == Some(true);
                     for need in needs.iter_mut().flatten() {
-                        need.is_ready &= self.has_run(stage, need.task.index) == Some(true);
+                        need.is_ready &= graph.sources(input, need.task.index).all(has_run);
                     }
                 }
-                lost.iter_mut().for_each(|loss| loss.is_missed |= block(needs.get_mut(loss.index as usize)));
+                for loss in lost {
+                    let readers = graph.consumers(stage, input, loss.index);
+                    readers.for_each(|reader| loss.is_missed |= block(needs.get_mut(reader as usize)));
+                }
                 false
             }
             Input::Every(kind) => {

@@ -34,6 +34,10 @@ impl Attempts {
         Running { attempts: self, stop }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.0.lock().unwrap().running.is_empty()
+    }
+
     pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         let mut state = self.0.lock().unwrap();
         for ((its_folder, its_attempt), stop) in &state.running {

@@ -125,7 +125,7 @@ impl Attempt<'_> {
 
     pub(super) fn read_sections(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
         let sources = self.assignment.inputs.get(&kind).map_or(&[][..], Vec::as_slice);
-        let inputs = self.assignment.task.stage.spec().inputs;
+        let inputs = &self.assignment.stage.inputs;
         match sources {
             [Source(index, _)] if kind.class() == Class::Control && inputs.contains(&Input::Every(kind)) => {
                 let name = self.name(FileId { kind, index: *index })?;

@@ -21,14 +21,15 @@ use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
 use kestrel_task::{
-    Class, Facts, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId,
+    Cached, Class, Facts, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId,
 };
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
 use self::turn::{Core, Turn};
-use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Waits, Written};
+use crate::cache::Cache;
+use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
 
 /// Short, because another mirror will do as well.
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);
@@ -48,13 +49,24 @@ pub struct Worker {
     program: Program,
     attempts: Attempts,
     plans: PlanCache,
+    cache: Cache,
     core: Core,
 }
 
 impl Worker {
     pub fn new(node: String, folder: Folder, client: Client, threads: usize, program: Program) -> Self {
         let (attempts, plans, threads) = (Attempts::default(), PlanCache::default(), threads.max(1));
-        Self { node, folder, client, threads, program, attempts, plans, core: Core::new(threads) }
+        Self {
+            node,
+            folder,
+            client,
+            threads,
+            program,
+            attempts,
+            plans,
+            cache: Cache::default(),
+            core: Core::new(threads),
+        }
     }
 
     /// Every failure, a panic included, comes back in the receipt.
@@ -94,6 +106,12 @@ impl Worker {
         self.core.held().as_secs_f64()
     }
 
+    /// Drops what is cached for the job in `folder`; or, with `None`, all that is cached, unless a task is running.
+    pub fn release(&self, folder: Option<&str>) {
+        let is_idle = self.attempts.is_idle();
+        self.cache.retain(|(cached, _)| folder.map_or(!is_idle, |folder| folder != cached));
+    }
+
     /// See [`Client::give_up_on`].
     pub fn give_up_on(&self, peer: Peer, is_down: bool) {
         self.client.give_up_on(peer, is_down);
@@ -122,6 +140,11 @@ impl Attempt<'_> {
             return Err(TaskError::Storage(format!("node {} was given another's task", self.worker.node)));
         }
         self.failpoint("start")?;
+        // The plan's figure for a task's memory covers its own region's files, and no others.
+        if self.assignment.stage.is_regional() {
+            let is_its = |file: FileId| self.only_file(file.kind) == Some(file);
+            self.worker.cache.retain(|(folder, file)| *folder == self.assignment.folder && is_its(*file));
+        }
         // Threads of its own let the task's CPU time be told from its neighbour's.
         let pool =
             rayon::ThreadPoolBuilder::new().num_threads(self.worker.threads).thread_name(|_| "task".into());
@@ -150,6 +173,16 @@ impl Attempt<'_> {
                 text.unwrap_or("no message")
             )))
         })
+    }
+
+    /// The one file of `kind` that the task reads or writes, if there is just one.
+    fn only_file(&self, kind: Kind) -> Option<FileId> {
+        let Assignment { task, stage, inputs, .. } = self.assignment;
+        match inputs.get(&kind).map(Vec::as_slice) {
+            _ if stage.outputs.contains(&kind) => Some(FileId { kind, index: task.index }),
+            Some([Source(index, _)]) => Some(FileId { kind, index: *index }),
+            _ => None,
+        }
     }
 
     /// Adds the time that `wait` takes to one of the receipt's accounts.
@@ -231,6 +264,14 @@ impl Files for Attempt<'_> {
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
         self.read_sections(kind, key)
+    }
+
+    fn cached(&self, kind: Kind, load: &mut dyn FnMut() -> Result<Cached>) -> Result<Cached> {
+        let Some(file) = self.only_file(kind) else { return load() };
+        let entry = self.worker.cache.entry((self.assignment.folder.clone(), file));
+        // The task that is loading the value needs the core to do so.
+        let value = entry.get_or_load(load, || self.turn.give())?;
+        self.take_turn().map(|()| value)
     }
 
     fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {

@@ -9,7 +9,7 @@ use kestrel_store::{BlobWriter, Durability, ErrorKind, Name, Sealed, failpoint};
 use kestrel_task::{FileId, Kind, Result, TaskError};
 
 use super::{Attempt, MIRROR_SILENCE, MIRROR_TIMEOUT};
-use crate::protocol::{Written, is_mail};
+use crate::protocol::Written;
 
 /// A mirror with a failing disk still answers pings, and would slow every task that chose it.
 const MIRROR_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
@@ -37,8 +37,11 @@ impl Attempt<'_> {
     pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
         let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
         let sealed = sealed.map_err(|error| self.cannot_store(error))?;
-        let mut keys =
-            if is_mail(kind) { sections.iter().map(|(key, _)| *key).collect() } else { Vec::new() };
+        let mut keys = if self.assignment.mail.contains(&kind) {
+            sections.iter().map(|(key, _)| *key).collect()
+        } else {
+            Vec::new()
+        };
         keys.dedup();
         self.outputs.lock().unwrap().sealed.push((kind, sealed, keys));
         Ok(())

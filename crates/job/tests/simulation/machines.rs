@@ -124,7 +124,7 @@ impl Machines {
         let shard = work.shard.iter().map(|shard| (Kind::Shard, work.task.index, &shard.holders));
         let others =
             work.inputs.iter().flat_map(|(kind, files)| files.iter().map(|file| (*kind, file.0, &file.1)));
-        let (inputs, mut sum) = (work.task.stage.spec().inputs, 0u64);
+        let (inputs, mut sum) = (&work.stage.inputs, 0u64);
         for (kind, index, holders) in shard.chain(others) {
             let id = FileId { kind, index };
             let found = self.read_file(node, id, holders, work, receipt);
@@ -134,7 +134,7 @@ impl Machines {
             let (holder, content) =
                 found.ok_or(TaskError::Unreadable { file: id, reason: "no copy".into() })?;
             sum = sum.wrapping_add(content);
-            if inputs.contains(&Input::Own(kind)) {
+            if matches!(work.stage.input(kind), Some(Input::Own(_) | Input::Region(_) | Input::Parts(_))) {
                 let bytes = model.truth[&id].bytes;
                 receipt.read.push(Read { kind, bytes, remote_bytes: if holder == node { 0 } else { bytes } });
             }

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use kestrel_job::protocol::is_mail;
 use kestrel_task::{
-    Class, Correspondents, Facts, FileId, Forecast, Input, JobSpec, Kind, PlanSummary, Stage, TaskId, Width,
+    Class, Correspondents, Facts, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Stage, TaskId,
+    Width,
 };
 
 pub fn hash(value: impl Hash) -> u64 {
@@ -41,6 +41,7 @@ pub struct Model {
     seed: u64,
     pub spec: JobSpec,
     pub regions: u32,
+    pub graph: Graph,
     /// How many times longer than usual each region takes.
     pub hardness: f64,
     /// Every file of an undisturbed run.
@@ -55,41 +56,37 @@ impl Model {
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
         let spec = serde_json::from_value(spec).unwrap();
-        let mut model = Model { seed, spec, regions, hardness: 1.0, truth: BTreeMap::new() };
+        let graph = Graph::new(&spec, None);
+        let mut model = Model { seed, spec, regions, graph, hardness: 1.0, truth: BTreeMap::new() };
+        model.graph = Graph::new(&model.spec, Some(&model.plan()));
         (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
-        Stage::ALL.iter().for_each(|stage| model.run_stage(*stage));
+        model.graph.clone().stages().iter().for_each(|spec| model.run_stage(spec.stage));
         model
     }
 
-    pub fn width(&self, stage: Stage) -> u32 {
-        match stage.spec().width {
-            Width::Fixed(width) => width,
-            Width::Shards => self.spec.shards,
-            Width::IdBuckets => self.spec.id_buckets(),
-            Width::Regions => self.regions,
-        }
-    }
-
     fn run_stage(&mut self, stage: Stage) {
-        let spec = stage.spec();
-        let mut reads: Vec<BTreeMap<Kind, u64>> = vec![BTreeMap::new(); self.width(stage) as usize];
+        let spec = self.graph.spec(stage).clone();
+        let mut reads: Vec<BTreeMap<Kind, u64>> = vec![BTreeMap::new(); self.graph.tasks(stage) as usize];
         let mut note = |index: u32, kind, content: u64| {
             if let Some(read) = reads.get_mut(index as usize) {
                 let sum = read.entry(kind).or_default();
                 *sum = sum.wrapping_add(content);
             }
         };
-        for input in spec.inputs {
+        for input in &spec.inputs {
             match *input {
-                Input::Own(kind) => {
-                    self.files(kind).for_each(|(id, file)| note(id.index, kind, file.content))
+                Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
+                    for (id, file) in self.files(kind) {
+                        let readers = self.graph.consumers(stage, *input, id.index);
+                        readers.for_each(|reader| note(reader, kind, file.content));
+                    }
                 }
                 Input::Mail(kind) => self
                     .files(kind)
                     .for_each(|(_, file)| file.keys.iter().for_each(|key| note(*key, kind, file.content))),
                 Input::Every(kind) => {
                     let sum = self.files(kind).map(|(_, file)| file.content).reduce(u64::wrapping_add);
-                    (0..self.width(stage))
+                    (0..self.graph.tasks(stage))
                         .for_each(|index| sum.into_iter().for_each(|s| note(index, kind, s)));
                 }
                 Input::Earlier(_) => {}
@@ -117,7 +114,7 @@ impl Model {
         if self.spec.scores.is_none() && [HomeWants, FinishWants, RepeatScores].contains(&id.kind) {
             return false;
         }
-        let may_idle = Stage::ALL.iter().any(|stage| stage.spec().idle_without == Some(id.kind));
+        let may_idle = self.graph.stages().iter().any(|spec| spec.idle_without == Some(id.kind));
         !may_idle || !hash((self.seed, id)).is_multiple_of(4)
     }
 
@@ -128,17 +125,19 @@ impl Model {
 
     fn add(&mut self, id: FileId, read: u64) {
         let mut dice = Dice(hash((self.seed, id, "keys")));
-        let reader = Stage::ALL.iter().find(|stage| stage.spec().inputs.contains(&Input::Mail(id.kind)));
-        let readers = reader.map_or(0, |stage| self.width(*stage)) as usize;
-        let key_count = if is_mail(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
+        let reader = self.graph.stages().iter().find(|spec| spec.inputs.contains(&Input::Mail(id.kind)));
+        let readers = reader.map_or(self.regions, |spec| self.graph.tasks(spec.stage)) as usize;
+        let key_count = if self.graph.is_mail(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
         let mut keys: Vec<u32> = (0..key_count).map(|_| dice.below(readers) as u32).collect();
-        if let Some(those) = id.kind.correspondents() {
+        if let Some(those) = self.graph.correspondents(id.kind) {
             keys = self.may_write_to(id.index, those).into_iter().filter(|_| dice.below(4) > 0).collect();
         }
         keys.sort_unstable();
         keys.dedup();
         let share = self.spec.input_bytes()
-            / u64::from(id.kind.producer().map_or(self.spec.shards, |s| self.width(s)));
+            / u64::from(
+                self.graph.producer(id.kind).map_or(self.spec.shards, |spec| self.graph.tasks(spec.stage)),
+            );
         let bytes = match id.kind.class() {
             Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
@@ -175,7 +174,7 @@ impl Model {
 
     /// On a core of its own, in about the proportions of a real job.
     pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
-        let spec = task.stage.spec();
+        let spec = self.graph.spec(task.stage);
         let usual = match (spec.round, spec.width) {
             (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
                 self.region_seconds(task.index)
@@ -200,25 +199,30 @@ impl Model {
             facts.rows = if is_first { self.spec.points + 1 - self.rows().count() as u64 } else { 1 };
             facts.digest = [hash(id), 0];
         }
-        if task.stage.spec().outputs.contains(&Kind::Plan) {
-            let (regions, seconds) = (self.regions, 10.0);
-            facts.plan = Some(PlanSummary {
-                chosen: Forecast {
-                    exchange: kestrel_task::Exchange::Frugal,
-                    regions,
-                    replication: 1.0,
-                    seconds,
-                    task_memory_bytes: 1 << 28,
-                    disk_bytes: 0,
-                },
-                alternatives: Vec::new(),
-                region_seconds: (0..regions).map(|index| self.region_seconds(index) as f32).collect(),
-                region_later_seconds: (0..regions).map(|index| self.region_seconds(index) as f32).collect(),
-                intrinsic_dimension: 5.0,
-                repeat_share: 0.0,
-                warning: None,
-            });
+        if self.graph.spec(task.stage).outputs.contains(&Kind::Plan) {
+            facts.plan = Some(self.plan());
         }
         facts
+    }
+
+    fn plan(&self) -> PlanSummary {
+        let seconds = Vec::from_iter((0..self.regions).map(|index| self.region_seconds(index) as f32));
+        PlanSummary {
+            chosen: Forecast {
+                exchange: kestrel_task::Exchange::Frugal,
+                regions: self.regions,
+                parts: 1,
+                replication: 1.0,
+                seconds: 10.0,
+                task_memory_bytes: 1 << 28,
+                disk_bytes: 0,
+            },
+            alternatives: Vec::new(),
+            region_seconds: seconds.clone(),
+            region_later_seconds: seconds,
+            intrinsic_dimension: 5.0,
+            repeat_share: 0.0,
+            warning: None,
+        }
     }
 }

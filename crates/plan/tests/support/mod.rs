@@ -12,7 +12,7 @@ use arrow_array::RecordBatch;
 use kestrel_plan::Plan;
 use kestrel_search::Points;
 use kestrel_task::{
-    Files, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, TaskId, Width, glimpse_of,
+    Files, Graph, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, StageSpec, TaskId, glimpse_of,
 };
 use rayon::prelude::*;
 
@@ -27,6 +27,7 @@ pub enum Source<'a> {
 
 struct Task<'a> {
     id: TaskId,
+    graph: &'a Graph,
     shelf: &'a Mutex<Shelf>,
     source: Source<'a>,
 }
@@ -45,7 +46,7 @@ impl Files for Task<'_> {
     }
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
-        let own = self.id.stage.spec().inputs.contains(&Input::Own(kind));
+        let own = self.graph.get(self.id.stage).is_some_and(|spec| spec.inputs.contains(&Input::Own(kind)));
         let (first, last) = if own { (self.id.index, self.id.index) } else { (0, u32::MAX) };
         let shelf = self.shelf.lock().unwrap();
         let sections = shelf.range((kind, first)..=(kind, last)).flat_map(|(&(_, from), sections)| {
@@ -87,13 +88,13 @@ pub struct Planned {
 
 pub fn run_round_zero(spec: &JobSpec, source: Source) -> Planned {
     let shelf = Mutex::new(Shelf::new());
-    let task = |stage, index| Task { id: TaskId { stage, index }, shelf: &shelf, source };
+    let graph = Graph::new(spec, None);
+    let task = |stage, index| Task { id: TaskId { stage, index }, graph: &graph, shelf: &shelf, source };
     let (mut summary, mut seconds) = (None, Vec::new());
-    for &stage in Stage::ALL.iter().filter(|stage| stage.spec().round == 0) {
+    for &StageSpec { stage, idle_without, .. } in graph.stages() {
         let has = |kind, index| shelf.lock().unwrap().contains_key(&(kind, index));
-        let width = if stage.spec().width == Width::Shards { spec.shards } else { 1 };
-        let busy: Vec<u32> =
-            (0..width).filter(|&at| stage.spec().idle_without.is_none_or(|kind| has(kind, at))).collect();
+        let width = graph.tasks(stage);
+        let busy: Vec<u32> = (0..width).filter(|&at| idle_without.is_none_or(|kind| has(kind, at))).collect();
         let start = ProcessTime::now();
         let run = |&index: &u32| {
             kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index)).unwrap().plan

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
 use kestrel_task::{
-    Facts, FileId, Files, Forecast, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId, Width,
+    Facts, FileId, Files, Forecast, Graph, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -37,9 +37,7 @@ impl Files for Attempt<'_> {
     }
 
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
-        let inputs = self.task.stage.spec().inputs;
-        let is_private = inputs.contains(&Input::Own(kind)) || inputs.contains(&Input::Earlier(kind));
-        let files = self.job.files(kind).filter(|(id, _)| !is_private || id.index == self.task.index);
+        let files = self.job.inputs(self.task, kind);
         let sections = files.flat_map(|(id, file)| {
             let batches = file.batches.iter().filter(|(filed, _)| *filed == key);
             batches.map(|(_, batch)| Section { from: id.index, batch: batch.clone() })
@@ -112,6 +110,7 @@ pub fn deal(points: &Points, shards: u32) -> Vec<Points> {
 pub struct Job {
     shards: Vec<Points>,
     spec: JobSpec,
+    pub graph: Graph,
     pub disk: Disk,
     pub facts: BTreeMap<TaskId, Facts>,
 }
@@ -126,12 +125,18 @@ impl Job {
     pub fn run_through(last: Stage, shards: Vec<Points>, spec: JobSpec) -> Self {
         let points = shards.iter().map(|shard| shard.len() as u64).sum();
         let spec = JobSpec { dim: shards[0].dim, points, shards: shards.len() as u32, ..spec };
-        let mut job = Self { shards, spec, disk: Disk::new(), facts: BTreeMap::new() };
-        for &stage in Stage::ALL.iter().filter(|&&stage| stage <= last) {
-            for task in (0..job.width(stage)).map(|index| TaskId { stage, index }) {
-                if stage.spec().idle_without.is_none_or(|kind| job.has_input(task, kind)) {
+        let mut job =
+            Self { graph: Graph::new(&spec, None), shards, spec, disk: Disk::new(), facts: BTreeMap::new() };
+        let mut stages_run = 0;
+        while let Some(spec) = job.graph.stages().get(stages_run).filter(|spec| spec.stage <= last).cloned() {
+            stages_run += 1;
+            for task in (0..job.graph.tasks(spec.stage)).map(|index| TaskId { stage: spec.stage, index }) {
+                if spec.idle_without.is_none_or(|kind| job.has_input(task, kind)) {
                     let (facts, outputs) = job.attempt(task, &[]);
                     job.disk.extend(outputs);
+                    if let Some(plan) = &facts.plan {
+                        job.graph = Graph::new(&job.spec, Some(plan));
+                    }
                     job.facts.insert(task, facts);
                 }
             }
@@ -139,29 +144,21 @@ impl Job {
         job
     }
 
-    fn width(&self, stage: Stage) -> u32 {
-        match stage.spec().width {
-            Width::Fixed(count) => count,
-            Width::Shards => self.spec.shards,
-            Width::IdBuckets => self.spec.id_buckets(),
-            Width::Regions => self.forecast().regions,
-        }
-    }
-
     pub fn forecast(&self) -> &Forecast {
         &self.facts.values().find_map(|facts| facts.plan.as_ref()).unwrap().chosen
     }
 
-    fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {
-        self.disk.range(FileId { kind, index: 0 }..FileId { kind, index: u32::MAX })
+    /// The files of `kind` that the graph lets the task read.
+    fn inputs(&self, task: TaskId, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {
+        let input = self.graph.spec(task.stage).input(kind);
+        let sources = input.map_or(0..0, |input| self.graph.sources(input, task.index));
+        self.disk.range(FileId { kind, index: sources.start }..FileId { kind, index: sources.end })
     }
 
-    fn has_input(&self, TaskId { stage, index }: TaskId, kind: Kind) -> bool {
-        if stage.spec().inputs.contains(&Input::Mail(kind)) {
-            self.files(kind).any(|(_, file)| file.batches.iter().any(|batch| batch.0 == index))
-        } else {
-            self.disk.contains_key(&FileId { kind, index })
-        }
+    fn has_input(&self, task: TaskId, kind: Kind) -> bool {
+        let is_mail = self.graph.spec(task.stage).inputs.contains(&Input::Mail(kind));
+        self.inputs(task, kind)
+            .any(|(_, file)| !is_mail || file.batches.iter().any(|batch| batch.0 == task.index))
     }
 
     pub fn attempt(&self, task: TaskId, unwanted: &[Kind]) -> (Facts, Disk) {

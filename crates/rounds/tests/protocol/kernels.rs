@@ -35,7 +35,7 @@ fn print_fingerprints() {
         // Only so many points get a reserve.
         (Shape::Knots, 12, 1_300_000, None, Stage::Route),
     ];
-    let mut kinds = BTreeSet::new();
+    let (mut kinds, mut listed) = (BTreeSet::new(), BTreeSet::new());
     // Without a limit the exchange is direct.
     let limits = [Some(2.0), Some(2.0), None].into_iter().cycle();
     for ((shape, dim, rows, regions, last), max_replication) in fixed.chain(chosen).zip(limits) {
@@ -44,8 +44,9 @@ fn print_fingerprints() {
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
         job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));
         kinds.extend(job.disk.keys().map(|id| id.kind));
+        listed.extend(job.graph.stages().iter().flat_map(|spec| spec.outputs.clone()));
     }
-    for kind in Stage::ALL.iter().flat_map(|stage| stage.spec().outputs) {
+    for kind in &listed {
         assert!(kinds.contains(kind), "no job here writes {kind:?}");
     }
 }

@@ -52,7 +52,7 @@ fn redo_every_task(job: &Job) {
     let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::FinishRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
-        for &kind in task.stage.spec().outputs.iter().filter(|kind| !unwanted.contains(kind)) {
+        for &kind in job.graph.spec(task.stage).outputs.iter().filter(|kind| !unwanted.contains(kind)) {
             let file = FileId { kind, index: task.index };
             assert!(outputs.get(&file) == job.disk.get(&file), "{file} differs without {unwanted:?}");
         }
