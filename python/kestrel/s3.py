@@ -2,17 +2,28 @@
 
 import contextlib
 import os
+import secrets
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from kestrel import table_formats
-from kestrel.errors import AccessDeniedError, ConflictError, InputError, NotFoundError, UnavailableError
+from kestrel.errors import (
+    AccessDeniedError,
+    ConflictError,
+    InputError,
+    KestrelError,
+    NotFoundError,
+    UnavailableError,
+)
+from kestrel.local import REPORT_NAME
 from kestrel.parallel import in_parallel
 
 SCHEME = "s3://"
 #: Of the files in a folder that count as input.
 SUFFIXES = (".parquet", ".parq", ".pq", ".npy")
+#: Starts the name of a writer's claim on a prefix, which goes on `<contents>-<writer>`. Readers skip it.
+_CLAIM = "_unfinished-"
 
 
 def is_url(path: object) -> bool:
@@ -38,35 +49,104 @@ def downloaded(paths: Sequence[str | os.PathLike]) -> Iterator[list[str | os.Pat
 
 
 @contextlib.contextmanager
-def new_prefix(url: str) -> Iterator[Callable[[str, bytes | Path], None]]:
-    """Yields `put(name, contents)`, which threads may share. If the block fails, its objects are deleted.
+def new_prefix(url: str, contents: str | None = None) -> Iterator[Callable[[str, bytes | Path], None]]:
+    """Yields `put(name, data)`, which threads may share. Put the report last: it marks the whole.
 
-    S3 cannot rename, so a killed process leaves some behind: put last the one that marks the whole.
+    S3 cannot rename or lock, so a writer leaves a claim under the prefix until it is done. `contents` names
+    what it will write. Writers of the same contents write the same objects, so they may share the prefix, and
+    one completes what a killed one began. All others are refused. If the block fails, the objects that it wrote
+    are deleted, unless another writer has a part in them.
     """
     with _errors(url):
-        store, prefix = _open(url)
-        if _files(store, prefix):
-            raise ConflictError(f"{url} already exists; remove it, or choose another name")
-    written = []
+        output = _Output(url, contents or secrets.token_hex(8))
+        output.require_room()
+    try:
+        with _errors(url):
+            output.claim()
+        yield output.put
+    except BaseException:
+        with contextlib.suppress(OSError, KestrelError):
+            output.abandon()
+        raise
+    # The result is whole, and a credential that may write need not be allowed to delete.
+    with contextlib.suppress(OSError):
+        output.finish()
 
-    def put(name: str, contents: bytes | Path) -> None:
+
+def refuse_existing(url: str) -> None:
+    """Raises `ConflictError` unless `url` is free, or holds an unfinished output that a repeat might complete."""
+    with _errors(url):
+        _Output(url, contents=None).require_room()
+
+
+class _Output:
+    """One writer's dealings with a prefix.
+
+    Before it writes or deletes, a writer announces that with a claim, and then lists the prefix. S3's listings
+    show every finished write, so of two writers that conflict at least one sees the other, and gives way.
+    """
+
+    def __init__(self, url: str, contents: str | None):
+        self._url, (self._store, self._prefix) = url, _open(url)
+        #: Starts the claims of all writers of the same contents, or of any if those are not yet known.
+        self._kin = f"{_CLAIM}{contents}-" if contents else _CLAIM
+        self._claim = self._kin + secrets.token_hex(8)
+        self._written: list[str] = []
+
+    def require_room(self) -> None:
+        names = set(self._names()) - {self._claim}
+        claims = [name for name in names if name.startswith(_CLAIM)]
+        if not all(claim.startswith(self._kin) for claim in claims):
+            raise ConflictError(
+                f"another result is being written to {self._url}, or was left unfinished there; "
+                "wait, remove it, or choose another name"
+            )
+        if names and (not claims or REPORT_NAME in names):
+            raise ConflictError(f"{self._url} already exists; remove it, or choose another name")
+
+    def claim(self) -> None:
+        self._write(self._claim, b"")
+        self.require_room()
+
+    def put(self, name: str, data: bytes | Path) -> None:
+        self._written.append(name)
+        self._write(name, data)
+
+    def finish(self) -> None:
+        self._delete(name for name in self._names() if name.startswith(self._kin))
+
+    def abandon(self) -> None:
+        if not self._written:
+            self._delete([self._claim])
+            return
+        # No writer has these contents, so none starts while objects are being deleted.
+        self._write(removal := f"{_CLAIM}removal-{secrets.token_hex(8)}", b"")
+        claims = {name for name in self._names() if name.startswith(_CLAIM)}
+        # A writer that finishes puts its report before it deletes its claim, so this order misses neither.
+        if self._store.get_file_info(f"{self._prefix}/{REPORT_NAME}").is_file:
+            self._delete([self._claim])
+        elif claims == {self._claim, removal}:
+            self._delete([*self._written, self._claim])
+        self._delete([removal])
+
+    def _names(self) -> list[str]:
+        return [key.removeprefix(f"{self._prefix}/") for key in _files(self._store, self._prefix)]
+
+    def _write(self, name: str, data: bytes | Path) -> None:
         from pyarrow import fs
 
-        written.append(key := f"{prefix}/{name}")
+        key = f"{self._prefix}/{name}"
         with _errors(SCHEME + key):
-            if isinstance(contents, Path):
-                fs.copy_files(str(contents.absolute()), key, destination_filesystem=store)
+            if isinstance(data, Path):
+                fs.copy_files(str(data.absolute()), key, destination_filesystem=self._store)
                 return
-            with store.open_output_stream(key, compression=None) as stream:
-                stream.write(contents)
+            with self._store.open_output_stream(key, compression=None) as stream:
+                stream.write(data)
 
-    try:
-        yield put
-    except BaseException:
-        with contextlib.suppress(OSError):
-            if written:
-                store.delete_dir(prefix)
-        raise
+    def _delete(self, names: Iterable[str]) -> None:
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                self._store.delete_file(f"{self._prefix}/{name}")
 
 
 def _download(url: str, spool: Path) -> Path:

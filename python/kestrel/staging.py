@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import fcntl
+import hashlib
 import os
 import shutil
 import tempfile
@@ -51,10 +52,19 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
 
 def _stage_for_s3(url: str) -> Iterator[Path]:
     """Objects appear one by one, so those that start with `_` go last: the report marks the whole."""
-    with s3.new_prefix(url) as put, tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
+    s3.refuse_existing(url)
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
         yield Path(stage)
-        for pattern in ("[!_]*", "_*"):
-            list(in_parallel(lambda path: put(path.name, path), Path(stage).glob(pattern)))
+        rows, last = (sorted(Path(stage).glob(pattern)) for pattern in ("[!_]*", "_*"))
+        contents = hashlib.sha256("".join(in_parallel(_describe, rows)).encode()).hexdigest()[:32]
+        with s3.new_prefix(url, contents) as put:
+            for paths in (rows, last):
+                list(in_parallel(lambda path: put(path.name, path), paths))
+
+
+def _describe(path: Path) -> str:
+    with open(path, "rb") as file:
+        return f"{path.name} {hashlib.file_digest(file, 'sha256').hexdigest()}\n"
 
 
 def _sync(*paths: Path) -> None:

@@ -1,7 +1,10 @@
 """`s3://` inputs and outputs, against an S3 server on loopback."""
 
+import contextlib
 import io
 import json
+import subprocess
+import sys
 
 import boto3
 import kestrel
@@ -78,3 +81,66 @@ def test_a_failed_output_leaves_no_objects(bucket):
         put("a.parquet", b"a")
         raise KeyboardInterrupt
     assert not objects(bucket, "half/")
+
+
+#: Runs a command, and kills it just before it writes its report.
+KILLED = """import contextlib, os, sys
+from kestrel import cli, s3
+
+def dying(new_prefix):
+    @contextlib.contextmanager
+    def wrapped(*arguments):
+        with new_prefix(*arguments) as put:
+            yield lambda name, data: os.kill(os.getpid(), 9) if name == "_report.json" else put(name, data)
+
+    return wrapped
+
+s3.new_prefix = dying(s3.new_prefix)
+cli.main(sys.argv[1:])
+"""
+
+
+@pytest.mark.parametrize("command", ["export", "knn"])
+def test_a_killed_output_can_be_repeated_but_not_mixed_with_another(rig, bucket, command):
+    rig.kestrel("ingest", "cards", "s3://bank/in")
+    for k in (3, 4):
+        rig.client.run("cards", f"k{k}", k)
+    url = f"s3://bank/killed-{command}"
+
+    def arguments(k: int) -> list[str]:
+        return ["export", f"k{k}", url] if command == "export" else ["knn", "s3://bank/in", url, f"--k={k}"]
+
+    killed = subprocess.run([sys.executable, "-c", KILLED, *arguments(3)], env=rig.cluster.env, check=False)
+    assert killed.returncode == -9 and objects(bucket, f"killed-{command}/")
+    assert rig.kestrel(*arguments(4), check=False).returncode == errors.ConflictError.exit_code
+    rig.kestrel(*arguments(3))
+    rig.kestrel("verify", "s3://bank/in", url)
+    assert [name for name in objects(bucket, f"killed-{command}/") if name[0] == "_"] == ["_report.json"]
+
+
+def test_a_failed_output_spares_objects_that_it_did_not_write(bucket):
+    with pytest.raises(KeyboardInterrupt), s3.new_prefix("s3://bank/shared") as put:
+        put("a.parquet", b"a")
+        bucket.put_object(Key="shared/theirs.parquet", Body=b"theirs")
+        raise KeyboardInterrupt
+    assert objects(bucket, "shared/") == {"theirs.parquet": b"theirs"}
+
+
+def test_two_different_outputs_cannot_share_a_prefix(bucket):
+    with s3.new_prefix("s3://bank/contested"), pytest.raises(errors.ConflictError):
+        s3.new_prefix("s3://bank/contested").__enter__()
+
+
+@pytest.mark.parametrize("other_ends_first", [True, False])
+def test_a_failed_output_spares_another_writer_of_the_same_result(bucket, other_ends_first):
+    name, whole = f"twins-{other_ends_first}", {"a.parquet": b"a", "_report.json": b"{}"}
+    url, other = f"s3://bank/{name}", contextlib.ExitStack()
+    with other, pytest.raises(KeyboardInterrupt), s3.new_prefix(url, "result") as put:
+        put("a.parquet", b"a")
+        put_other = other.enter_context(s3.new_prefix(url, "result"))
+        put_other("a.parquet", b"a")
+        other.callback(put_other, "_report.json", b"{}")
+        if other_ends_first:
+            other.close()
+        raise KeyboardInterrupt
+    assert objects(bucket, f"{name}/") == whole

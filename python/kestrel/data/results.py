@@ -161,10 +161,10 @@ class JobResult:
     def export(self, out: str | os.PathLike, *, fsync: bool = False) -> None:
         """Writes the new folder `out`, as `kestrel knn` would have. It appears whole or not at all.
 
-        On `s3://` the objects appear one by one, and `_report.json` last.
+        On `s3://` the objects appear one by one, and `_report.json` last. Repeating a killed export completes it.
         """
         files = self._files
-        with s3.new_prefix(out) if s3.is_url(out) else _new_folder(out, fsync) as put:
+        with s3.new_prefix(out, self.record.folder) if s3.is_url(out) else _new_folder(out, fsync) as put:
             for _ in in_parallel(lambda file: put(file.name, self._fetch(file)), files):
                 pass
             put(REPORT_NAME, (json.dumps(self.report, indent=2) + "\n").encode())
