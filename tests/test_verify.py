@@ -1,5 +1,7 @@
 """`kestrel verify` passes what is right, and catches each way of being wrong."""
 
+import json
+import shutil
 import subprocess
 import sys
 
@@ -7,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from kestrel import cli
 from kestrel.audit import check
 from kestrel.audit.folders import check_folder
 from kestrel.errors import WrongResultError
@@ -37,7 +40,9 @@ class Case:
     def check(self, sample=10_000):
         columns = {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
         pq.write_table(pa.table(columns), self.folder / "out.parquet")
-        return check_folder([self.folder / "in.parquet"], self.folder / "out.parquet", K, sample)
+        return check_folder(
+            [self.folder / "in.parquet"], self.folder / "out.parquet", K, check.Effort(sample)
+        )
 
 
 def cloud(count=1500):
@@ -50,7 +55,9 @@ def cloud(count=1500):
     ids=["cloud", "ties", "all equal", "subnormal", "offset", "huge"],
 )
 def test_a_true_answer_passes(tmp_path, vectors):
-    assert Case(tmp_path, vectors).check() == check.Verdict(len(vectors), K, len(vectors))
+    verdict = Case(tmp_path, vectors).check()
+    assert (verdict.points, verdict.k, verdict.rows_compared) == (len(vectors), K, len(vectors))
+    assert verdict.share_missed == 0
 
 
 def test_the_sample_is_at_least_as_large_as_asked(tmp_path):
@@ -92,6 +99,13 @@ def test_a_row_in_place_of_another_is_caught(tmp_path, monkeypatch, listed, mess
         case.check(1)
 
 
+def test_a_neighbour_that_does_not_exist_is_caught_without_scores_or_a_report(tmp_path):
+    case = Case(tmp_path, cloud())
+    case.neighbors[7, 2] = 2**64 - 1
+    with pytest.raises(WrongResultError, match=f"id {case.ids[7]} (lists|is given)"):
+        case.check(1)
+
+
 def test_a_missing_row_is_caught(tmp_path):
     case = Case(tmp_path, cloud())
     case.ids, case.neighbors, case.distances = case.ids[1:], case.neighbors[1:], case.distances[1:]
@@ -107,3 +121,106 @@ def test_the_command_checks_npy_input_against_what_knn_wrote(tmp_path):
     verify = [sys.executable, "-m", "kestrel", "verify"]
     assert subprocess.run([*verify, *inputs, out], check=False).returncode == 0
     assert subprocess.run([*verify, *inputs[::-1], out], check=False).returncode == WrongResultError.exit_code
+
+
+@pytest.fixture(scope="module", params=["robust", "scikit-learn"])
+def scored(request, tmp_path_factory):
+    """A real result in several files, with a duplicate group, and an outlier that is near a tight cluster."""
+    folder = tmp_path_factory.mktemp("scored")
+    tight = 1 + cloud(30) * 1e-4
+    vectors = np.vstack([cloud(20_000), np.zeros((50, 6)), tight, [[1.01] * 6]]).astype(np.float32)
+    pq.write_table(pa.table({"id": np.arange(len(vectors)) * 7, "vector": lists(vectors)}), folder / "in")
+    options = ["--k", str(K), "--regions", "4", "--scores", "--scoring", request.param, "--quiet"]
+    assert cli.main(["knn", str(folder / "in"), str(folder / "out"), *options]) == 0
+    return folder
+
+
+class Forgery:
+    """A copy of a result, ordered by falling score, which a test may spoil before calling `verify`."""
+
+    def __init__(self, original, folder, capsys):
+        self._input, self._out, self._capsys = original / "in", folder / "out", capsys
+        self.report = json.loads((original / "out" / "_report.json").read_text())
+        table = pq.read_table(original / "out").sort_by([("lof", "descending")])
+        self.columns = {name: np.array(list(table[name].to_numpy())) for name in table.column_names}
+
+    def verify(self, *options: str, digest: bool = False) -> tuple[int, str]:
+        """The digest is left out unless asked for: a job that computes a wrong row hashes that row too."""
+        shutil.rmtree(self._out, ignore_errors=True)
+        self._out.mkdir()
+        report = {name: value for name, value in self.report.items() if digest or name != "digest"}
+        (self._out / "_report.json").write_text(json.dumps(report))
+        table = pa.table({name: lists(c) if c.ndim == 2 else c for name, c in self.columns.items()})
+        for start in range(0, len(table), 6000):
+            pq.write_table(table[start : start + 6000], self._out / f"{start}.parquet")
+        code = cli.main(["verify", str(self._input), str(self._out), "--rows", "1", *options])
+        return code, "".join(self._capsys.readouterr())
+
+    def assert_caught(self, message: str, *options: str, digest: bool = False) -> None:
+        code, said = self.verify(*options, digest=digest)
+        assert code == WrongResultError.exit_code and message in said, said
+
+
+@pytest.fixture
+def forgery(scored, tmp_path, capsys):
+    return Forgery(scored, tmp_path, capsys)
+
+
+def test_a_true_result_passes_and_says_what_the_sample_could_miss(forgery):
+    code, said = forgery.verify("--rows", "1000", digest=True)
+    assert code == 0 and "digest" in said and "every score" in said and "0.46%" in said
+
+
+def test_a_row_that_changed_after_the_job_is_caught_by_the_digest(forgery):
+    forgery.columns["distances"][-1, 0] = np.nextafter(forgery.columns["distances"][-1, 0], np.float32(0))
+    forgery.assert_caught("digest", digest=True)
+
+
+def test_a_neighbour_that_does_not_exist_is_caught(forgery):
+    forgery.columns["neighbors"][9000, 2] = 3
+    forgery.assert_caught(f"id {forgery.columns['id'][9000]} lists 3, which is not")
+
+
+def test_scores_that_are_not_numbers_are_caught(forgery):
+    forgery.columns["lof"][:] = np.nan
+    forgery.assert_caught("has a score that is")
+
+
+@pytest.mark.parametrize(("row", "factor"), [(0, 0.001), (12_345, 1.001)])
+def test_one_wrong_score_is_caught(forgery, row, factor):
+    forgery.columns["lof"][row] *= factor
+    forgery.assert_caught(f"the score of id {forgery.columns['id'][row]} is given as")
+
+
+def test_missing_scores_are_caught(forgery):
+    del forgery.columns["lof"]
+    forgery.assert_caught("has no scores")
+
+
+@pytest.mark.parametrize("rank", [0, 4000])
+def test_the_lists_of_the_top_outliers_are_always_compared(forgery, rank):
+    forgery.columns["distances"][rank] = 0
+    forgery.assert_caught(f"neighbour 1 of id {forgery.columns['id'][rank]} is given as")
+
+
+@pytest.mark.parametrize(
+    "points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4], cloud() * 1e-43]
+)
+def test_the_true_scores_of_extreme_points_pass(tmp_path, points):
+    np.save(source := str(tmp_path / "in.npy"), np.float32(points))
+    assert (
+        cli.main(["knn", source, out := str(tmp_path / "out"), "--scores"])
+        == cli.main(["verify", source, out])
+        == 0
+    )
+
+
+def test_ids_of_another_type_are_caught(forgery):
+    forgery.columns["id"] = forgery.columns["id"].astype(np.uint64)
+    forgery.assert_caught("uint64")
+
+
+def test_a_quick_check_says_what_it_left_out(forgery):
+    forgery.columns["lof"][12_345] *= 1.001
+    code, said = forgery.verify("--quick")
+    assert code == 0 and "not checked" in said

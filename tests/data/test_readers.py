@@ -12,7 +12,7 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.data import catalog
+from kestrel.data import catalog, keys, manifest
 
 COUNT, K = 9000, 4
 
@@ -141,6 +141,18 @@ def test_verify_runs_on_the_workers_and_catches_a_wrong_commit(rig, result):
     rig.etcd.put("results/forged", forged.encode() | {"dataset": "cards"})
     wrong = rig.kestrel("verify", "forged", check=False)
     assert wrong.returncode == errors.WrongResultError.exit_code and "brute force finds" in wrong.stderr
+
+
+@pytest.mark.parametrize("where", [[], ["--here"]], ids=["on the workers", "here"])
+def test_verify_checks_the_digest_and_the_scores_of_a_commit(rig, result, where):
+    job = f"scored{len(where)}"
+    rig.client.ingest("twins", np.random.default_rng(0).integers(12, size=(3000, 2)))
+    report = rig.client.run("twins", job, K + 15, regions=3, scores="scikit-learn").report
+    assert "every score" in rig.kestrel("verify", job, *where).stdout
+    for forged, message in (({"digest": "0" * 32}, "digest"), ({"scores": "robust"}, "the score of id")):
+        rig.etcd.put(keys.report(job), manifest.pack(report | forged))
+        wrong = rig.kestrel("verify", job, *where, check=False)
+        assert wrong.returncode == errors.WrongResultError.exit_code and message in wrong.stderr
 
 
 def test_reading_loads_no_ray(rig, result, tmp_path):

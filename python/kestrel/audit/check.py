@@ -1,6 +1,7 @@
-"""Three passes: survey the result, survey the input, then search the input for a sample."""
+"""The passes that can run where the files lie: survey the result, survey the input, then search the input
+for a sample and for the outliers. `links` has the checks that need the whole result in one place."""
 
-import os
+import dataclasses
 import secrets
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from kestrel.audit import brute_force, scans
-from kestrel.audit.scans import Census, Draw, Piece, Rows
+from kestrel.audit.scans import Census, Claims, Draw, Piece, Rows, Survey
 from kestrel.errors import WrongResultError
 from kestrel.parallel import in_parallel
 
@@ -19,6 +20,20 @@ LISTED_IDS_MAX = 2_000_000
 Spread = Callable[..., Iterable]
 
 
+#: How sure a verdict is that it would have found more wrong rows than it says it could miss.
+CONFIDENCE = 0.99
+
+
+@dataclass(frozen=True)
+class Effort:
+    """How many rows to compare with brute force."""
+
+    #: Drawn at random. A tenth as many more are those with the farthest last neighbour.
+    sample: int = 1000
+    #: Those with the highest scores.
+    top: int = 5000
+
+
 @dataclass(frozen=True)
 class Verdict:
     """What a verification that passed has looked at."""
@@ -26,44 +41,58 @@ class Verdict:
     points: int
     k: int
     rows_compared: int
+    #: Of the rows compared, those that were drawn at random, and those that have the highest scores.
+    rows_drawn: int
+    rows_top: int
+    has_digest: bool
+    scoring: str | None
+
+    @property
+    def share_missed(self) -> float:
+        """Had more than this share of rows been wrong, one would have been drawn, with `CONFIDENCE`."""
+        unseen = 1 - self.rows_compared / self.points
+        return min(unseen, 1 - (1 - CONFIDENCE) ** (1 / max(self.rows_drawn, 1)))
 
 
 def spread_on_threads(function: Callable, pieces: Sequence[Piece], *arguments) -> Iterable:
-    # The Python between NumPy's calls keeps more threads than this from helping.
-    return in_parallel(lambda piece: function(piece, *arguments), pieces, min(16, os.cpu_count() or 1))
+    return in_parallel(lambda piece: function(piece, *arguments), pieces, scans.THREADS)
 
 
-def check(inputs: Sequence[Piece], results: Sequence[Piece], k: int, sample: int, spread: Spread) -> Verdict:
-    """Raises `WrongResultError` unless every input id has one well-formed row, and at least `sample`
-    rows, or all, equal brute force to the bit."""
+def check(
+    inputs: Sequence[Piece], results: Sequence[Piece], claims: Claims, effort: Effort, spread: Spread
+) -> Verdict:
+    """Raises `WrongResultError` unless every input id has one well-formed row, the rows that `effort` asks
+    for equal brute force to the bit, and all rows together have the digest that is claimed."""
     inputs, results = ([piece for piece in pieces if piece.rows] for pieces in (inputs, results))
     points, rows = (sum(piece.rows for piece in pieces) for pieces in (inputs, results))
     if rows != points or not points:
         raise WrongResultError(f"the input has {points:,} points, and the result {rows:,} rows")
-    k = min(k, points - 1)
+    k, sample, top = min(claims.k, points - 1), effort.sample, effort.top if claims.scoring else 0
+    claims = dataclasses.replace(claims, k=k)
     # Draws enough beyond `sample` that falling short of it is all but impossible.
     share = (sample + 8 * sample**0.5 + 30) / points
-    draw = Draw(secrets.randbits(128), share, LISTED_IDS_MAX / points, farthest_count=max(1, sample // 10))
+    draw = Draw(secrets.randbits(128), share, LISTED_IDS_MAX / points, max(1, sample // 10), top)
 
-    censuses, drawn, far = zip(*spread(scans.survey_result, results, k, draw), strict=True)
-    claimed = _choose(Rows.join(drawn), Rows.join(far), sample, draw)
+    survey = Survey.join(list(spread(scans.survey_result, results, claims, draw)), draw)
+    drawn = survey.drawn.take(np.argsort(draw.hashes(survey.drawn.ids))[:sample])
+    leading = spread(scans.pick_rows, results, claims, survey.leaders.ids) if top else []
+    claimed = Rows.join([drawn, survey.far, *leading])
+    claimed = claimed.take(np.unique(claimed.ids, return_index=True)[1])
+
     found = spread(scans.survey_input, inputs, claimed.ids, draw)
     input_censuses, ids, vectors = zip(*found, strict=True)
-    _check_ids(Census.join(input_censuses), Census.join(censuses))
+    _check_ids(Census.join(input_censuses), survey.census)
     if k:
         vectors = np.concatenate(vectors)[np.argsort(np.concatenate(ids))]
         queries = brute_force.Queries(
             claimed.ids, vectors, claimed.neighbors[:, -1], claimed.distances[:, -1]
         )
         _check_lists(claimed, brute_force.nearest(list(spread(scans.search_input, inputs, queries, k)), k))
-    return Verdict(points, k, len(claimed.ids))
-
-
-def _choose(drawn: Rows, far: Rows, sample: int, draw: Draw) -> Rows:
-    """The rows to compare, by ascending id."""
-    random = drawn.take(np.argsort(draw.hashes(drawn.ids))[:sample])
-    both = Rows.join([random, scans.farthest(far, draw.farthest_count)])
-    return both.take(np.unique(both.ids, return_index=True)[1])
+    # This comes last, because it cannot say which row is wrong.
+    if claims.digest and (digest := "{:016x}{:016x}".format(*survey.digest.tolist())) != claims.digest:
+        raise WrongResultError(f"the rows have the digest {digest}, but the report says {claims.digest}")
+    counts = len(claimed.ids), len(drawn.ids), len(survey.leaders.ids)
+    return Verdict(points, k, *counts, bool(claims.digest), claims.scoring)
 
 
 def _check_ids(given: Census, answered: Census) -> None:

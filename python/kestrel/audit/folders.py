@@ -1,5 +1,6 @@
 """Checks a folder of results against input files, in this process."""
 
+import dataclasses
 import json
 import os
 from collections.abc import Iterator, Sequence
@@ -10,9 +11,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from kestrel.audit.check import Verdict, check, spread_on_threads
-from kestrel.audit.scans import RESULT_COLUMNS, Piece
-from kestrel.errors import InputError, NotFoundError
+from kestrel.audit.check import Effort, Verdict, check, spread_on_threads
+from kestrel.audit.links import check_links
+from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece
+from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.s3 import SUFFIXES
 
 _PIECE_ROWS = 1 << 18
@@ -24,6 +26,8 @@ class _RowGroups:
     groups: list[int]
     columns: Sequence[str]
     rows: int
+    #: Of the first column.
+    id_type: pa.DataType
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         with pq.ParquetFile(self.path) as file:
@@ -35,6 +39,8 @@ class _RowGroups:
 class _MatrixRows:
     matrix: np.ndarray
     first_id: int
+    #: Row numbers came in no type.
+    id_type = None
 
     @property
     def rows(self) -> int:
@@ -50,26 +56,45 @@ class _MatrixRows:
 def check_folder(
     inputs: Sequence[str | os.PathLike],
     out: str | os.PathLike,
-    k: int | None = None,
-    sample: int = 1000,
+    k: int | None,
+    effort: Effort,
     columns: Sequence[str] = ("id", "vector"),
+    quick: bool = False,
 ) -> Verdict:
-    """Without `k`, the lists' own length is taken for it, unless `out` has a report."""
-    results, report = _pieces([out], RESULT_COLUMNS), Path(out, "_report.json")
-    if k is None and report.exists():
-        k = json.loads(report.read_text())["k"]
-    elif k is None:
-        k = next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
-    return check(_pieces(inputs, list(columns)), results, k, sample, spread_on_threads)
+    """Without `k`, the lists' own length is taken for it, unless `out` has a report.
+
+    Only a report says what the digest is and how scores were computed, so without one neither is checked.
+    `quick` leaves out `check_links`.
+    """
+    results, report = _pieces([out], RESULT_COLUMNS, SCORE_COLUMN), Path(out, "_report.json")
+    if report.exists():
+        claims = Claims.of(json.loads(report.read_text()))
+    else:
+        claims = Claims(
+            next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
+        )
+    claims = claims if k is None else dataclasses.replace(claims, k=k)
+    points = _pieces(inputs, list(columns))
+    _check_id_types(points, results)
+    verdict = check(points, results, claims, effort, spread_on_threads)
+    if not quick:
+        check_links(results, verdict.k, verdict.scoring)
+    return verdict
 
 
-def _pieces(paths: Sequence[str | os.PathLike], columns: list[str]) -> list[Piece]:
+def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
+    given, answered = ({piece.id_type for piece in pieces if piece.rows} for pieces in (points, results))
+    if len(given) == 1 and None not in given and (others := answered - given):
+        raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the result")
+
+
+def _pieces(paths: Sequence[str | os.PathLike], columns: list[str], *optional: str) -> list[Piece]:
     pieces, rows = [], 0
     for path in (file for given in paths for file in _files(Path(given))):
         with open(path, "rb") as file:
             is_npy = file.read(6) == b"\x93NUMPY"
         try:
-            found = list(_matrix_pieces(path, rows) if is_npy else _parquet_pieces(path, columns))
+            found = list(_matrix_pieces(path, rows) if is_npy else _parquet_pieces(path, columns, optional))
         except (pa.ArrowException, ValueError) as error:
             raise InputError(f"cannot read {path}: {error}") from None
         pieces += found
@@ -94,14 +119,18 @@ def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
         yield _MatrixRows(matrix[start : start + _PIECE_ROWS], first_id + start)
 
 
-def _parquet_pieces(path: Path, columns: list[str]) -> Iterator[Piece]:
+def _parquet_pieces(path: Path, columns: list[str], optional: Sequence[str]) -> Iterator[Piece]:
     with pq.ParquetFile(path) as file:
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")
+        columns = columns + [name for name in optional if name in file.schema_arrow.names]
+        id_type = file.schema_arrow.field(columns[0]).type
+        if pa.types.is_dictionary(id_type):
+            id_type = id_type.value_type
         sizes = [file.metadata.row_group(group).num_rows for group in range(file.num_row_groups)]
     groups, rows = [], 0
     for group, size in enumerate(sizes):
         groups, rows = [*groups, group], rows + size
         if rows >= _PIECE_ROWS or group == len(sizes) - 1:
-            yield _RowGroups(path, groups, columns, rows)
+            yield _RowGroups(path, groups, columns, rows, id_type)
             groups, rows = [], 0

@@ -1,5 +1,6 @@
 """The passes over one file. Each returns little, so that it can run where the file lies."""
 
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -7,15 +8,19 @@ from typing import NamedTuple, Protocol
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+import xxhash
 
 from kestrel.audit import brute_force
 from kestrel.errors import WrongResultError
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
+SCORE_COLUMN = "lof"
+#: The Python between NumPy's calls keeps more threads than this from helping.
+THREADS = min(16, os.cpu_count() or 1)
 
 
 class Piece(Protocol):
-    """Some rows of the input, as (id, vector), or of the result, as (id, neighbors, distances)."""
+    """Some rows of the input, as (id, vector), or of the result, as (id, neighbors, distances) and any score."""
 
     rows: int
 
@@ -26,6 +31,8 @@ class Rows(NamedTuple):
     ids: np.ndarray
     neighbors: np.ndarray
     distances: np.ndarray
+    #: All 1 if the result has none.
+    scores: np.ndarray
 
     def take(self, index: np.ndarray) -> "Rows":
         return Rows(*(column[index] for column in self))
@@ -33,6 +40,20 @@ class Rows(NamedTuple):
     @staticmethod
     def join(parts: list["Rows"]) -> "Rows":
         return Rows(*(np.concatenate(column) for column in zip(*parts, strict=True)))
+
+
+@dataclass(frozen=True)
+class Claims:
+    """What a result's report says of it."""
+
+    k: int
+    digest: str | None = None
+    #: "robust" or "scikit-learn", if it has scores.
+    scoring: str | None = None
+
+    @staticmethod
+    def of(report: dict) -> "Claims":
+        return Claims(report["k"], report.get("digest"), report.get("scores"))
 
 
 @dataclass(frozen=True)
@@ -46,6 +67,8 @@ class Draw:
     listed_share: float
     #: How many of the rows with the farthest last neighbour are compared too.
     farthest_count: int
+    #: And how many of those with the highest scores.
+    top_count: int
 
     def hashes(self, ids: np.ndarray, lane: int = 0) -> np.ndarray:
         """SplitMix64's finaliser: a bijection, so distinct ids never share a hash."""
@@ -77,16 +100,83 @@ class Census(NamedTuple):
         return Census(sum(counts), np.sum(sums, axis=0, dtype=np.uint64), np.concatenate(listed))
 
 
-def survey_result(piece: Piece, k: int, draw: Draw) -> tuple[Census, Rows, Rows]:
-    """Checks the form of every row. Returns the ids' census, a random sample and the farthest rows."""
-    censuses, drawn, far = [], [], []
+class Leaders(NamedTuple):
+    """Some of the highest scores. Their lists are left behind, since every file has as many contenders."""
+
+    ids: np.ndarray
+    scores: np.ndarray
+
+    @staticmethod
+    def among(parts: list["Leaders"], count: int) -> "Leaders":
+        """The first `count` in the order of `kestrel outliers`."""
+        ids, scores = (np.concatenate(column) for column in zip(*parts, strict=True))
+        kept = (
+            np.flatnonzero(scores >= np.partition(scores, -count)[-count])
+            if 0 < count < len(ids)
+            else np.arange(min(len(ids), count))
+        )
+        kept = kept[np.lexsort((ids[kept], -scores[kept]))[:count]]
+        return Leaders(ids[kept], scores[kept])
+
+
+class Survey(NamedTuple):
+    """What one pass learns of some rows of the result."""
+
+    census: Census
+    #: The two halves of the sum of the rows' hashes.
+    digest: np.ndarray
+    drawn: Rows
+    far: Rows
+    leaders: Leaders
+
+    @staticmethod
+    def join(parts: list["Survey"], draw: Draw) -> "Survey":
+        censuses, digests, drawn, far, leaders = zip(*parts, strict=True)
+        return Survey(
+            Census.join(censuses),
+            np.sum(digests, axis=0, dtype=np.uint64),
+            Rows.join(drawn),
+            farthest(Rows.join(far), draw.farthest_count),
+            Leaders.among(leaders, draw.top_count),
+        )
+
+
+def result_rows(piece: Piece, k: int, has_scores: bool) -> Iterator[Rows]:
+    """The rows of a piece of the result, a batch at a time."""
     for batch in piece.batches():
-        rows = Rows(_ids(batch), _matrix(batch, 1, k), _matrix(batch, 2, k))
+        if has_scores and SCORE_COLUMN not in batch.schema.names:
+            raise WrongResultError(
+                f"the row of id {batch.column(0)[0]} has no scores, though the report says so"
+            )
+        scores = (
+            batch[SCORE_COLUMN].to_numpy(zero_copy_only=False)
+            if has_scores
+            else np.ones(len(batch), np.float32)
+        )
+        # A negative neighbour wraps around to an id that a signed input cannot have.
+        neighbors = _matrix(batch, 1, k).astype(np.uint64, copy=False)
+        yield Rows(_ids(batch), neighbors, _matrix(batch, 2, k), scores)
+
+
+def survey_result(piece: Piece, claims: Claims, draw: Draw) -> Survey:
+    """Checks the form of every row, hashes it, and chooses the rows to compare."""
+    surveys = []
+    for rows in result_rows(piece, claims.k, bool(claims.scoring)):
         _check_form(rows)
-        censuses.append(Census.of(rows.ids, draw))
-        drawn.append(rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share)))
-        far.append(farthest(rows, draw.farthest_count))
-    return Census.join(censuses), Rows.join(drawn), farthest(Rows.join(far), draw.farthest_count)
+        drawn = rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share))
+        digest = _digest(rows) if claims.digest else np.zeros(2, np.uint64)
+        far, leaders = (
+            farthest(rows, draw.farthest_count),
+            Leaders.among([Leaders(rows.ids, rows.scores)], draw.top_count),
+        )
+        surveys.append(Survey(Census.of(rows.ids, draw), digest, drawn, far, leaders))
+    return Survey.join(surveys, draw)
+
+
+def pick_rows(piece: Piece, claims: Claims, wanted: np.ndarray) -> Rows:
+    """The rows of the ids in `wanted`."""
+    batches = result_rows(piece, claims.k, bool(claims.scoring))
+    return Rows.join([rows.take(_is_in(rows.ids, wanted)) for rows in batches])
 
 
 def survey_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Census, np.ndarray, np.ndarray]:
@@ -94,7 +184,7 @@ def survey_input(piece: Piece, wanted: np.ndarray, draw: Draw) -> tuple[Census, 
     censuses, ids_found, vectors_found = [], [], []
     for ids, vectors in _points(piece):
         censuses.append(Census.of(ids, draw))
-        found = pc.is_in(pa.array(ids), pa.array(wanted)).to_numpy(zero_copy_only=False)
+        found = _is_in(ids, wanted)
         ids_found.append(ids[found])
         vectors_found.append(vectors[found])
     return Census.join(censuses), np.concatenate(ids_found), np.concatenate(vectors_found)
@@ -110,12 +200,29 @@ def farthest(rows: Rows, count: int) -> Rows:
     return rows.take(np.argpartition(reach, -count)[-count:]) if len(reach) > count else rows
 
 
+def _is_in(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+    return pc.is_in(pa.array(ids), pa.array(wanted)).to_numpy(zero_copy_only=False)
+
+
+def _digest(rows: Rows) -> np.ndarray:
+    """The wrapping sums of the high and of the low halves of the rows' hashes. A row's is the 128-bit XXH3,
+    seeded with its id, of its neighbours as uint64 and then its distances as float32, little-endian."""
+    parts = rows.neighbors.astype("<u8", copy=False), rows.distances.astype("<f4", copy=False)
+    content = np.hstack([part.view(np.uint8) for part in parts])
+    texts = content.view(f"V{content.shape[1]}").ravel().tolist() if content.size else [b""] * len(content)
+    hashes = b"".join(map(xxhash.xxh3_128_digest, texts, rows.ids.tolist()))
+    return np.frombuffer(hashes, ">u8").reshape(-1, 2).sum(axis=0, dtype=np.uint64)
+
+
 def _check_form(rows: Rows) -> None:
     with_self = np.sort(np.column_stack([rows.ids, rows.neighbors]), axis=1)
     faults = {
         "lists itself, or a neighbour twice": with_self[:, 1:] == with_self[:, :-1],
         "has a distance that is negative or not a number": ~(rows.distances >= 0),
         "has distances out of order": rows.distances[:, 1:] < rows.distances[:, :-1],
+        "has a score that is negative or not finite": ~(np.isfinite(rows.scores) & (rows.scores >= 0))[
+            :, None
+        ],
     }
     for fault, cells in faults.items():
         if cells.any():

@@ -15,6 +15,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 
 from kestrel import errors
+from kestrel.cluster import schema
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Etcd, Mirror, Modified, Put, Session, campaign
@@ -30,12 +31,12 @@ _REQUEST_LEASE_SECONDS = 20
 _SPARE_FAILURES = 3
 
 
-def request(config: Config, etcd: Etcd, job: str, sample: int) -> dict:
-    """The fields of the job's `Verdict`. Raises what the check raised."""
+def request(config: Config, etcd: Etcd, job: str, effort: dict) -> dict:
+    """The fields of the job's `Verdict`, given those of an `Effort`. Raises what the check raised."""
     catalog.committed(etcd, job)
     with Session(etcd, _REQUEST_LEASE_SECONDS) as session:
         key, attended = f"{AUDITS}{session.id:x}", time.monotonic()
-        etcd.put(key, {"job": job, "sample": sample}, session.id)
+        etcd.put(key, {"job": job, **effort}, session.id)
         while (entry := etcd.get(key)) and "job" in entry.value:
             if etcd.get(AUDITOR, fast=True):
                 attended = time.monotonic()
@@ -69,11 +70,14 @@ def _unanswered(entries: dict[str, Entry]) -> Entry | None:
 
 
 def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> dict:
+    from kestrel.audit.check import Effort
     from kestrel.audit.stored import check_job
 
     spread = _OnWorkers(context, is_wanted)
     try:
-        verdict = check_job(context.etcd, entry.value["job"], entry.value["sample"], spread)
+        verdict = check_job(
+            context.etcd, entry.value["job"], Effort(**schema.split(Effort, entry.value)[0]), spread
+        )
     except KestrelError as error:
         known = next(kind for kind in type(error).__mro__ if kind.__module__ == errors.__name__)
         return {"error": known.__name__, "message": str(error)}

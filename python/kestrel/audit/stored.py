@@ -8,14 +8,15 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel import _native
-from kestrel.audit.check import Spread, Verdict, check, spread_on_threads
-from kestrel.audit.scans import RESULT_COLUMNS
+from kestrel.audit.check import Effort, Spread, Verdict, check, spread_on_threads
+from kestrel.audit.links import check_links
+from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.data import catalog
-from kestrel.data.manifest import DurableFile
+from kestrel.data.manifest import DurableFile, Result
 from kestrel.data.reading import SealedFolder
-from kestrel.errors import NotFoundError
+from kestrel.errors import NotFoundError, WrongResultError
 
 
 class Access:
@@ -44,6 +45,8 @@ class StoredPiece:
     owner: str
     file: DurableFile
     columns: Sequence[str]
+    #: The file that holds the scores of a result file, row for row.
+    scores: DurableFile | None = None
     access: Access | None = None
 
     @property
@@ -51,12 +54,24 @@ class StoredPiece:
         return self.file.rows
 
     def batches(self) -> Iterator[pa.RecordBatch]:
-        file = pq.ParquetFile(pa.BufferReader(self.access.read(self.folder, self.owner, self.file)))
-        return file.iter_batches(1 << 15, columns=self.columns, use_threads=False)
+        batches = self._open(self.file).iter_batches(1 << 15, columns=self.columns, use_threads=False)
+        if not self.scores:
+            yield from batches
+            return
+        scores, start = self._open(self.scores).read(use_threads=False)[SCORE_COLUMN].combine_chunks(), 0
+        if len(scores) != self.rows:
+            raise WrongResultError(f"{self.file.name} has {self.rows:,} rows, and {len(scores):,} scores")
+        for batch in batches:
+            yield batch.append_column(SCORE_COLUMN, scores.slice(start, len(batch)))
+            start += len(batch)
+
+    def _open(self, file: DurableFile) -> pq.ParquetFile:
+        return pq.ParquetFile(pa.BufferReader(self.access.read(self.folder, self.owner, file)))
 
 
-def check_job(etcd: Etcd, job: str, sample: int, spread: Spread) -> Verdict:
-    record, _ = catalog.committed(etcd, job)
+def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
+    """Runs `check` on a committed job, wherever `spread` sends its passes."""
+    record, report = catalog.committed(etcd, job)
     shards = []
     with contextlib.suppress(NotFoundError):
         shards = catalog.snapshot(etcd, record.dataset, revision=record.snapshot_revision).shards
@@ -68,11 +83,26 @@ def check_job(etcd: Etcd, job: str, sample: int, spread: Spread) -> Verdict:
             f"batches of {record.dataset} that job {job} read have since been dropped; "
             "export it, and verify that against the input files"
         )
-    results = [
-        StoredPiece(record.folder, f"the result of job {job}", file, RESULT_COLUMNS)
-        for file in catalog.locate(etcd, record.folder)
+    return check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
+
+
+def check_job_links(config: Config, etcd: Etcd, job: str, verdict: Verdict) -> None:
+    """Runs `check_links` on a job that has passed `check_job`, fetching its result to this process."""
+    record, access = catalog.committed(etcd, job)[0], Access(config)
+    pieces = [replace(piece, access=access) for piece in _result_pieces(etcd, record)]
+    check_links(pieces, verdict.k, verdict.scoring)
+
+
+def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
+    files, owner = (
+        {file.name: file for file in catalog.locate(etcd, record.folder)},
+        f"the result of job {record.job}",
+    )
+    return [
+        StoredPiece(record.folder, owner, file, RESULT_COLUMNS, files.get(name.replace("-rows-", "-scores-")))
+        for name, file in files.items()
+        if "-rows-" in name
     ]
-    return check(inputs, results, record.k, sample, spread)
 
 
 def scan_on_node(config: Config, node: str, function: Callable, pieces: list[StoredPiece], arguments: tuple):

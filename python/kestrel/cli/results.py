@@ -1,5 +1,6 @@
 """`kestrel export`, `neighbors` and `verify`."""
 
+import dataclasses
 import json
 import os
 
@@ -25,12 +26,22 @@ def register(commands) -> None:
         "verify",
         verify,
         "check a result against brute force",
-        "Checks that every id has one well-formed row, and that a fresh random sample of rows, with the "
-        "farthest outliers, equals a NumPy brute force that shares no code with the search. A job is "
-        "scanned on the nodes, where its files lie.",
+        "Checks that every id has one well-formed row, that the rows have the report's digest, that every "
+        "neighbour exists, and that every score follows from the lists. The top outliers and a fresh random "
+        "sample must equal a NumPy brute force that shares no code with the search. A job's points are scanned "
+        "on the nodes, where they lie; its result is also read here, up to three times.",
     )
     parser.add_argument("what", nargs="+", metavar="JOB | INPUT OUT")
     parser.add_argument("--rows", type=int, default=1000, help="to sample (default: %(default)s)")
+    parser.add_argument(
+        "--top", type=int, default=5000, help="highest scores to compare too (default: %(default)s)"
+    )
+    parser.add_argument(
+        "--quick",
+        action="store_true",
+        help="skip the check of every neighbour and every score, which reads the whole result here and takes "
+        "up to 24 bytes a point in the temporary folder",
+    )
     parser.add_argument(
         "--here", action="store_true", help="fetch a job's files and scan them here, without Ray"
     )
@@ -68,25 +79,26 @@ def verify(arguments) -> None:
     # The scan has threads of its own. This takes effect only before NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from kestrel import s3
+    from kestrel.audit.check import Effort
     from kestrel.errors import InputError
 
     if arguments.rows < 1:
         raise InputError(f"--rows is {arguments.rows}; sample at least one")
+    if arguments.top < 0:
+        raise InputError(f"--top is {arguments.top}; give 0 or more")
+    effort = Effort(arguments.rows, arguments.top)
     if len(arguments.what) == 1:
-        verdict = _verify_job(arguments)
+        verdict = _verify_job(arguments, effort)
     else:
         from kestrel.audit.folders import check_folder
 
         with s3.downloaded(arguments.what) as (*inputs, out):
             columns = arguments.id_column, arguments.vector_column
-            verdict = check_folder(inputs, out, arguments.k, arguments.rows, columns)
-    print(
-        f"verified: each of {verdict.points:,} ids has one row of {verdict.k} neighbours, "
-        f"and {verdict.rows_compared:,} sampled rows equal brute force"
-    )
+            verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick)
+    _print_verdict(verdict, arguments.quick)
 
 
-def _verify_job(arguments):
+def _verify_job(arguments, effort):
     from kestrel.audit import service, stored
     from kestrel.audit.check import Verdict
     from kestrel.cluster import schema
@@ -94,5 +106,31 @@ def _verify_job(arguments):
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
     # A reader may not start work on the nodes.
     if arguments.here or config.secrets.read_only:
-        return stored.check_job(etcd, job, arguments.rows, stored.spread_here(config))
-    return Verdict(**schema.split(Verdict, service.request(config, etcd, job, arguments.rows))[0])
+        verdict = stored.check_job(etcd, job, effort, stored.spread_here(config))
+    else:
+        answer = service.request(config, etcd, job, dataclasses.asdict(effort))
+        verdict = Verdict(**schema.split(Verdict, answer)[0])
+    if not arguments.quick:
+        stored.check_job_links(config, etcd, job, verdict)
+    return verdict
+
+
+def _print_verdict(verdict, quick: bool) -> None:
+    from kestrel.audit.check import CONFIDENCE
+
+    links = "every neighbour exists" + ", and every score follows from the lists" * bool(verdict.scoring)
+    top = f", the {verdict.rows_top:,} with the highest scores among them" * bool(verdict.rows_top)
+    lines = [
+        f"verified: each of {verdict.points:,} ids has one row of {verdict.k} neighbours",
+        "the rows have the report's digest"
+        if verdict.has_digest
+        else "not checked, for want of a report: the digest, and any scores",
+        f"not checked, with --quick: that {links}" if quick else links,
+        f"{verdict.rows_compared:,} rows equal brute force{top}",
+    ]
+    if share := verdict.share_missed:
+        lines.append(
+            f"up to {100 * share:.2g}% of the lists ({round(share * verdict.points):,}) could be wrong and be "
+            f"missed, at {CONFIDENCE:.0%} confidence; more --rows lowers that"
+        )
+    print(*lines, sep="\n  ")
