@@ -1,5 +1,8 @@
 //! Exact arithmetic on the bits of floats.
 
+/// The bits of a float32 below its exponent.
+pub const FRACTION_BITS: u32 = f32::MANTISSA_DIGITS - 1;
+
 /// 2^exponent, for exponents of normal f64 values.
 pub fn power_of_two(exponent: i32) -> f64 {
     f64::from_bits(((exponent + 1023) as u64) << 52)
@@ -29,4 +32,33 @@ pub fn floor(x: f64) -> i64 {
     const SHIFT: f64 = 1.5 * (1u64 << 52) as f64;
     let shifted = x + SHIFT;
     (shifted.to_bits() as i64 - SHIFT.to_bits() as i64) - i64::from(shifted - SHIFT > x)
+}
+
+/// What all the values of a block have in common.
+pub struct Extent {
+    /// The least value on each axis.
+    pub lows: Vec<f32>,
+    /// The greatest.
+    pub highs: Vec<f32>,
+    /// How many of the last bits of every value are zero: many, if they were once half-precision floats or small integers.
+    pub zero_bits: u32,
+}
+
+impl Extent {
+    /// Measures one or more rows.
+    #[inline(always)]
+    pub fn of(dim: usize, coords: &[f32]) -> Self {
+        let (mut lows, mut highs) = (coords[..dim].to_vec(), coords[..dim].to_vec());
+        for vector in coords.chunks_exact(dim) {
+            for ((low, high), &x) in lows[..dim].iter_mut().zip(&mut highs[..dim]).zip(vector) {
+                *low = if x < *low { x } else { *low };
+                *high = if x > *high { x } else { *high };
+            }
+        }
+        let mut used = 1 << FRACTION_BITS;
+        for x in coords {
+            used |= x.to_bits();
+        }
+        Self { lows, highs, zero_bits: used.trailing_zeros() }
+    }
 }

@@ -3,13 +3,52 @@
 //! [`pack`] loses nothing. [`write_sketches`] loses a known amount, and [`write_details`] makes up for it
 //! later. All gain most when consecutive points lie close together, and give the same bytes on any machine.
 
+/// Evaluates an expression in a function that is compiled for this processor's instructions, with `$simd` bound to them,
+/// and once more for 24 dimensions, so that there its loops unroll. What it calls must be `#[inline(always)]`.
+macro_rules! compiled_for {
+    ($simd:ident, $dim:ident => $body:expr) => {
+        kestrel_search::with_simd!(kestrel_search::Kernel::chosen(), $simd => match $dim {
+            24 => kestrel_search::vectorised!($simd, {
+                let $dim: usize = 24;
+                $body
+            }),
+            _ => kestrel_search::vectorised!($simd, $body),
+        })
+    };
+}
+
+/// Builds an array from an expression for each index. Unlike a closure, it is surely compiled with its caller, for wide instructions.
+macro_rules! array {
+    ($index:ident < $length:expr => $value:expr) => {{
+        let mut array = [0; $length];
+        for ($index, slot) in array.iter_mut().enumerate() {
+            *slot = $value;
+        }
+        array
+    }};
+}
+
+/// Builds a vector of integers from an expression for each lane.
+macro_rules! lanes {
+    ($lane:ident => $value:expr) => {
+        kestrel_search::simd::Lanes::<i32>(array!($lane < kestrel_search::simd::LANES => $value))
+    };
+}
+
+mod ans;
 mod bits;
 mod cells;
 mod counts;
 mod floats;
+mod model;
 mod packing;
+mod residuals;
 mod sketch;
 mod slots;
+mod sorted;
+#[cfg(test)]
+mod testing;
+mod twins;
 mod walk;
 
 pub use cells::{read_cells, write_cells};
@@ -17,3 +56,4 @@ pub use counts::{read_counts, write_counts};
 pub use packing::{pack, unpack};
 pub use sketch::{Grid, Sketches, read_sketches, write_details, write_sketches};
 pub use slots::{read_slots, write_slots};
+pub use sorted::{read_sorted, write_sorted};
