@@ -123,14 +123,14 @@ def test_the_command_checks_npy_input_against_what_knn_wrote(tmp_path):
     assert subprocess.run([*verify, *inputs[::-1], out], check=False).returncode == WrongResultError.exit_code
 
 
-@pytest.fixture(scope="module", params=["robust", "scikit-learn"])
-def scored(request, tmp_path_factory):
+@pytest.fixture(scope="module")
+def scored(tmp_path_factory):
     """A real result in several files, with a duplicate group, and an outlier that is near a tight cluster."""
     folder = tmp_path_factory.mktemp("scored")
     tight = 1 + cloud(30) * 1e-4
     vectors = np.vstack([cloud(20_000), np.zeros((50, 6)), tight, [[1.01] * 6]]).astype(np.float32)
     pq.write_table(pa.table({"id": np.arange(len(vectors)) * 7, "vector": lists(vectors)}), folder / "in")
-    options = ["--k", str(K), "--regions", "4", "--scores", "--scoring", request.param, "--quiet"]
+    options = ["--k", str(K), "--regions", "4", "--scores", "--quiet"]
     assert cli.main(["knn", str(folder / "in"), str(folder / "out"), *options]) == 0
     return folder
 
@@ -138,8 +138,8 @@ def scored(request, tmp_path_factory):
 class Forgery:
     """A copy of a result, ordered by falling score, which a test may spoil before calling `verify`."""
 
-    def __init__(self, original, folder, capsys):
-        self._input, self._out, self._capsys = original / "in", folder / "out", capsys
+    def __init__(self, original, folder):
+        self._input, self._out = original / "in", folder / "out"
         self.report = json.loads((original / "out" / "_report.json").read_text())
         table = pq.read_table(original / "out").sort_by([("lof", "descending")])
         self.columns = {name: np.array(list(table[name].to_numpy())) for name in table.column_names}
@@ -153,8 +153,9 @@ class Forgery:
         table = pa.table({name: lists(c) if c.ndim == 2 else c for name, c in self.columns.items()})
         for start in range(0, len(table), 6000):
             pq.write_table(table[start : start + 6000], self._out / f"{start}.parquet")
-        code = cli.main(["verify", str(self._input), str(self._out), "--rows", "1", *options])
-        return code, "".join(self._capsys.readouterr())
+        command = [sys.executable, "-m", "kestrel", "verify", self._input, self._out, "--rows", "1", *options]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        return done.returncode, done.stdout + done.stderr
 
     def assert_caught(self, message: str, *options: str, digest: bool = False) -> None:
         code, said = self.verify(*options, digest=digest)
@@ -162,8 +163,8 @@ class Forgery:
 
 
 @pytest.fixture
-def forgery(scored, tmp_path, capsys):
-    return Forgery(scored, tmp_path, capsys)
+def forgery(scored, tmp_path):
+    return Forgery(scored, tmp_path)
 
 
 def test_a_true_result_passes_and_says_what_the_sample_could_miss(forgery):

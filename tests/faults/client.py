@@ -46,7 +46,7 @@ class Client:
         ids, vectors = self.points.batch(batch)
         column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), self.points.dim)
         with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
-            pq.write_table(pa.table({"id": ids, "vector": column}), file.name)
+            pq.write_table(pa.table({"id": ids.astype(self.points.id_type), "vector": column}), file.name)
             return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}"])
 
     def drop(self, batch: int) -> Op:
@@ -74,7 +74,7 @@ class Client:
         def parse(_: str) -> dict:
             try:
                 report = json.loads((out / "_report.json").read_text())
-                rows = self.history.keep_rows(read_rows(out))
+                rows = self.history.keep_rows(read_rows(out, self.points.id_type))
                 return {"rows": rows, "digest": report["digest"], "traits": traits(report)}
             except (OSError, ValueError, KeyError) as error:
                 return {"malformed": repr(error)}
@@ -144,15 +144,20 @@ def traits(report: dict) -> list[str]:
     return [f"{exchange} exchange", *[f"{exchange} exchange, tasks redone"] * bool(report["tasks_redone"])]
 
 
-def read_rows(folder: Path) -> Rows:
+def read_rows(folder: Path, id_type: str) -> Rows:
     table = pq.read_table(folder)
+    if table["id"].type != id_type:
+        raise ValueError(f"the ids went in as {id_type}, and came out as {table['id'].type}")
 
-    def matrix(name: str, dtype: type) -> np.ndarray:
+    def matrix(name: str, dtype: str) -> np.ndarray:
         column = table[name].combine_chunks()
         values = column.flatten().to_numpy()
         if values.dtype != dtype or len(set(pc.list_value_length(column).to_pylist())) != 1:
-            raise ValueError(f"{name} is not a column of equally long lists of {dtype.__name__}")
+            raise ValueError(f"{name} is not a column of equally long lists of {dtype}")
         return values.reshape(len(table), -1)
 
     lof = table["lof"].to_numpy() if "lof" in table.column_names else None
-    return Rows(table["id"].to_numpy(), matrix("neighbors", np.uint64), matrix("distances", np.float32), lof)
+    ids, neighbors = (
+        each.astype(np.uint64) for each in (table["id"].to_numpy(), matrix("neighbors", id_type))
+    )
+    return Rows(ids, neighbors, matrix("distances", "float32"), lof)

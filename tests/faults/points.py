@@ -37,10 +37,12 @@ class Points:
     seed: int
     dim: int
     batch_points: int
+    #: What clients send ids as, and so are owed. Here they are always held as uint64.
+    id_type: str = "uint64"
 
     @cache  # noqa: B019 - a run has one instance, and keeps it to the end
     def batch(self, number: int) -> tuple[np.ndarray, np.ndarray]:
-        """Ids and vectors. Ids span all 64 bits and interleave with those of other batches."""
+        """Ids and vectors. Ids span their type and interleave with those of other batches."""
         centres = np.random.default_rng(self.seed).normal(size=(8, self.dim))
         rng = np.random.default_rng([self.seed, number + 1])
         n = int(self.batch_points * rng.uniform(0.5, 1.5))
@@ -55,6 +57,7 @@ class Points:
         vectors[kind == 3] = np.round(vectors[kind == 3] * 2) / 2  # a lattice: tied distances
         vectors[kind == 4] *= 50  # outliers, whose neighbours may be in any region
         high = rng.choice(2**52, n, replace=False).astype(np.uint64)
+        high &= np.uint64(np.iinfo(self.id_type).max // BATCHES_MAX)
         return high * np.uint64(BATCHES_MAX) + np.uint64(number), vectors.astype(np.float32)
 
     @cache  # noqa: B019

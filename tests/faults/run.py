@@ -19,7 +19,9 @@ PATIENCE_SECONDS = 180
 
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     plan, rng = schedule.draw(seed, LEASE_SECONDS), Random(seed)
-    points = Points(seed, dim=rng.choice([3, 8, 24, 24]), batch_points=500)
+    points = Points(
+        seed, dim=rng.choice([3, 8, 24, 24]), batch_points=500, id_type="uint64" if seed % 3 else "int64"
+    )
     history = History(folder)
     faults = [vars(fault) for fault in plan.faults]
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)

@@ -3,9 +3,12 @@
 from dataclasses import replace
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from .checker import Checker
+from .client import read_rows
 from .history import History, Op, Outcome
 from .points import Points, Rows, local_outlier_factor
 
@@ -59,6 +62,15 @@ def test_brute_force_is_the_contract_written_out():
         nearest = sorted(pair for pair in others if pair[1] != id_)[:7]
         assert truth.neighbors[row].tolist() == [other for _, other in nearest]
         assert truth.distances[row].tolist() == [np.float32(np.sqrt(squared)) for squared, _ in nearest]
+
+
+def test_an_export_whose_ids_changed_their_type_is_malformed(tmp_path):
+    types = {"id": pa.uint64(), "neighbors": pa.list_(pa.uint64()), "distances": pa.list_(pa.float32())}
+    table = pa.table([[1, 2], [[2], [1]], [[3.0], [3.0]]], schema=pa.schema(types))
+    pq.write_table(table, tmp_path / "rows.parquet")
+    assert read_rows(tmp_path, "uint64").ids.tolist() == [1, 2]
+    with pytest.raises(ValueError, match="went in as int64"):
+        read_rows(tmp_path, "int64")
 
 
 def swap_a_tie(rows):
