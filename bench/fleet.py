@@ -91,7 +91,7 @@ def doom(folder: str) -> None:
     marked = {pid for pid in parents if mark in read(Path(f"/proc/{pid}/environ"))}
     # Ray's workers overwrite their environment with their titles.
     victims = marked | {pid for pid, parent in parents.items() if parent in marked}
-    point = Path(folder, "task.tighten.start")
+    point = Path(folder, "task.refine.start")
     point.touch()
     while point.exists():
         time.sleep(0.005)

@@ -80,7 +80,10 @@ def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen)
         ):
             victim = [node for node in status["nodes"] if node["name"] != coordinator][-1]
     while client.poll() is None:
-        if due.wait(0.01) or any(Path(victim["dir"]).glob("files/job-*/requests-*")):
+        if due.wait(0.01) or any(
+            next(Path(victim["dir"]).glob(f"files/job-*/{kind}-*"), None)
+            for kind in ("refinements", "answers")
+        ):
             os.killpg(victim["pid"], signal.SIGKILL)
             return victim["name"]
     return None

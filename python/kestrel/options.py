@@ -7,6 +7,7 @@ from kestrel.errors import InputError
 
 K_MAX = 1000
 REGIONS_MAX = 100_000
+PARTS_MAX = 64
 SCORINGS = ("robust", "scikit-learn")
 
 
@@ -15,6 +16,7 @@ class JobOptions:
     """The fields are named as in the engine's job specification.
 
     `regions` overrides `max_replication`, for which None and infinity both mean no limit.
+    `parts` fixes how many tasks share each region's searches.
     `scores` names one of `SCORINGS`, or is true for the first.
     """
 
@@ -23,12 +25,15 @@ class JobOptions:
     max_replication: float | None = 2.0
     deadline_seconds: float | None = None
     scores: str | bool | None = None
+    parts: int | None = None
 
     def __post_init__(self):
         if not 1 <= self.k <= K_MAX:
             raise InputError(f"k is {self.k}: choose a k from 1 to {K_MAX}")
         if self.regions is not None and not 1 <= self.regions <= REGIONS_MAX:
             raise InputError(f"regions is {self.regions}: choose from 1 to {REGIONS_MAX}, or leave it out")
+        if self.parts is not None and not 1 <= self.parts <= PARTS_MAX:
+            raise InputError(f"parts is {self.parts}: choose from 1 to {PARTS_MAX}, or leave it out")
         if isinstance(self.scores, bool):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
         if self.scores not in (None, *SCORINGS):

@@ -138,7 +138,7 @@ class Client:
 def traits(report: dict) -> list[str]:
     """What a job went through, by its own account. This is only counted, to show what the runs covered."""
     exchange = report["plan"]["chosen"]["exchange"]
-    has_open_points = report["kinds"].get("loans", {}).get("written_bytes")
+    has_open_points = report["kinds"].get("answers", {}).get("written_bytes")
     if not has_open_points:
         return []
     return [f"{exchange} exchange", *[f"{exchange} exchange, tasks redone"] * bool(report["tasks_redone"])]

@@ -7,8 +7,8 @@ from random import Random
 ROUNDS = {
     "round 0": ["sample", "survey", "probe", "plan"],
     "round 1": ["route", "check-ids", "home"],
-    "round 2": ["repeats", "support"],
-    "round 3": ["tighten", "reach"],
+    "round 2": ["repeats", "sketch", "match"],
+    "round 3": ["refine", "measure", "complete", "answer"],
     "round 4": ["finish"],
 }
 WRITE = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
@@ -65,7 +65,7 @@ SCRIPTS = {
 FOLDERS = ["empty folder", "old folder"]
 DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
 
-READERS = [f"task.{stage}.start" for stage in ("home", "support", "tighten", "reach", "finish")]
+READERS = [f"task.{stage}.start" for stage in ("home", "match", "refine", "join", "finish")]
 """Where a task is about to fetch other tasks' files, each host's through one of its nodes: the relay."""
 RELAY_ACTIONS = ["kill node", "pause node", "stall", *FOLDERS]
 

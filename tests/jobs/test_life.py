@@ -76,7 +76,7 @@ def test_a_committed_id_keeps_its_output_and_its_parameters(cluster, tmp_path):
 
 
 def test_a_job_outlives_its_client_and_others_queue_behind_it(cluster, failpoints, points):
-    failpoints.arm("task.tighten.start", "always hold")
+    failpoints.arm("task.refine.start", "always hold")
     with cluster.popen("run", "cards", "--job=orphan", *points.options) as client:
         wait_for_round(cluster, "orphan", 3)
         client.kill()
@@ -89,14 +89,15 @@ def test_a_job_outlives_its_client_and_others_queue_behind_it(cluster, failpoint
 
 
 def test_status_tells_a_person_how_far_a_job_is_and_who_holds_it_up(cluster, failpoints, points, tmp_path):
-    failpoints.arm("task.tighten.start", "always hold")
+    failpoints.arm("task.refine.start", "always hold")
     cluster.kestrel("run", "cards", "--job=watched", "--detach", "--scores", *points.options)
     cluster.wait_for(lambda status: status["jobs"][-1]["round"] == 3 and status["jobs"][-1]["slowest_nodes"])
     shown = cluster.kestrel("status").stdout
     assert re.search(
         r"watched .* round 3 of 4, \d+% done, about .* left, .* replication [\d.]+ so far", shown
     )
-    assert re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 0/\d+\n +slowest nodes: node\d", shown)
+    # A region none of whose sketches survived has nothing to refine, and that counts as done.
+    assert re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 \d/\d\d\n +slowest nodes: node\d", shown)
     assert "every one is on two hosts" in shown
     refusal(cluster, errors.NotCommittedError, "report", "watched", "-o", "-")
 

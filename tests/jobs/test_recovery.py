@@ -56,7 +56,9 @@ def hold(failpoints, stage: str) -> None:
     failpoints.arm(f"task.{stage}.start", "always hold")
 
 
-@pytest.mark.parametrize("stage", ["sample", "home", "support", "tighten", "finish"])
+@pytest.mark.parametrize(
+    "stage", ["sample", "home", "sketch", "match", "refine", "measure", "complete", "answer", "finish"]
+)
 def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points, tmp_path, stage):
     point = f"task.{stage}.end"
     failpoints.arm(point, "crash")
@@ -65,7 +67,7 @@ def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points,
     assert report["faults"]
 
 
-@pytest.mark.parametrize("stage", ["tighten", "reach", "finish"])
+@pytest.mark.parametrize("stage", ["send", "join", "finish"])
 def test_so_it_does_in_a_direct_exchange(cluster, failpoints, points, tmp_path, stage):
     point, job = f"task.{stage}.end", f"direct-{stage}"
     failpoints.arm(point, "crash")
@@ -76,10 +78,19 @@ def test_so_it_does_in_a_direct_exchange(cluster, failpoints, points, tmp_path, 
     assert report["plan"]["chosen"]["exchange"] == "direct"
 
 
+@pytest.mark.parametrize("stage", ["index", "search", "match", "complete"])
+def test_so_it_does_when_regions_are_searched_in_parts(cluster, failpoints, points, tmp_path, stage):
+    point, job = f"task.{stage}.end", f"parts-{stage}"
+    failpoints.arm(point, "crash")
+    report = finish(cluster, start_job(cluster, points, job, "--parts=3"), points, job, tmp_path)
+    assert failpoints.wait(point)
+    assert report["faults"]
+
+
 def test_a_paused_node_is_not_waited_for(cluster, failpoints, points, tmp_path):
-    failpoints.arm("task.tighten.start")
+    failpoints.arm("task.refine.start")
     client = start_job(cluster, points, "paused")
-    group = os.getpgid(failpoints.wait("task.tighten.start"))
+    group = os.getpgid(failpoints.wait("task.refine.start"))
     os.killpg(group, signal.SIGSTOP)
     try:
         finish(cluster, client, points, "paused", tmp_path)
@@ -108,7 +119,7 @@ def test_a_new_coordinator_goes_on_from_the_files_that_exist(cluster, failpoints
 
 
 def test_a_coordinator_killed_in_round_three_is_replaced(cluster, failpoints, points, tmp_path):
-    hold(failpoints, "tighten")
+    hold(failpoints, "refine")
     client = start_job(cluster, points, "midway")
     cluster.wait_for(lambda status: any(j["id"] == "midway" and j["round"] == 3 for j in status["jobs"]))
     old = job_status(cluster, "midway")["coordinator"]
@@ -159,7 +170,7 @@ def test_a_coordinator_killed_just_after_the_commit_changes_nothing(cluster, fai
 
 
 def test_a_job_outlives_the_ray_head(cluster, failpoints, points, tmp_path):
-    hold(failpoints, "support")
+    hold(failpoints, "sketch")
     client = start_job(cluster, points, "head")
     cluster.wait_for(lambda status: any(j["id"] == "head" and j["round"] == 2 for j in status["jobs"]))
     head = cluster.status()["ray"]["pid"]

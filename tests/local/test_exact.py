@@ -20,7 +20,7 @@ from kestrel.options import JobOptions
 F32 = np.finfo(np.float32)
 EXAMPLES = os.environ.get("KESTREL_EXAMPLES")
 #: With a fixed count of regions, the limit on replication decides the exchange.
-LIMITS = {"frugal": 2.0, "direct": None}
+LIMITS = {"sketch": 2.0, "direct": None}
 
 
 def clusters(random, n, dim):
@@ -104,9 +104,17 @@ def bot_and_outliers(random, n, dim):
     return points
 
 
+def steps_in_density(random, n, dim):
+    """Lattices side by side whose spacings differ a thousandfold, so that radii do across a border."""
+    points, side = lattice(random, n, dim), random.random(n) < random.choice([0.1, 0.5, 0.9])
+    points[side] *= -random.choice([1 / 1024, 1e-3, 1e3])
+    return points
+
+
 SHAPES = [
     *(clusters, noise, sheet, lattice, slanted_line, knots, few_values, all_equal, piles, signed_zeros),
     *(subnormals, near_maximum, huge_offset, mixed_point_scales, mixed_axis_scales, bot_and_outliers),
+    steps_in_density,
 ]
 
 
@@ -117,10 +125,10 @@ def distinct_ids(random, n):
     return random.permutation(ids - np.uint64(n // 2))
 
 
-def assert_exact(ids, vectors, k, regions=None, limit=2.0, **resources) -> dict:
+def assert_exact(ids, vectors, k, regions=None, limit=2.0, parts=None, **resources) -> dict:
     with tempfile.TemporaryDirectory() as folder:
         points = inputs.from_memory(vectors, ids)
-        report = local.run_job(points, Path(folder), JobOptions(k, regions, limit), **resources)
+        report = local.run_job(points, Path(folder), JobOptions(k, regions, limit, parts=parts), **resources)
         result = pq.read_table(folder).sort_by("id")
     assert np.array_equal(result["id"], np.sort(ids))
     truth = brute_force.neighbors(ids, vectors, k, np.argsort(ids))
@@ -144,14 +152,15 @@ def assert_exact(ids, vectors, k, regions=None, limit=2.0, **resources) -> dict:
     k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
     regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
     limit=st.sampled_from(list(LIMITS.values())),
+    parts=st.sampled_from([None, None, 2, 5]),
     shards=st.integers(1, 7),
     threads=st.integers(1, 4),
 )
-def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, shards, threads):
+def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
     random, n = np.random.default_rng(seed), min(n, int(1500 * (24 / dim) ** 0.5))
     vectors = random.permutation(shape(random, n, dim).astype(np.float32))
     ids = distinct_ids(random, n)
-    assert_exact(ids, vectors, k, regions, limit, threads=threads, shard_rows=-(-n // shards))
+    assert_exact(ids, vectors, k, regions, limit, parts, threads=threads, shard_rows=-(-n // shards))
 
 
 @pytest.mark.parametrize("kernel", _native.kernels()[1:])

@@ -38,22 +38,21 @@ macro_rules! lanes {
 mod ans;
 mod bits;
 mod cells;
-mod counts;
 mod floats;
 mod model;
+mod numbers;
 mod packing;
 mod residuals;
 mod sketch;
-mod slots;
 mod sorted;
 #[cfg(test)]
 mod testing;
 mod twins;
-mod walk;
 
 pub use cells::{read_cells, write_cells};
-pub use counts::{read_counts, write_counts};
+pub use numbers::{
+    read_flags, read_numbers, read_wide_numbers, write_flags, write_numbers, write_wide_numbers,
+};
 pub use packing::{pack, unpack};
-pub use sketch::{Grid, Sketches, read_sketches, write_details, write_sketches};
-pub use slots::{read_slots, write_slots};
+pub use sketch::{Grid, complete, read_sketches, refine, write_details, write_refinements, write_sketches};
 pub use sorted::{read_sorted, write_sorted};

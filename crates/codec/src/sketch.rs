@@ -1,208 +1,205 @@
-//! Sketches: the leading bits of a point, enough to place it within about 3% of its own radius.
+//! Sketches: a point sent a few bits at a time, so that its receiver can stop asking as soon as it knows enough.
 //!
-//! A sketch names a cell of a grid and stands for that cell's centre. Its *details*, the rank of each
-//! coordinate among the floats of the cell, complete it to the very point, so no bit need travel twice.
+//! A sketch names a cell of a grid, and stands for that cell's centre. A *refinement* names one of the smaller cells
+//! inside it. The *details*, the rank of each coordinate among the floats of its cell, give the very point. Grid steps
+//! are powers of two, so cells nest and no bit travels twice.
 
 use kestrel_search::{ROUND_UP, squared_distance};
 
-use crate::bits::{BitReader, BitWriter, bit_length, fold_sign, unfold_sign};
+use crate::bits::{BitReader, BitWriter, bit_length};
+use crate::cells::{read_cells, write_cells};
 use crate::floats::{exponent_of, float, floor, power_of_two, rank};
-use crate::walk::Walk;
 
-const CELL_MAX: f64 = (1 << 30) as f64;
-/// Distances are told in units of 2^-6 of the grid's scale.
-const UNIT_BITS: i32 = 6;
-const REACH_BITS: u32 = 7;
+/// The bits that a refinement adds to each coordinate.
+const REFINEMENT_BITS: u32 = 3;
+/// No coordinate lies more steps than this from zero, so that the centres of refined cells are exactly floats.
+const STEPS_MAX: f64 = (1 << (22 - REFINEMENT_BITS)) as f64;
+/// Beyond these exponents, a centre or an edge could underflow or overflow a float32.
+const EXPONENTS: std::ops::RangeInclusive<i32> = -120..=100;
+/// Errors are told in this share of a cell's diagonal. A typical error is 18.5 such units.
+const ERROR_UNIT: f64 = 1.0 / 64.0;
 
-/// The grid for points whose radii lie in `[2^scale, 2^(scale + 1))`.
+/// A grid of cubic cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Grid {
-    pub scale: i8,
+    /// The step is two to this power.
+    pub exponent: i8,
 }
 
 impl Grid {
-    /// `None` if no useful grid exists: the radius is zero, huge, or tiny beside the coordinates.
-    pub fn for_ball(vector: &[f32], radius: f64) -> Option<Self> {
-        let grid = (1e-30..1e30).contains(&radius).then(|| Self { scale: exponent_of(radius) as i8 })?;
-        let largest = (grid.step(vector.len()) * CELL_MAX).min(1e37);
-        vector.iter().all(|&x| f64::from(x).abs() < largest).then_some(grid)
+    /// The coarsest grid whose typical error is at most `error`. `None` if that is too fine or too coarse for
+    /// this vector's floats, and it must travel whole.
+    pub fn with_error(vector: &[f32], error: f64) -> Option<Self> {
+        // Rounding moves a point by about `step * sqrt(dim / 12)`.
+        let exponent = exponent_of(error / (vector.len() as f64 / 12.0).sqrt());
+        let grid = EXPONENTS.contains(&exponent).then_some(Self { exponent: exponent as i8 })?;
+        let largest = vector.iter().fold(0, |largest, x| largest.max(x.abs().to_bits()));
+        (f64::from(f32::from_bits(largest)) < grid.step() * STEPS_MAX).then_some(grid)
     }
 
-    /// The resolution in which distances from a sketch are told.
-    pub fn unit(self) -> f64 {
-        power_of_two(i32::from(self.scale) - UNIT_BITS)
+    /// The grid that a sketch is on once it has been refined.
+    pub fn refined(self) -> Self {
+        Self { exponent: self.exponent.saturating_sub(REFINEMENT_BITS as i8) }
     }
 
-    /// A true upper bound on the distance from a vector to its sketch. It is measured, not assumed.
-    pub fn error(self, vector: &[f32]) -> f64 {
-        let step = self.step(vector.len());
-        let errors = vector.iter().map(|&x| squared_distance(&[x], &[centre(cell(x, step), step)]));
-        errors.sum::<f64>().sqrt() * ROUND_UP
+    /// Writes the vector that this one's sketch stands for.
+    #[inline]
+    pub fn round(self, vector: &[f32], centre: &mut [f32]) {
+        centre.iter_mut().zip(vector).for_each(|(centre, &x)| *centre = self.centre(self.cell(x)));
     }
 
-    /// How many units from its sketch a point's ball extends, rounded up.
-    pub fn reach(self, radius: f64, error: f64) -> u32 {
-        ((radius + error) * ROUND_UP / self.unit()) as u32 + 1
+    /// The distance from a vector to its centre, in whole units rounded up. It is measured, not assumed.
+    #[inline]
+    pub fn error_units(self, vector: &[f32], centre: &[f32]) -> u32 {
+        (squared_distance(vector, centre).sqrt() * ROUND_UP / self.error(1, vector.len())) as u32 + 1
     }
 
-    /// Rounding moves a point by about `step * sqrt(dim / 12)`, so the step halves as `dim` grows fourfold.
-    fn step(self, dim: usize) -> f64 {
-        power_of_two(i32::from(self.scale) - 3 - (dim.ilog2() as i32 + 1) / 2)
-    }
-}
-
-fn cell(x: f32, step: f64) -> i32 {
-    floor(f64::from(x) / step) as i32
-}
-
-fn centre(cell: i32, step: f64) -> f32 {
-    ((f64::from(cell) + 0.5) * step) as f32
-}
-
-/// The rank of the first float in a cell, and the bits that tell its floats apart. Where floats are
-/// coarser than cells, a cell that holds a point starts at that point, and no bits are needed.
-fn floats_in(cell: i32, step: f64) -> (i32, u32) {
-    let [start, end] = [0.0, 1.0].map(|edge| rank(((f64::from(cell) + edge) * step) as f32));
-    (start, bit_length(end.abs_diff(start).saturating_sub(1).into()))
-}
-
-/// Encodes `(vector, radius, grid)`. Sorting them by grid saves bytes.
-pub fn write_sketches(dim: usize, balls: &[(&[f32], f64, Grid)]) -> Vec<u8> {
-    let (mut out, mut cells) = (BitWriter::default(), vec![0; dim]);
-    out.reserve(64);
-    out.put_sized(balls.len() as u64);
-    for run in balls.chunk_by(|a, b| a.2 == b.2) {
-        let grid = run[0].2;
-        let (step, mut walk) = (grid.step(dim), Walk::new(dim));
-        out.reserve(128);
-        out.put_sized(run.len() as u64);
-        out.put_sized(fold_sign(grid.scale.into()));
-        for &(vector, radius, _) in run {
-            cells.iter_mut().zip(vector).for_each(|(slot, &x)| *slot = cell(x, step));
-            walk.write(&cells, &mut out);
-            let above_scale = grid.reach(radius, grid.error(vector)) - (1 << UNIT_BITS);
-            assert!(above_scale < 1 << REACH_BITS, "a sketch's error is far below its radius");
-            out.reserve(64);
-            out.put(above_scale.into(), REACH_BITS);
-        }
-    }
-    out.finish()
-}
-
-/// Sketches as their receiver knows them.
-#[derive(Debug, Default)]
-pub struct Sketches {
-    dim: usize,
-    cells: Vec<i32>,
-    pub grids: Vec<Grid>,
-    /// See [`Grid::reach`].
-    pub reaches: Vec<u32>,
-}
-
-pub fn read_sketches(bytes: &[u8], dim: usize) -> Option<Sketches> {
-    let (mut input, mut sketches) = (BitReader::new(bytes), Sketches { dim, ..Sketches::default() });
-    let mut left = input.take_sized()?;
-    while left > 0 {
-        let length = input.take_sized()?;
-        left = left.checked_sub(length)?;
-        let grid = Grid { scale: unfold_sign(input.take_sized()?).try_into().ok()? };
-        let mut walk = Walk::new(dim);
-        for _ in 0..length {
-            sketches.cells.extend_from_slice(walk.read(&mut input)?);
-            sketches.reaches.push(input.take(REACH_BITS)? as u32 + (1 << UNIT_BITS));
-            sketches.grids.push(grid);
-        }
-    }
-    Some(sketches)
-}
-
-impl Sketches {
-    pub fn append(&mut self, mut more: Self) {
-        self.dim = more.dim;
-        self.cells.append(&mut more.cells);
-        self.grids.append(&mut more.grids);
-        self.reaches.append(&mut more.reaches);
+    /// The distance that so many [`Grid::error_units`] stand for.
+    #[inline]
+    pub fn error(self, units: u32, dim: usize) -> f64 {
+        f64::from(units) * ERROR_UNIT * self.step() * (dim as f64).sqrt()
     }
 
-    fn cells(&self, number: usize) -> Option<(&[i32], f64)> {
-        let step = self.grids.get(number)?.step(self.dim);
-        Some((&self.cells[number * self.dim..][..self.dim], step))
+    #[inline(always)]
+    fn step(self) -> f64 {
+        power_of_two(self.exponent.into())
     }
 
-    /// The vectors that these sketches stand for, row-major.
-    pub fn centres(&self, numbers: std::ops::Range<usize>) -> Vec<f32> {
-        let mut centres = Vec::with_capacity(numbers.len() * self.dim);
-        for (cells, step) in numbers.filter_map(|number| self.cells(number)) {
-            centres.extend(cells.iter().map(|&cell| centre(cell, step)));
-        }
-        centres
+    #[inline(always)]
+    fn cell(self, x: f32) -> i32 {
+        floor(f64::from(x) * power_of_two(-i32::from(self.exponent))) as i32
     }
 
-    /// Appends the exact vectors of the sketches `numbers` to `coords`, given their details.
-    pub fn complete(&self, numbers: &[u32], details: &[u8], coords: &mut Vec<f32>) -> Option<()> {
-        let mut input = BitReader::new(details);
-        for &number in numbers {
-            let (cells, step) = self.cells(number as usize)?;
-            for &cell in cells {
-                let (start, width) = floats_in(cell, step);
-                coords.push(float(start.wrapping_add(input.take(width)? as i32)));
-            }
-        }
-        Some(())
+    #[inline(always)]
+    fn centre(self, cell: i32) -> f32 {
+        ((f64::from(cell) + 0.5) * self.step()) as f32
+    }
+
+    /// The rank of the first float in the cell of `x`, and the bits that tell that cell's floats apart.
+    #[inline(always)]
+    fn floats_beside(self, x: f32) -> (i32, u32) {
+        let [start, end] =
+            [0.0, 1.0].map(|edge| rank(((f64::from(self.cell(x)) + edge) * self.step()) as f32));
+        (start, bit_length(end.abs_diff(start).saturating_sub(1).into()))
     }
 }
 
-/// What the sketches of these vectors, on these grids, left out. Turns -0.0 into 0.0.
+/// Encodes the cells of row-major vectors. The caller stores the grid and the count.
+pub fn write_sketches(dim: usize, grid: Grid, vectors: &[f32]) -> Vec<u8> {
+    write_cells(dim, &Vec::from_iter(vectors.iter().map(|&x| grid.cell(x))))
+}
+
+/// Fills `centres`, whose length says how many sketches were written. `None` if the bytes run out.
+pub fn read_sketches(bytes: &[u8], dim: usize, grid: Grid, centres: &mut [f32]) -> Option<()> {
+    let mut cells = vec![0; centres.len()];
+    read_cells(bytes, dim, &mut cells)?;
+    centres.iter_mut().zip(cells).for_each(|(centre, cell)| *centre = grid.centre(cell));
+    Some(())
+}
+
+/// Encodes what takes each vector's sketch from its grid to [`Grid::refined`].
+pub fn write_refinements<'a>(vectors: impl Iterator<Item = (&'a [f32], Grid)>) -> Vec<u8> {
+    write_fields(vectors, |x, grid| {
+        (grid.refined().cell(x) as u32 & ((1 << REFINEMENT_BITS) - 1), REFINEMENT_BITS)
+    })
+}
+
+/// Moves each centre from its grid to [`Grid::refined`].
+pub fn refine<'a>(bytes: &[u8], centres: impl Iterator<Item = (&'a mut [f32], Grid)>) -> Option<()> {
+    read_fields(bytes, centres, |centre, grid, input| {
+        Some(
+            grid.refined().centre(grid.cell(centre) << REFINEMENT_BITS | input.take(REFINEMENT_BITS)? as i32),
+        )
+    })
+}
+
+/// Encodes all that each vector's sketch on its grid left out. Turns -0.0 into 0.0, which changes no distance.
 pub fn write_details<'a>(vectors: impl Iterator<Item = (&'a [f32], Grid)>) -> Vec<u8> {
+    write_fields(vectors, |x, grid| {
+        let (start, width) = grid.floats_beside(x);
+        (rank(x).wrapping_sub(start) as u32, width)
+    })
+}
+
+/// Turns each centre into the very vector that was sketched.
+pub fn complete<'a>(bytes: &[u8], centres: impl Iterator<Item = (&'a mut [f32], Grid)>) -> Option<()> {
+    read_fields(bytes, centres, |centre, grid, input| {
+        let (start, width) = grid.floats_beside(centre);
+        Some(float(start.wrapping_add(input.take(width)? as i32)))
+    })
+}
+
+/// Writes one `(value, width)` for each coordinate.
+#[inline(always)]
+fn write_fields<'a>(
+    vectors: impl Iterator<Item = (&'a [f32], Grid)>,
+    field: impl Fn(f32, Grid) -> (u32, u32),
+) -> Vec<u8> {
     let mut out = BitWriter::default();
     for (vector, grid) in vectors {
-        let step = grid.step(vector.len());
         out.reserve(32 * vector.len());
-        out.put_all(vector.iter().map(|&x| {
-            let (start, width) = floats_in(cell(x, step), step);
-            (u64::from(rank(x).wrapping_sub(start) as u32), width)
-        }));
+        out.put_all(vector.iter().map(|&x| field(x, grid)).map(|(value, width)| (value.into(), width)));
     }
     out.finish()
+}
+
+#[inline(always)]
+fn read_fields<'a>(
+    bytes: &[u8],
+    centres: impl Iterator<Item = (&'a mut [f32], Grid)>,
+    update: impl Fn(f32, Grid, &mut BitReader) -> Option<f32>,
+) -> Option<()> {
+    let mut input = BitReader::new(bytes);
+    for (centre, grid) in centres {
+        for x in centre {
+            *x = update(*x, grid, &mut input)?;
+        }
+    }
+    Some(())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter::once;
+
     use proptest::prelude::*;
 
     use super::*;
 
     proptest! {
         #[test]
-        fn a_sketch_covers_its_ball_and_its_details_complete_it(
-            dim in 1..40usize,
+        fn a_sketch_stays_within_its_error_and_ends_as_the_very_point(
             offset in prop::sample::select(vec![0.0, 1.0, -3e5, 1e20]),
-            scale in prop::sample::select(vec![1e-25, 1e-6, 1.0, 1e15]),
-            rows in prop::collection::vec((prop::collection::vec((-1.0..1.0f64, 0..200i32), 40), 1e-4..4.0f64), 1..60),
+            scale in prop::sample::select(vec![1e-33, 1e-6, 1.0, 1e15, 1e30]),
+            values in prop::collection::vec((-1.0..1.0f64, 0..200i32), 1..40),
+            error in 1e-6..4.0f64,
         ) {
             let value = |&(x, shrink): &(f64, i32)| (offset + scale * x * 0.1f64.powi((shrink - 160).max(0))) as f32;
-            let owned: Vec<(Vec<f32>, f64)> =
-                rows.iter().map(|(row, radius)| (row[..dim].iter().map(value).collect(), radius * scale)).collect();
-            let balls: Vec<_> = owned.iter().filter_map(|(x, r)| Some((&x[..], *r, Grid::for_ball(x, *r)?))).collect();
-            let sketches = read_sketches(&write_sketches(dim, &balls), dim).unwrap();
-            for (at, &(vector, radius, grid)) in balls.iter().enumerate() {
-                let error = squared_distance(vector, &sketches.centres(at..at + 1)).sqrt();
-                let reach = f64::from(sketches.reaches[at]) * sketches.grids[at].unit();
-                prop_assert!(error <= grid.error(vector));
-                prop_assert!(radius + error <= reach && reach < 1.3 * radius);
-            }
-            let numbers: Vec<u32> = (0..balls.len() as u32).step_by(2).collect();
-            let details = write_details(balls.iter().step_by(2).map(|ball| (ball.0, ball.2)));
-            let mut coords = Vec::new();
-            sketches.complete(&numbers, &details, &mut coords).unwrap();
-            prop_assert_eq!(coords, balls.iter().step_by(2).flat_map(|ball| ball.0.to_vec()).collect::<Vec<_>>());
+            let (vector, dim) = (Vec::from_iter(values.iter().map(value)), values.len());
+            let Some(grid) = Grid::with_error(&vector, error * scale) else { return Ok(()) };
+            let check = |grid: Grid, known: &[f32]| {
+                let mut centre = vec![0.0; dim];
+                grid.round(&vector, &mut centre);
+                assert_eq!(centre, known);
+                let units = grid.error_units(&vector, known);
+                assert!(units <= 33 && squared_distance(&vector, known).sqrt() <= grid.error(units, dim));
+            };
+            let mut known = vec![0.0; dim];
+            read_sketches(&write_sketches(dim, grid, &vector), dim, grid, &mut known).unwrap();
+            check(grid, &known);
+            refine(&write_refinements(once((&vector[..], grid))), once((&mut known[..], grid))).unwrap();
+            let grid = grid.refined();
+            check(grid, &known);
+            complete(&write_details(once((&vector[..], grid))), once((&mut known[..], grid))).unwrap();
+            prop_assert_eq!(known, vector);
         }
 
         #[test]
-        fn noise_never_panics(bytes in prop::collection::vec(any::<u8>(), 0..200)) {
-            if let Some(sketches) = read_sketches(&bytes, 3) {
-                sketches.complete(&[0, 1], &bytes, &mut Vec::new());
-            }
+        fn noise_never_panics(bytes in prop::collection::vec(any::<u8>(), 0..200), exponent in any::<i8>()) {
+            let (grid, mut centres) = (Grid { exponent }, [0.0; 9]);
+            read_sketches(&bytes, 3, grid, &mut centres);
+            refine(&bytes, once((&mut centres[..], grid)));
+            complete(&bytes, once((&mut centres[..], grid)));
         }
     }
 }

@@ -81,7 +81,7 @@ impl Nodes {
         for &(kind, index, holders) in inputs {
             sources.entry(kind).or_default().push(Source(index, holders.to_vec()));
         }
-        let outputs = [Kind::HomeRows, Kind::Settled, Kind::Index, Kind::Open, Kind::Sketches];
+        let outputs = [Kind::HomeRows, Kind::Settled, Kind::Index, Kind::HomeLists, Kind::Support];
         Assignment {
             folder: "job".into(),
             task: TaskId { stage, index: 7 },
@@ -94,7 +94,7 @@ impl Nodes {
                 &[Input::Every(Kind::Points), Input::Every(Kind::Plan)],
                 &outputs,
             ),
-            mail: vec![Kind::Sketches],
+            mail: vec![Kind::Support],
             node: 1,
             start: 0.0,
             peers: self.peers.clone(),
@@ -137,7 +137,7 @@ fn read_digits(task: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
 
 fn write_outputs(_: TaskId, _: &JobSpec, files: &dyn Files) -> Result<Facts> {
     files.create(Kind::HomeRows)?.write_all(b"rows").unwrap();
-    files.write(Kind::Sketches, vec![(2, digit(1)), (2, digit(2)), (5, digit(3))])?;
+    files.write(Kind::Support, vec![(2, digit(1)), (2, digit(2)), (5, digit(3))])?;
     files.write(Kind::Piles, Vec::new())?;
     Ok(Facts::default())
 }
@@ -272,7 +272,7 @@ fn durable_outputs_go_to_the_first_mirror_that_answers_and_the_rest_stay_here() 
         let files = vec![(name(Kind::HomeRows, 7), rows.checksum.parse().unwrap())];
         assert_eq!(nodes.client.confirm(&Peer { node, address }, files, &AtomicBool::new(false)), Ok(vec![]));
     }
-    assert_eq!([0, 1, 2].map(|node| nodes.holds(node, Kind::Sketches)), [false, true, false]);
+    assert_eq!([0, 1, 2].map(|node| nodes.holds(node, Kind::Support)), [false, true, false]);
 
     let kept = Name::new(&receipt_path("job", 1)).unwrap();
     assert_eq!(
@@ -291,7 +291,7 @@ fn outputs_that_are_not_wanted_are_discarded() {
     let nodes = Nodes::start();
     let assignment = Assignment { wanted: vec![Kind::Index], ..nodes.assignment(Stage::Home, &[]) };
     assert_eq!(nodes.worker(write_outputs).run(&assignment).written, []);
-    assert!(!nodes.holds(1, Kind::HomeRows) && !nodes.holds(1, Kind::Sketches));
+    assert!(!nodes.holds(1, Kind::HomeRows) && !nodes.holds(1, Kind::Support));
 }
 
 #[test]
@@ -384,7 +384,7 @@ fn a_small_scratch_file_gets_a_spare_copy_if_the_assignment_allows() {
     let assignment = Assignment { spare_bytes_max: 1 << 20, ..nodes.assignment(Stage::Home, &[]) };
     let receipt = nodes.worker(write_outputs).run(&assignment);
     assert!(receipt.written.iter().all(|file| file.mirror.as_deref() == Some("n2")));
-    assert!(nodes.holds(2, Kind::Sketches));
+    assert!(nodes.holds(2, Kind::Support));
 }
 
 #[test]

@@ -55,7 +55,7 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2
     let packed = packed_bytes(spec, terrain, plan, &cells, |_| true);
     let tiling = loads.iter().map(|load| load.tiled).sum::<f64>()
         * packed_bytes(spec, terrain, plan, &cells, |region| loads[region as usize].tiled > 0.0);
-    [Exchange::Frugal, Exchange::Direct].map(|exchange| outlook(spec, &loads, exchange, packed, tiling))
+    [Exchange::Sketch, Exchange::Direct].map(|exchange| outlook(spec, &loads, exchange, packed, tiling))
 }
 
 /// `packed` is the bytes of one packed point, and `tiling` all that tiles read from each other.
@@ -64,7 +64,7 @@ fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tili
     let (moved, tiled) = (total(|load| load.points), total(|load| load.tiled));
     let (visits, loans) = (total(|load| load.visits), total(|load| load.loans));
     let exchanged = |load: &Load| match exchange {
-        Exchange::Frugal => costs::frugal_bytes(spec, packed, load.visits, load.distances, load.loans),
+        Exchange::Sketch => costs::frugal_bytes(spec, packed, load.visits, load.distances, load.loans),
         Exchange::Direct => costs::direct_bytes(spec, packed, load.visits, load.distances, load.loans),
     };
     let used = total(|load| load.points.min(1.0));
@@ -94,7 +94,7 @@ fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tili
     Outlook {
         forecast: Forecast {
             regions: loads.len() as u32,
-            parts: 1,
+            parts: spec.parts.unwrap_or(1),
             exchange,
             replication: (written + tiling) / input_bytes,
             seconds: seconds(spec, &home_seconds, &later_seconds),

@@ -30,6 +30,7 @@ mod planner;
 mod play;
 mod polish;
 mod scan;
+mod separator;
 mod stats;
 mod storage;
 mod survey;
@@ -41,8 +42,9 @@ mod wall;
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
 
 pub use plan::Plan;
+pub use separator::Separator;
 pub use storage::read_exchange;
-pub use visits::Visit;
+pub use visits::{Visit, Walk};
 
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
@@ -55,7 +57,7 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
             let survey = survey::Survey::read(spec, files)?;
             let hits = survey::read_hits(&survey, files)?;
             let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, &hits));
-            plan.write(summary.chosen.exchange, files)?;
+            plan.write(&summary.chosen, files)?;
             facts.plan = Some(summary);
         }
         stage => panic!("{stage:?} is not a stage of round 0"),

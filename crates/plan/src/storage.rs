@@ -1,7 +1,7 @@
 //! The plan as an Arrow file: a few flat arrays, node after node.
 
 use kestrel_task::columns::{F32, F64, U8, U16, U32, joined, list, malformed, spread_by_key};
-use kestrel_task::{Exchange, Files, Kind, Result};
+use kestrel_task::{Exchange, Files, Forecast, Kind, Result};
 
 use crate::diagram::Diagram;
 use crate::frame::Frame;
@@ -19,17 +19,17 @@ const DIAGRAM: u8 = 2;
 const TREE: u32 = 0;
 const EXCHANGE: u32 = 1;
 
-/// The exchange that the plan chose, without its tree.
-pub fn read_exchange(files: &dyn Files) -> Result<Exchange> {
-    match joined::<U8>(&files.read(Kind::Plan, EXCHANGE)?, "is_direct")?[..] {
-        [0] => Ok(Exchange::Frugal),
-        [1] => Ok(Exchange::Direct),
+/// The exchange that the plan chose, and the number of parts in a region, without its tree.
+pub fn read_exchange(files: &dyn Files) -> Result<(Exchange, u32)> {
+    match joined::<U32>(&files.read(Kind::Plan, EXCHANGE)?, "exchange")?[..] {
+        [0, parts] => Ok((Exchange::Sketch, parts)),
+        [1, parts] => Ok((Exchange::Direct, parts)),
         _ => Err(malformed("plan")),
     }
 }
 
 impl Plan {
-    pub(crate) fn write(&self, exchange: Exchange, files: &dyn Files) -> Result<()> {
+    pub(crate) fn write(&self, chosen: &Forecast, files: &dyn Files) -> Result<()> {
         let (mut rules, mut sizes, mut centres) = (Vec::new(), Vec::new(), Vec::new());
         let (mut pivots, mut biases) = (Vec::new(), Vec::new());
         for node in &self.nodes {
@@ -64,7 +64,11 @@ impl Plan {
             (TREE, "centres", list::<F32>(centres)),
             (TREE, "pivots", list::<U16>(pivots)),
             (TREE, "biases", list::<F32>(biases)),
-            (EXCHANGE, "is_direct", list::<U8>(vec![u8::from(exchange == Exchange::Direct)])),
+            (
+                EXCHANGE,
+                "exchange",
+                list::<U32>(vec![u32::from(chosen.exchange == Exchange::Direct), chosen.parts]),
+            ),
         ];
         files.write(Kind::Plan, spread_by_key(columns))
     }

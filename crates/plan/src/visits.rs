@@ -23,15 +23,12 @@ pub struct Visit {
 const CONTRACT_SLACK: f64 = 1e-9;
 
 impl Plan {
-    /// Every region outside the tile group of `home` that may hold a point whose contract distance
+    /// Every region but `home` that may hold a point whose contract distance
     /// from a row is at most that row's radius, ordered by row and then by region.
     /// A negative radius skips its row. A row's visits depend on that row alone.
     pub fn visits(&self, home: u32, points: &Points, radii_squared: &[f64]) -> Vec<Visit> {
         assert_eq!(points.len(), radii_squared.len());
-        let group = self.tile_group(home);
-        if group.len() == self.regions as usize {
-            return Vec::new();
-        }
+        let group = home..home + 1;
         const ROWS: usize = 2048;
         let chunks = (0..points.len().div_ceil(ROWS)).into_par_iter().map(|chunk| {
             let (mut walk, mut visits) = (Walk::new(self, points.dim), Vec::new());
@@ -45,8 +42,12 @@ impl Plan {
     }
 }
 
+/// The radius that counts for a region, given what has been found so far.
+trait Radius: Fn(u32, &[(u32, f32)]) -> Option<f64> {}
+impl<F: Fn(u32, &[(u32, f32)]) -> Option<f64>> Radius for F {}
+
 /// A descent of the tree, with buffers that last from one query to the next.
-pub(crate) struct Walk<'a> {
+pub struct Walk<'a> {
     plan: &'a Plan,
     /// Nodes still to be entered, each with the wall at the same place in `walls`.
     pending: Vec<u32>,
@@ -60,6 +61,7 @@ pub(crate) struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
+    /// Prepares to walk for vectors of `dim` coordinates.
     pub fn new(plan: &'a Plan, dim: usize) -> Self {
         let wall = Wall::open(dim);
         Self {
@@ -74,18 +76,52 @@ impl<'a> Walk<'a> {
         }
     }
 
-    /// The regions outside `home` that the ball may reach, with their bounds.
+    /// The regions outside `home` that may hold a point whose contract distance from `query` is at most `radius`,
+    /// ascending, each with a distance that none of its points is nearer than. They depend on the arguments alone.
     pub fn reach(&mut self, query: &[f32], radius: f64, home: &Range<u32>) -> &[(u32, f32)] {
+        self.reach_each(query, radius, home, |_| Some(radius))
+    }
+
+    /// Whether [`Walk::reach`] would name any region.
+    pub fn reaches_any(&mut self, query: &[f32], radius: f64, home: &Range<u32>) -> bool {
+        !self.run(query, radius, home, |_, found| found.is_empty().then_some(radius)).is_empty()
+    }
+
+    /// As [`Walk::reach`], with a radius of at most `radius_max` for each region. `None` leaves that region out.
+    pub fn reach_each(
+        &mut self,
+        query: &[f32],
+        radius_max: f64,
+        home: &Range<u32>,
+        radius: impl Fn(u32) -> Option<f64>,
+    ) -> &[(u32, f32)] {
+        self.run(query, radius_max, home, |region, _| radius(region))
+    }
+
+    fn run(
+        &mut self,
+        query: &[f32],
+        radius_max: f64,
+        home: &Range<u32>,
+        radius: impl Radius,
+    ) -> &[(u32, f32)] {
         self.found.clear();
-        let radius = radius * (1.0 + CONTRACT_SLACK);
-        with_simd!(Kernel::chosen(), simd => vectorised!(simd, self.descend(simd, query, radius, home)));
+        let radius_max = radius_max * (1.0 + CONTRACT_SLACK);
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, self.descend(simd, query, radius_max, home, &radius)));
         self.found.sort_unstable_by_key(|&(region, bound)| (region, bound.to_bits()));
         self.found.dedup_by_key(|found| found.0);
         &self.found
     }
 
     #[inline(always)]
-    fn descend<S: Simd>(&mut self, simd: S, query: &[f32], radius: f64, home: &Range<u32>) {
+    fn descend<S: Simd>(
+        &mut self,
+        simd: S,
+        query: &[f32],
+        radius: f64,
+        home: &Range<u32>,
+        each: &impl Radius,
+    ) {
         let mut top = 0;
         while let Some(child) = self.only_child(top as usize, query, radius) {
             match child {
@@ -100,7 +136,7 @@ impl<'a> Walk<'a> {
         (root.tilt, root.offset, root.horizon) = (0.0, 0.0, f64::INFINITY);
         while let Some(node) = self.pending.pop() {
             std::mem::swap(&mut self.entry, &mut self.walls[self.pending.len()]);
-            self.enter(simd, node as usize, query, radius, home);
+            self.enter(simd, node as usize, query, radius, home, each);
         }
     }
 
@@ -122,7 +158,15 @@ impl<'a> Walk<'a> {
     }
 
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, at: usize, query: &[f32], radius: f64, home: &Range<u32>) {
+    fn enter<S: Simd>(
+        &mut self,
+        simd: S,
+        at: usize,
+        query: &[f32],
+        radius: f64,
+        home: &Range<u32>,
+        each: &impl Radius,
+    ) {
         let node = &self.plan.nodes[at];
         let diagram = match &node.rule {
             Rule::Diagram(diagram) if self.view.look(simd, diagram, query, radius, &self.entry) => {
@@ -140,10 +184,14 @@ impl<'a> Walk<'a> {
         };
         for survivor in 0..self.view.survivors.len() {
             let index = self.view.survivors[survivor];
-            if matches!(node.children[index], Child::Cell(cell) if home.contains(&self.plan.region_of(cell)))
-            {
-                continue;
-            }
+            let radius = match node.children[index] {
+                Child::Node(_) => radius,
+                Child::Cell(cell) => {
+                    let region = Some(self.plan.region_of(cell)).filter(|region| !home.contains(region));
+                    let Some(radius) = region.and_then(|region| each(region, &self.found)) else { continue };
+                    radius * (1.0 + CONTRACT_SLACK)
+                }
+            };
             self.wall.copy_from(&self.entry);
             if let Some(diagram) = diagram {
                 self.view.tighten(simd, diagram, index, radius, &mut self.wall);

@@ -242,7 +242,7 @@ fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
     let (ample, tight) = (chosen(Some(1.4 * free.replication)), chosen(Some(1.2 * free.replication)));
     assert_eq!(
         [free.exchange, ample.exchange, tight.exchange],
-        [Exchange::Direct, Exchange::Direct, Exchange::Frugal]
+        [Exchange::Direct, Exchange::Direct, Exchange::Sketch]
     );
     assert!(tight.replication < ample.replication && tight.seconds > ample.seconds, "{tight:?} {ample:?}");
 }

@@ -1,7 +1,7 @@
 //! Whole points on their way to their home region, and what all mail has in common.
 
 use arrow_array::RecordBatch;
-use kestrel_codec::{pack, read_counts, unpack};
+use kestrel_codec::{pack, unpack};
 use kestrel_search::Points;
 use kestrel_task::columns::{F32, U8, U64, batch, batch_items, column, joined, list, malformed};
 use kestrel_task::{Result, Section};
@@ -51,16 +51,6 @@ pub fn read_leaders(sections: &[Section]) -> Result<Vec<(u32, u64)>> {
         leaders.extend(column::<U64>(&section.batch, "leaders")?.iter().map(|&id| (section.from, id)));
     }
     Ok(leaders)
-}
-
-/// A task's mail, as `(sender, all that it sent)`, by ascending sender.
-pub fn by_sender(sections: &[Section]) -> Vec<(u32, &[Section])> {
-    sections.chunk_by(|a, b| a.from == b.from).map(|letter| (letter[0].from, letter)).collect()
-}
-
-/// A column written by [`kestrel_codec::write_counts`].
-pub fn counts(letter: &[Section], name: &str) -> Result<Vec<u32>> {
-    read_counts(&joined::<U8>(letter, name)?).ok_or_else(|| malformed(name))
 }
 
 /// Files batches under the key of their destination.

@@ -5,7 +5,6 @@ use kestrel_task::{Facts, Kind, Result, TaskError};
 use rayon::prelude::*;
 
 use crate::Context;
-use crate::lists::Neighbourhoods;
 
 /// The rows of one Parquet row group. Neighbours are slots of the file's dictionary.
 pub struct Group {
@@ -14,35 +13,29 @@ pub struct Group {
     pub distances: Vec<f32>,
 }
 
+impl Group {
+    /// Makes room for `rows` lists of `k`.
+    pub fn with_capacity(rows: usize, k: usize) -> Self {
+        Self {
+            ids: Vec::with_capacity(rows),
+            slots: Vec::with_capacity(rows * k),
+            distances: Vec::with_capacity(rows * k),
+        }
+    }
+
+    /// Adds the final list of point `id`, as squared distances and slots.
+    #[inline]
+    pub fn push(&mut self, id: u64, k: usize, list: impl ExactSizeIterator<Item = (f64, u32)> + Clone) {
+        assert_eq!(list.len(), k, "a short list was about to be stored");
+        self.ids.push(id);
+        self.slots.extend(list.clone().map(|(_, slot)| slot));
+        self.distances.extend(list.map(|(squared, _)| squared.sqrt() as f32));
+    }
+}
+
 /// 32,768 rows at k = 20, which encode smallest.
 pub fn group_rows(k: usize) -> usize {
     (20 << 15) / k.max(20)
-}
-
-/// Stores the lists of `rows`, which no later round can change.
-pub fn settle(
-    context: Context,
-    kind: Kind,
-    ids: &[u64],
-    lists: &Neighbourhoods,
-    rows: &[u32],
-) -> Result<Facts> {
-    let k = context.spec.list_length();
-    assert!(rows.iter().all(|&row| lists.is_full(row as usize)), "a short list was about to be stored");
-    let groups: Vec<_> = rows.chunks(group_rows(k)).collect();
-    write_groups(context, kind, &lists.ids, &groups, |rows| {
-        let mut group = Group {
-            ids: rows.iter().map(|&row| ids[row as usize]).collect(),
-            slots: Vec::with_capacity(rows.len() * k),
-            distances: Vec::with_capacity(rows.len() * k),
-        };
-        for &row in *rows {
-            let (slots, squared) = lists.row(row as usize);
-            group.slots.extend_from_slice(slots);
-            group.distances.extend(squared.iter().map(|squared| squared.sqrt() as f32));
-        }
-        group
-    })
 }
 
 /// Encodes a few groups at a time, so that memory does not grow with the file.

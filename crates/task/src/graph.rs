@@ -25,17 +25,31 @@ pub enum Stage {
     Route,
     /// Fails the job if an id appears twice.
     CheckIds,
-    /// Searches a region, stores the lists that no other region can change, and sketches the rest.
+    /// Indexes and searches a region of one part, and stores the lists that no other region can change.
     Home,
+    /// Indexes a region of several parts.
+    Index,
+    /// Searches one part of such a region.
+    Search,
     /// Answers the surplus copies of a repeated vector where they lie.
     Repeats,
-    /// Tells other regions roughly how far this one's points are from their sketches.
-    Support,
-    /// Shrinks radii by those distances, and requests the points that still matter. In a direct exchange, sends whole queries.
-    Tighten,
-    /// Lends the requested points, and the nearest to each query that no sketch could settle. Or answers whole queries.
-    Reach,
-    /// Searches the borrowed points, or merges the answers, and stores the last lists.
+    /// Sends coarse sketches of the points near a region's borders.
+    Sketch,
+    /// Searches a region for those sketches, and says which have candidates.
+    Match,
+    /// Sends more bits of those that do.
+    Refine,
+    /// Tests their candidates again, and tells their rough distances.
+    Measure,
+    /// Shrinks radii by those distances, and sends the rest of the points that still matter.
+    Complete,
+    /// Ranks their candidates exactly, and replies with ids and distances.
+    Answer,
+    /// In a direct exchange, sends the points near a region's borders whole.
+    Send,
+    /// Searches a region for those points, and replies with ids and distances.
+    Join,
+    /// Merges what the exchange found, and stores the last lists.
     Finish,
     /// With scores only: tells other regions the k-th distances of the points that they borrowed.
     Radii,
@@ -64,18 +78,25 @@ pub enum Kind {
     Settled,
     Piles,
     HomeRows,
-    Open,
-    Sketches,
-    Sketched,
+    Profiles,
+    OwnProfiles,
+    HomeLists,
+    PartRadii,
     RepeatRows,
-    Distances,
-    Pairs,
-    Heard,
-    Requests,
-    Limits,
-    Loans,
+    HomeRadii,
+    Support,
+    Sent,
+    Survivors,
+    Matched,
+    Refinements,
+    Refined,
+    Estimates,
+    Measured,
+    Details,
+    Completed,
+    Answers,
+    ReverseMatches,
     FinishRows,
-    HomeWants,
     FinishWants,
     Radii,
     OwnRadii,
@@ -198,7 +219,7 @@ impl StageSpec {
 /// A stage may list inputs that only some jobs write: [`Graph::of`] drops the others.
 #[rustfmt::skip]
 fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
-    use Input::{Earlier, Every, Mail, Own};
+    use Input::{Earlier, Every, Mail, Own, Parts, Region};
     use Width::{Fixed, IdBuckets, Regions, Shards};
     use {Kind as K, Stage as S};
     let stage = StageSpec::new;
@@ -212,31 +233,60 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
     stages.extend([
         stage(S::Route,    1, Shards,    &[Own(K::Shard), Every(K::Plan)], &[K::Points, K::Ids, K::Surplus]),
         stage(S::CheckIds, 1, IdBuckets, &[Every(K::Ids)],                 &[]),
-        stage(S::Home,     1, Regions,   &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
-              &[K::HomeRows, K::Settled, K::Index, K::Open, K::Sketches, K::Sketched, K::Piles, K::HomeWants]),
-        stage(S::Repeats,  2, Shards,    &[Own(K::Surplus), Mail(K::Piles)],
-              &[K::RepeatRows, K::RepeatScores]).idle_without(K::Surplus),
     ]);
-    if plan.regions > 1 && plan.exchange == Exchange::Frugal {
+    if plan.parts == 1 {
         stages.push(
-            stage(S::Support, 2, Regions, &[Own(K::Index), Mail(K::Sketches), Every(K::Plan)],
-                  &[K::Distances, K::Pairs, K::Heard]).idle_without(K::Sketches),
+            stage(S::Home, 1, Regions, &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
+                  &[K::HomeRows, K::Settled, K::Index, K::Piles, K::Profiles, K::OwnProfiles, K::HomeLists, K::PartRadii]),
         );
-    }
-    if plan.regions > 1 {
+    } else {
         stages.extend([
-            stage(S::Tighten, 3, Regions, &[Own(K::Open), Mail(K::Distances), Every(K::Plan)],
-                  &[K::Requests, K::Limits]).idle_without(K::Open),
-            stage(S::Reach,   3, Regions, &[Own(K::Index), Own(K::Pairs), Own(K::Sketched), Mail(K::Requests), Every(K::Plan)],
-                  &[K::Loans]).idle_without(K::Requests),
-            stage(S::Finish,  4, Regions, &[Own(K::Open), Own(K::Limits), Own(K::Heard), Mail(K::Loans), Every(K::Plan)],
-                  &[K::FinishRows, K::FinishWants]).idle_without(K::Open),
+            stage(S::Index,  1, Regions,      &[Every(K::Points), Every(K::Plan)],
+                  &[K::Index, K::Piles, K::Profiles, K::OwnProfiles]),
+            stage(S::Search, 1, Width::Parts, &[Region(K::Index), Every(K::Plan)],
+                  &[K::HomeLists, K::PartRadii]).idle_without(K::Index),
         ]);
+    }
+    stages.push(
+        stage(S::Repeats, 2, Shards, &[Own(K::Surplus), Mail(K::Piles)], &[K::RepeatRows, K::RepeatScores]).idle_without(K::Surplus),
+    );
+    let send = |name| {
+        stage(name, 2, Regions, &[Own(K::Index), Parts(K::PartRadii), Own(K::OwnProfiles), Mail(K::Profiles), Every(K::Plan)],
+              &[K::Support, K::Sent, K::HomeRadii]).idle_without(K::Index)
+    };
+    let search = |name, round, outputs| {
+        stage(name, round, Width::Parts, &[Region(K::Index), Region(K::HomeRadii), Region(K::Sent), Mail(K::Support), Every(K::Plan)],
+              outputs).idle_without(K::Support)
+    };
+    let finish = |last_pass, matches| {
+        stage(S::Finish, 4, Regions, &[Own(K::Index), Parts(K::HomeLists), Own(last_pass), matches, Mail(K::Answers), Every(K::Plan)],
+              &[K::FinishRows, K::FinishWants]).idle_without(K::HomeLists)
+    };
+    match plan.exchange {
+        _ if plan.regions == 1 && plan.parts == 1 => {}
+        Exchange::Sketch => stages.extend([
+            send(S::Sketch),
+            search(S::Match, 2, &[K::Survivors, K::Matched]),
+            stage(S::Refine,   3, Regions, &[Own(K::Index), Own(K::Sent), Mail(K::Survivors), Every(K::Plan)],
+                  &[K::Refinements, K::Refined]).idle_without(K::Survivors),
+            stage(S::Measure,  3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Sent), Parts(K::Matched), Mail(K::Refinements)],
+                  &[K::Estimates, K::Measured]).idle_without(K::Refinements),
+            stage(S::Complete, 3, Regions, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Own(K::Refined), Mail(K::Estimates), Every(K::Plan)],
+                  &[K::Details, K::Completed]).idle_without(K::Estimates),
+            stage(S::Answer,   3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Sent), Own(K::Measured), Mail(K::Details)],
+                  &[K::Answers, K::ReverseMatches]).idle_without(K::Details),
+            finish(K::Completed, Own(K::ReverseMatches)),
+        ]),
+        Exchange::Direct => stages.extend([
+            send(S::Send),
+            search(S::Join, 3, &[K::Answers, K::ReverseMatches]),
+            finish(K::Sent, Parts(K::ReverseMatches)),
+        ]),
     }
     if spec.scores.is_some() {
         stages.extend([
-            stage(S::Radii,   4, Regions, &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::HomeWants), Mail(K::FinishWants)],
-                  &[K::Radii, K::OwnRadii]).idle_without(K::HomeWants),
+            stage(S::Radii,   4, Regions, &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::FinishWants)],
+                  &[K::Radii, K::OwnRadii]),
             stage(S::Spreads, 4, Regions, &[Own(K::OwnRadii), Mail(K::Radii), Own(K::HomeRows), Own(K::FinishRows)],
                   &[K::Spreads, K::OwnSpreads]).idle_without(K::OwnRadii),
             stage(S::Scores,  4, Regions, &[Own(K::OwnSpreads), Mail(K::Spreads), Own(K::HomeRows), Own(K::FinishRows)],
@@ -417,17 +467,29 @@ impl Kind {
         match self {
             K::Shard => Class::Input,
             K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
-            K::Points | K::Ids | K::Piles | K::Sketches | K::Distances | K::Requests | K::Loans => {
-                Class::Exchange
-            }
-            K::HomeWants | K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
+            K::Points
+            | K::Ids
+            | K::Piles
+            | K::Profiles
+            | K::Support
+            | K::Survivors
+            | K::Refinements
+            | K::Estimates
+            | K::Details
+            | K::Answers => Class::Exchange,
+            K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
             K::Surplus
             | K::Index
-            | K::Open
-            | K::Sketched
-            | K::Pairs
-            | K::Heard
-            | K::Limits
+            | K::OwnProfiles
+            | K::HomeLists
+            | K::PartRadii
+            | K::HomeRadii
+            | K::Sent
+            | K::Matched
+            | K::Refined
+            | K::Measured
+            | K::Completed
+            | K::ReverseMatches
             | K::OwnRadii
             | K::OwnSpreads => Class::State,
             K::HomeScores | K::RepeatScores | K::FinishScores => Class::Result,
@@ -439,7 +501,7 @@ impl Kind {
     pub const fn is_durable(self) -> bool {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
             // These are small, and rebuilding one would mean repeating a search.
-            || matches!(self, Kind::HomeWants | Kind::FinishWants)
+            || matches!(self, Kind::FinishWants)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.
@@ -452,11 +514,13 @@ impl Kind {
         }
     }
 
-    /// Every later message follows a sketch, there or back.
+    /// Every later message follows the first pass, there or back.
     const fn correspondents(self) -> Option<Correspondents> {
         match self {
-            Kind::Distances | Kind::Loans => Some(Correspondents::AddressedBy(Kind::Sketches)),
-            Kind::Requests => Some(Correspondents::Addressing(Kind::Sketches)),
+            Kind::Survivors | Kind::Estimates | Kind::Answers => {
+                Some(Correspondents::AddressedBy(Kind::Support))
+            }
+            Kind::Refinements | Kind::Details => Some(Correspondents::Addressing(Kind::Support)),
             _ => None,
         }
     }

@@ -1,6 +1,7 @@
 //! The protocol: everything that one task writes for another, in the order in which a job writes it.
 //!
-//! Each constant names a kind of file and says what its keys mean; its type says what a block holds.
+//! Each constant names a kind of file and says what its keys mean; its type says what a block holds. A field
+//! described as *flags*, *numbers* or *wide numbers* is a list in that encoding of `kestrel_codec`.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +14,259 @@ pub const SETTLED: Channel<Settled> = Channel::new(Kind::Settled);
 /// Which of a region's points already have their rows stored, so that a rebuild need not search for them.
 #[derive(Serialize, Deserialize)]
 pub struct Settled {
-    /// One bit for each position of the region's index, lowest bit first.
+    /// Flags: whether each position of the region's index is still open.
     #[serde(with = "raw")]
     pub bits: Vec<u8>,
+}
+
+/// A region's index, from `home` or `index` to its later tasks. The keys number its slices from 0.
+pub const INDEX: Channel<IndexSlice> = Channel::new(Kind::Index);
+
+/// Consecutive points of an index. A point's *position* is its place among all of them.
+#[derive(Serialize, Deserialize)]
+pub struct IndexSlice {
+    /// The number of points in all slices together.
+    pub total: usize,
+    /// The points' ids.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+    /// Their vectors, row by row.
+    #[serde(with = "raw")]
+    pub coords: Vec<f32>,
+    /// What the search needs beside the points. Only the first slice has it.
+    #[serde(with = "raw")]
+    pub skeleton: Vec<u8>,
+}
+
+/// From `home` or `index` to the `sketch` or `send` of each region nearby, keyed by that region.
+pub const PROFILES: Channel<Profile> = Channel::new(Kind::Profiles);
+/// The same profiles, as their sender keeps them, keyed by receiver.
+pub const OWN_PROFILES: Channel<Profile> = Channel::new(Kind::OwnProfiles);
+
+/// A sample of a region's points near one other region. From their two profiles, both choose the same support rule.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Profile {
+    /// The largest support radius whose cost this sample can tell. The lengths below are in 128ths of it.
+    pub radius_max: f64,
+    /// How many of the region's points each sampled one stands for.
+    pub weight: f32,
+    /// Each sampled point's depth, bound and radius.
+    pub points: Vec<(i8, u8, u8)>,
+}
+
+/// From `home` or `search` to the region's `finish`, keyed by part.
+pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);
+
+/// The neighbours within their own region of the points whose rows are still to be stored.
+#[derive(Serialize, Deserialize)]
+pub struct HomeLists {
+    /// The positions of those points, ascending.
+    #[serde(with = "raw")]
+    pub rows: Vec<u32>,
+    /// The positions of their neighbours, nearest first and equally many for each. Distances are computed again.
+    #[serde(with = "raw")]
+    pub neighbours: Vec<u32>,
+}
+
+/// From `home` or `search` to the region's `sketch` or `send`, under key 0.
+pub const PART_RADII: Channel<Radii> = Channel::new(Kind::PartRadii);
+/// All the parts' radii together, from `sketch` or `send` to the region's later tasks, under key 0.
+pub const HOME_RADII: Channel<Radii> = Channel::new(Kind::HomeRadii);
+
+/// For consecutive positions, the code of a radius beyond which no neighbour lies; zero where the list is final.
+#[derive(Serialize, Deserialize)]
+pub struct Radii(#[serde(with = "raw")] pub Vec<u32>);
+
+/// The first pass, from `sketch` or `send` to one part of each region nearby, keyed by that part.
+pub const SUPPORT: Channel<Support> = Channel::new(Kind::Support);
+
+/// The points that one region sends another. Later messages name them only by their order here.
+#[derive(Serialize, Deserialize)]
+pub struct Support {
+    /// The points, grouped by grid.
+    pub runs: Vec<SupportRun>,
+    /// Their ids, in a direct exchange where the receiver's points may list them. Otherwise empty.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+}
+
+/// Points that are sent with the same precision.
+#[derive(Serialize, Deserialize)]
+pub struct SupportRun {
+    /// How many points there are.
+    pub count: usize,
+    /// The exponent of their grid, or `None` if they are whole.
+    pub grid: Option<i8>,
+    /// Their sketches, or their packed vectors.
+    #[serde(with = "raw")]
+    pub vectors: Vec<u8>,
+    /// Numbers: each sketch's error.
+    #[serde(with = "raw")]
+    pub errors: Vec<u8>,
+    /// Flags: whether each point is a query too, or only a possible neighbour of the receiver's points.
+    #[serde(with = "raw")]
+    pub are_queries: Vec<u8>,
+    /// Numbers: the code of each query's radius.
+    #[serde(with = "raw")]
+    pub radii: Vec<u8>,
+}
+
+/// What `sketch` or `send` sent, for the region's later tasks, keyed by receiver.
+pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
+/// The same from `refine`.
+pub const REFINED: Channel<Outgoing> = Channel::new(Kind::Refined);
+/// The same from `complete`.
+pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
+
+/// The points of one pass, as their sender remembers them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Outgoing {
+    /// The support radius and the two depths that the pair of regions chose, the sender's first.
+    pub rule: [f64; 3],
+    /// The points' positions, in the order in which they were sent.
+    #[serde(with = "raw")]
+    pub positions: Vec<u32>,
+    /// The exponents of their grids.
+    pub grids: Vec<Option<i8>>,
+    /// The codes of their radii, as the receiver knows them.
+    pub radii: Vec<u32>,
+    /// In the first pass, their ranks. Of two points that were sent both ways, the lower goes on.
+    #[serde(with = "raw")]
+    pub ranks: Vec<u32>,
+}
+
+/// From `match` back to `refine`, keyed by the region that sent the sketches.
+pub const SURVIVORS: Channel<Survivors> = Channel::new(Kind::Survivors);
+
+/// Flags: whether each sketch may be near enough to some point of the receiver.
+#[derive(Serialize, Deserialize)]
+pub struct Survivors(#[serde(with = "raw")] pub Vec<u8>);
+
+/// What `match` found, for the region's `measure`, keyed by sender.
+pub const MATCHED: Channel<Incoming> = Channel::new(Kind::Matched);
+/// What `measure` left, for the region's `answer`, keyed by sender.
+pub const MEASURED: Channel<Incoming> = Channel::new(Kind::Measured);
+
+/// Another region's points as their receiver knows them so far, with the local points that they may pair with.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Incoming {
+    /// The centres of their sketches, row by row.
+    #[serde(with = "raw")]
+    pub coords: Vec<f32>,
+    /// All else about each.
+    pub points: Vec<RemotePoint>,
+    /// The positions of their candidates, end to end.
+    #[serde(with = "raw")]
+    pub candidates: Vec<u32>,
+}
+
+/// One point of [`Incoming`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct RemotePoint {
+    /// The exponent of its grid, or `None` once it is whole.
+    pub grid: Option<i8>,
+    /// Its sketch's error, in the grid's units.
+    pub error: u32,
+    /// The code of its radius, or zero if it is no query.
+    pub radius: u32,
+    /// See [`Outgoing::ranks`].
+    pub rank: u32,
+    /// Whether a local point may list it.
+    pub is_wanted: bool,
+    /// How many candidates it has. `None` if they are unknown or were too many to keep, and it must be searched for.
+    pub candidates: Option<u32>,
+}
+
+/// The second pass, from `refine` to `measure`, keyed by receiver.
+pub const REFINEMENTS: Channel<Refinements> = Channel::new(Kind::Refinements);
+
+/// More bits of the surviving sketches.
+#[derive(Serialize, Deserialize)]
+pub struct Refinements {
+    /// The next bits of each coordinate.
+    #[serde(with = "raw")]
+    pub bits: Vec<u8>,
+    /// Numbers: each sketch's new error.
+    #[serde(with = "raw")]
+    pub errors: Vec<u8>,
+}
+
+/// From `measure` back to `complete`, keyed by the region that sent the sketches.
+pub const ESTIMATES: Channel<Estimates> = Channel::new(Kind::Estimates);
+
+/// What a region makes of refined sketches: which it wants, and roughly how far its points are from the queries.
+#[derive(Serialize, Deserialize)]
+pub struct Estimates {
+    /// Flags: whether each still has a candidate. The other lists are about those that do.
+    #[serde(with = "raw")]
+    pub survivors: Vec<u8>,
+    /// Flags: whether it must come whole, with its id, however far its radius shrinks.
+    #[serde(with = "raw")]
+    pub are_wanted: Vec<u8>,
+    /// Numbers: how many distances follow for it.
+    #[serde(with = "raw")]
+    pub counts: Vec<u8>,
+    /// Numbers: those distances in levels, farthest first, each as a step down from the one before.
+    #[serde(with = "raw")]
+    pub steps: Vec<u8>,
+}
+
+/// The last pass, from `complete` to `answer`, keyed by receiver.
+pub const DETAILS: Channel<Details> = Channel::new(Kind::Details);
+
+/// The rest of the points that still matter.
+#[derive(Serialize, Deserialize)]
+pub struct Details {
+    /// Flags: whether each survivor is completed. The other lists are about those that are.
+    #[serde(with = "raw")]
+    pub are_completed: Vec<u8>,
+    /// The remaining bits of each coordinate.
+    #[serde(with = "raw")]
+    pub bits: Vec<u8>,
+    /// Numbers: how far the code of each query's radius has fallen.
+    #[serde(with = "raw")]
+    pub shrinkage: Vec<u8>,
+    /// The ids of those that are wanted.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+}
+
+/// From `answer` or `join` back to `finish`, keyed by the region that sent the points.
+pub const ANSWERS: Channel<Answers> = Channel::new(Kind::Answers);
+
+/// The neighbours that whole queries found.
+#[derive(Serialize, Deserialize)]
+pub struct Answers {
+    /// Numbers: how many each point found.
+    #[serde(with = "raw")]
+    pub counts: Vec<u8>,
+    /// The neighbours' ids, each once, in the order of first use.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+    /// Wide numbers: for each neighbour, zero for the next unused id, or how far back among the used ones it is.
+    #[serde(with = "raw")]
+    pub references: Vec<u8>,
+    /// Wide numbers: the bits of the exact squared distances, farthest first, each as a step down from the one
+    /// before or from the squared radius. A float32 would do for the output, but not for breaking ties.
+    #[serde(with = "raw")]
+    pub steps: Vec<u8>,
+}
+
+/// From `answer` or `join` to the region's own `finish`, under key 0.
+pub const REVERSE_MATCHES: Channel<Vec<ReverseMatches>> = Channel::new(Kind::ReverseMatches);
+
+/// One region's points that came within the radii of this region's.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReverseMatches {
+    /// The region that sent them.
+    pub region: u32,
+    /// Their ids.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+    /// For each match, the local point's position and the remote point's place in `ids`.
+    #[serde(with = "raw")]
+    pub pairs: Vec<[u32; 2]>,
+    /// For each match, the exact squared distance.
+    #[serde(with = "raw")]
+    pub squared: Vec<f64>,
 }

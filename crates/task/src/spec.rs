@@ -14,6 +14,9 @@ pub struct JobSpec {
     pub shards: u32,
     /// Fixes the number of regions, and overrides the limit on replication.
     pub regions: Option<u32>,
+    /// Fixes [`Forecast::parts`].
+    #[serde(default)]
+    pub parts: Option<u32>,
     /// `None` is no limit.
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
@@ -91,10 +94,11 @@ pub struct PlanSummary {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Exchange {
-    /// Sketches, rough distances and loans: the fewest bytes.
+    /// Points go a few bits at a time, and whole only if they must: the fewest bytes.
     #[default]
-    Frugal,
-    /// Whole queries, answered with ids and distances: the least time.
+    #[serde(alias = "frugal")]
+    Sketch,
+    /// Points go whole at once: the least time.
     Direct,
 }
 

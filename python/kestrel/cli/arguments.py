@@ -28,6 +28,7 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("job options").add_argument
     add("--k", type=int, default=JobOptions.k, help="neighbours for each point (default: %(default)s)")
     add("--regions", type=int, metavar="R", help="fix the number of regions; overrides --max-replication")
+    add("--parts", type=int, metavar="P", help="fix how many tasks share each region's searches")
     add(
         "--max-replication",
         type=float,
@@ -42,7 +43,9 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
 
 def job_options(arguments: argparse.Namespace) -> JobOptions:
     scores = arguments.scoring or arguments.scores
-    return JobOptions(arguments.k, arguments.regions, arguments.max_replication, arguments.deadline, scores)
+    return JobOptions(
+        arguments.k, arguments.regions, arguments.max_replication, arguments.deadline, scores, arguments.parts
+    )
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:

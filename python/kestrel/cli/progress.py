@@ -7,7 +7,7 @@ import time
 
 from kestrel.units import format_bytes, format_count
 
-ROUND_NAMES = ("plan", "home", "support", "reach", "finish")
+ROUND_NAMES = ("plan", "home", "support", "answers", "finish")
 BAR_WIDTH = 24
 REDRAW_SECONDS = 0.1
 LOG_SECONDS = 10

@@ -30,6 +30,8 @@ use shelf::Shelf;
 pub struct Options {
     pub k: usize,
     pub regions: Option<u32>,
+    #[serde(default)]
+    pub parts: Option<u32>,
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
     #[serde(default)]
@@ -66,6 +68,7 @@ pub fn run(
         points: input.rows(),
         shards: shards.len() as u32,
         regions: options.regions,
+        parts: options.parts,
         max_replication: options.max_replication,
         deadline_seconds: options.deadline_seconds,
         scores: options.scores,

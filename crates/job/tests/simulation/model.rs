@@ -110,8 +110,15 @@ impl Model {
 
     /// Files that can leave a task idle are sometimes not written.
     fn exists(&self, id: FileId) -> bool {
-        use Kind::{FinishWants, HomeWants, RepeatScores};
-        if self.spec.scores.is_none() && [HomeWants, FinishWants, RepeatScores].contains(&id.kind) {
+        use Kind::{FinishWants, RepeatScores};
+        if self.spec.scores.is_none() && [FinishWants, RepeatScores].contains(&id.kind) {
+            return false;
+        }
+        // A region without an index has no points, and so keeps no other state either.
+        let task = self.graph.producer(id.kind).map(|spec| TaskId { stage: spec.stage, index: id.index });
+        let index =
+            task.and_then(|task| self.graph.region(task)).map(|index| FileId { kind: Kind::Index, index });
+        if id.kind.class() == Class::State && index.is_some_and(|index| index != id && !self.exists(index)) {
             return false;
         }
         let may_idle = self.graph.stages().iter().any(|spec| spec.idle_without == Some(id.kind));
@@ -209,7 +216,7 @@ impl Model {
         let seconds = Vec::from_iter((0..self.regions).map(|index| self.region_seconds(index) as f32));
         PlanSummary {
             chosen: Forecast {
-                exchange: kestrel_task::Exchange::Frugal,
+                exchange: kestrel_task::Exchange::Sketch,
                 regions: self.regions,
                 parts: 1,
                 replication: 1.0,

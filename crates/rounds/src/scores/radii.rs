@@ -44,7 +44,7 @@ pub fn radii(context: Context) -> Result<Facts> {
 /// For each asking region, the rows of `ids` that it wants.
 fn wanted_rows(context: Context, ids: &[u64]) -> Result<BTreeMap<u32, Vec<u32>>> {
     let mut wants = Vec::new();
-    for kind in [Kind::HomeWants, Kind::FinishWants] {
+    for kind in [Kind::FinishWants] {
         for section in context.files.read(kind, context.index)? {
             wants.extend(column::<U64>(&section.batch, "ids")?.iter().map(|&id| (section.from, id)));
         }

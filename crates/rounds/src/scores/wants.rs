@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::columns::{U64, column, list, spread};
-use kestrel_task::{Kind, Result, Section};
-use rustc_hash::FxHashSet;
+use kestrel_task::columns::{U64, list, spread};
+use kestrel_task::{Kind, Result};
 
 use crate::Context;
 
@@ -21,36 +20,6 @@ impl Wants {
 
     /// Stores what was noted, if the job has scores. The task that writes `FinishRows` calls it once.
     pub fn send(self, context: Context) -> Result<()> {
-        self.send_as(context, Kind::FinishWants)
-    }
-
-    /// Notes the ids of `sections` that are among `adopted`. `owner` maps a section's writer to its region.
-    pub fn add_adopted(
-        &mut self,
-        context: Context,
-        sections: &[Section],
-        adopted: &[u64],
-        owner: impl Fn(u32) -> u32,
-    ) -> Result<()> {
-        if context.spec.scores.is_none() {
-            return Ok(());
-        }
-        let adopted: FxHashSet<u64> = adopted.iter().copied().collect();
-        for section in sections {
-            let ids = column::<U64>(&section.batch, "ids")?.iter().filter(|id| adopted.contains(id));
-            ids.for_each(|&id| self.add(owner(section.from), id));
-        }
-        Ok(())
-    }
-
-    /// As [`Self::send`], for `home`, whose lists hold foreign points only in a tile group.
-    pub fn send_from_home(mut self, context: Context) -> Result<()> {
-        // This empty note to itself is what starts a region's scoring.
-        self.0.insert(context.index, Vec::new());
-        self.send_as(context, Kind::HomeWants)
-    }
-
-    fn send_as(self, context: Context, kind: Kind) -> Result<()> {
         if context.spec.scores.is_none() {
             return Ok(());
         }
@@ -59,6 +28,6 @@ impl Wants {
             ids.dedup();
             spread(region, [("ids", list::<U64>(ids))])
         });
-        context.files.write(kind, sections.collect())
+        context.files.write(Kind::FinishWants, sections.collect())
     }
 }

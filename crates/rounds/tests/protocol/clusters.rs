@@ -34,13 +34,14 @@ fn check(seed: u64) {
         worker_memory_bytes: pick(random, &[4 << 20, 32 << 20, 1 << 32]),
         max_replication: pick(random, &[None, Some(1.0), Some(2.0)]),
         deadline_seconds: pick(random, &[None, None, Some(0.001)]),
+        parts: pick(random, &[None, None, Some(4)]),
         scores: pick(random, &[None, Some(Scoring::Robust)]),
         ..spec(pick(random, &[1, 5, 20, 70]), pick(random, &[None, None, None, Some(40)]))
     };
     let (whole, job) = (Job::run(shards.clone(), spec(cluster.k, Some(1))), Job::run(shards, cluster));
     assert_eq!(job.digest(), whole.digest(), "seed {seed}");
     for &task in job.facts.keys().filter(|task| task.stage == Stage::Home) {
-        let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants];
+        let stored = [Kind::HomeRows, Kind::Settled];
         let mut redone =
             job.attempt(task, &stored).1.into_iter().filter(|(id, _)| !stored.contains(&id.kind));
         assert!(redone.all(|(id, file)| job.disk.get(&id) == Some(&file)), "seed {seed}: {task} differs");

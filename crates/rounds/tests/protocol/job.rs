@@ -91,6 +91,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         shards: 0,
         regions,
         max_replication: None,
+        parts: None,
         deadline_seconds: None,
         scores: None,
         workers: 1,
@@ -99,6 +100,15 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         worker_disk_bytes: None,
         explain: false,
     }
+}
+
+fn block(batch: &RecordBatch) -> &[u8] {
+    kestrel_task::columns::column::<kestrel_task::columns::U8>(batch, "block").unwrap()
+}
+
+/// The message of a block that fits one batch.
+pub fn decode<T: serde::de::DeserializeOwned>(batch: &RecordBatch) -> T {
+    postcard::from_bytes(block(batch)).unwrap()
 }
 
 /// Deals the points out in turn.
@@ -168,6 +178,16 @@ impl Job {
 
     pub fn digest(&self) -> [u64; 2] {
         [0, 1].map(|lane| self.facts.values().fold(0u64, |sum, facts| sum.wrapping_add(facts.digest[lane])))
+    }
+
+    /// Every file of one kind.
+    pub fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {
+        self.disk.range(FileId { kind, index: 0 }..FileId { kind, index: u32::MAX })
+    }
+
+    /// The bytes of all messages of one kind.
+    pub fn bytes(&self, kind: Kind) -> usize {
+        self.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| block(batch).len()).sum()
     }
 
     pub fn total(&self, stage: Stage, count: impl Fn(&Facts) -> u64) -> u64 {

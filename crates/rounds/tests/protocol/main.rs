@@ -8,6 +8,7 @@ mod kernels;
 mod shapes;
 
 use kestrel_search::Points;
+use kestrel_task::messages::Incoming;
 use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
 
 use job::{Job, deal, spec};
@@ -16,12 +17,15 @@ const DIM: usize = 4;
 const SHARDS: u32 = 3;
 
 fn run(points: &Points, regions: u32) -> Job {
-    run_by(Exchange::Frugal, points, regions)
+    run_by(Exchange::Sketch, points, regions, 1)
 }
 
-fn run_by(exchange: Exchange, points: &Points, regions: u32) -> Job {
-    let max_replication = (exchange == Exchange::Frugal).then_some(2.0);
-    let job = Job::run(deal(points, SHARDS), JobSpec { max_replication, ..spec(5, Some(regions)) });
+fn run_by(exchange: Exchange, points: &Points, regions: u32, parts: u32) -> Job {
+    let max_replication = (exchange == Exchange::Sketch).then_some(2.0);
+    let job = Job::run(
+        deal(points, SHARDS),
+        JobSpec { max_replication, parts: Some(parts), ..spec(5, Some(regions)) },
+    );
     assert_eq!(job.forecast().exchange, exchange);
     job
 }
@@ -42,14 +46,16 @@ fn cloud_with_bot(bot: usize, width: f32) -> Points {
 
 #[test]
 fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
-    for exchange in [Exchange::Frugal, Exchange::Direct] {
-        redo_every_task(&run_by(exchange, &cloud_with_bot(3000, 1e-4), 6));
+    for exchange in [Exchange::Sketch, Exchange::Direct] {
+        for parts in [1, 3] {
+            redo_every_task(&run_by(exchange, &cloud_with_bot(3000, 1e-4), 6, parts));
+        }
     }
 }
 
 fn redo_every_task(job: &Job) {
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let stored = [Kind::HomeRows, Kind::Settled, Kind::HomeWants, Kind::FinishRows];
+    let stored = [Kind::HomeRows, Kind::Settled, Kind::FinishRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in job.graph.spec(task.stage).outputs.iter().filter(|kind| !unwanted.contains(kind)) {
@@ -64,8 +70,15 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let points = cloud_with_bot(60_000, 1e-4);
     let (whole, job) = (run(&points, 1), run(&points, 12));
     assert_eq!(job.digest(), whole.digest());
-    assert!(job.total(Stage::Tighten, |facts| facts.copies) > 0, "no sketch was too crowded");
-    assert!(job.total(Stage::Reach, |facts| facts.copies) < 60_000);
+    let is_crowded = |(_, batch): &(u32, _)| {
+        job::decode::<Incoming>(batch).points.iter().any(|point| point.candidates.is_none())
+    };
+    assert!(
+        job.files(Kind::Matched).any(|(_, file)| file.batches.iter().any(is_crowded)),
+        "no sketch was too crowded"
+    );
+    assert!(job.bytes(Kind::Matched) < 100 * job.total(Stage::Sketch, |facts| facts.copies) as usize);
+    assert!(job.bytes(Kind::Details) + job.bytes(Kind::Answers) < 60_000 * 4 * DIM);
 }
 
 /// The hard shapes have ties across walls, and limits that are subnormal, huge or infinite.
@@ -77,15 +90,14 @@ fn whole_queries_get_the_answer_of_one_region_without_a_sketch() {
             let job = Job::run(deal(&points, SHARDS), spec(5, Some(regions)));
             assert_eq!(job.digest(), run(&points, 1).digest(), "{shape:?}");
             assert!(
-                job.forecast().exchange == Exchange::Direct
-                    || job.total(Stage::Tighten, |facts| facts.copies) == 0,
+                job.forecast().exchange == Exchange::Direct || job.bytes(Kind::Answers) == 0,
                 "{shape:?}"
             );
         }
     }
-    let job = run_by(Exchange::Direct, &cloud_with_bot(0, 0.0), 6);
-    assert_eq!(job.total(Stage::Home, |facts| facts.copies), 0);
-    assert!(job.total(Stage::Tighten, |facts| facts.copies) > 1000);
+    let job = run_by(Exchange::Direct, &cloud_with_bot(0, 0.0), 6, 1);
+    assert_eq!(job.total(Stage::Sketch, |facts| facts.copies), 0);
+    assert!(job.total(Stage::Send, |facts| facts.copies) > 500);
 }
 
 #[test]

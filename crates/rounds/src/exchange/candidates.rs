@@ -1,0 +1,240 @@
+//! The local points that each remote point may pair with.
+//!
+//! The index is searched once, for the coarse sketch. Each later pass only tests the candidates that are left, unless
+//! there were too many to keep, as beside a bot. Then the point is searched for again, as it has become more precise.
+
+use kestrel_codec::Grid;
+use kestrel_search::{Ball, Index, ROUND_UP};
+use kestrel_task::Result;
+use kestrel_task::messages::{Incoming, Outgoing, RemotePoint, SENT};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use super::rule::{NOT_SENT, Rule};
+use super::tuning;
+use crate::Context;
+use crate::radius::{FINAL, length};
+
+/// How much the receiver knows of the remote points.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pass {
+    Coarse,
+    Refined,
+    Whole,
+}
+
+/// One region's points at their receiver, and what the receiver sent the other way.
+pub struct Block {
+    /// The region that sent them.
+    pub region: u32,
+    /// The points.
+    pub incoming: Incoming,
+    /// The rule of their border, as the receiver sees it.
+    pub rule: Rule,
+    /// The receiver's own first pass to that region.
+    sent: Outgoing,
+}
+
+impl Block {
+    /// A block that has no points yet.
+    pub fn open(context: Context, region: u32) -> Result<Self> {
+        let sent = SENT.read_one(context.files, region)?.unwrap_or_default();
+        Ok(Self { region, incoming: Incoming::default(), rule: sent.rule.into(), sent })
+    }
+}
+
+/// A local point that may be a remote point's neighbour, or list it, or both.
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    /// Its position in the index.
+    pub position: u32,
+    /// Its squared distance from the remote point's sketch.
+    pub squared: f64,
+    /// Whether it may be within the remote point's radius.
+    pub is_forward: bool,
+    /// Whether the remote point may be within its radius.
+    pub is_reverse: bool,
+}
+
+/// What is known of one remote point after a pass.
+pub struct Finding<'a> {
+    /// Its place in its block.
+    pub at: usize,
+    /// The point, as it was before the pass.
+    pub point: RemotePoint,
+    /// Its sketch's error, as a distance.
+    pub error: f64,
+    /// Those of its candidates that this region answers for. The caller may reorder them.
+    pub candidates: &'a mut [Candidate],
+    /// How complete they are.
+    pub extent: Extent,
+}
+
+/// How many of a point's candidates were listed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    All,
+    /// All the reverse ones, and the forward ones that are among the k nearest to the sketch.
+    Nearest,
+    /// There are more of either kind. This never happens to a whole point.
+    Unknown,
+}
+
+/// A region as it receives points.
+pub struct Receiver<'a> {
+    context: Context<'a>,
+    index: &'a Index,
+    radii: Vec<u32>,
+    /// The same as lengths, for the search. They are rounded up.
+    lengths: Vec<f32>,
+    pass: Pass,
+}
+
+/// What the searches found for some remote points, in order.
+#[derive(Default)]
+struct Searched {
+    rows: Vec<(Extent, usize)>,
+    matches: Vec<(u32, f64)>,
+}
+
+impl<'a> Receiver<'a> {
+    /// `radii` has the code of each position's radius.
+    pub fn new(context: Context<'a>, index: &'a Index, radii: Vec<u32>, pass: Pass) -> Self {
+        let above = |&code: &u32| if code == FINAL { 0.0 } else { (length(code) as f32).next_up() };
+        Self { context, index, lengths: radii.iter().map(above).collect(), radii, pass }
+    }
+
+    /// Calls `each` on the finding of every point of every block, in order, with that block's own value of `T`.
+    pub fn find<T: Default + Send>(
+        &self,
+        blocks: &[Block],
+        each: impl Fn(&mut T, &Block, Finding) + Sync,
+    ) -> Result<Vec<T>> {
+        let searched = self.search(blocks)?;
+        let find = |(block, searched): (&Block, Searched)| {
+            let mut out = T::default();
+            self.filter(block, &searched, |finding| each(&mut out, block, finding));
+            out
+        };
+        Ok(blocks.par_iter().zip(searched).map(find).collect())
+    }
+
+    /// Searches the index for all the points that have no stored candidates. They go together, since a search is
+    /// faster for each query the more of them lie near each other.
+    fn search(&self, blocks: &[Block]) -> Result<Vec<Searched>> {
+        let (context, index, dim) = (self.context, self.index, self.context.spec.dim);
+        let (k, mut queries, mut balls) = (context.spec.list_length(), Vec::new(), Vec::new());
+        let unsearched = |block| vectors(dim, block).filter(|(point, _)| point.candidates.is_none());
+        for block in blocks {
+            for (point, vector) in unsearched(block) {
+                queries.extend_from_slice(vector);
+                balls.push(ball(point, block.rule, dim));
+            }
+        }
+        let matches_max = tuning::candidates_max(k);
+        let join = |queries: &[f32], balls: &[Ball], matches_max| {
+            context.search(|stop| index.join(queries, balls, &self.lengths, matches_max, stop))
+        };
+        let joined = join(&queries, &balls, matches_max)?;
+
+        // Where there were too many, the two directions are searched apart, since only the nearest k matter forwards.
+        let crowded = Vec::from_iter(
+            (0..balls.len()).filter(|&at| self.pass != Pass::Coarse && joined.row(at).is_none()),
+        );
+        let queries = Vec::from_iter(crowded.iter().flat_map(|&at| &queries[at * dim..][..dim]).copied());
+        let reach = |&at: &usize| (balls[at].radius.max(0.0) + balls[at].error) * ROUND_UP;
+        let limits = Vec::from_iter(crowded.iter().map(reach).map(|reach| reach * reach));
+        let nearest = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
+        let reverse = Vec::from_iter(crowded.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
+        let reverse =
+            join(&queries, &reverse, if self.pass == Pass::Whole { usize::MAX } else { matches_max })?;
+
+        let pairs = |(positions, squared): (&'_ [u32], &'_ [f64])| {
+            Vec::from_iter(positions.iter().copied().zip(squared.iter().copied()))
+        };
+        let (mut numbers, mut crowded) = (0.., 0..);
+        let collect = |block| {
+            let mut searched = Searched::default();
+            for (_, at) in unsearched(block).zip(&mut numbers) {
+                let start = searched.matches.len();
+                let extent = match joined.row(at) {
+                    Some((positions, squared)) => {
+                        searched.matches.extend(positions.iter().copied().zip(squared.iter().copied()));
+                        Extent::All
+                    }
+                    None if self.pass == Pass::Coarse => Extent::Unknown,
+                    None => {
+                        let at = crowded.next().expect("the range has no end");
+                        let mut both =
+                            [pairs(nearest.row(at)), reverse.row(at).map_or(Vec::new(), pairs)].concat();
+                        both.sort_unstable_by_key(|pair| pair.0);
+                        both.dedup_by_key(|pair| pair.0);
+                        searched.matches.extend(both);
+                        if reverse.row(at).is_some() { Extent::Nearest } else { Extent::Unknown }
+                    }
+                };
+                searched.rows.push((extent, searched.matches.len() - start));
+            }
+            searched
+        };
+        Ok(blocks.iter().map(collect).collect())
+    }
+
+    /// Tests each point's candidates, stored or just found, against what is now known of it.
+    fn filter(&self, block: &Block, searched: &Searched, mut each: impl FnMut(Finding)) {
+        let dim = self.context.spec.dim;
+        let needs_ranks = block.rule.has_support() && !searched.matches.is_empty();
+        let sent = block.sent.positions.iter().copied().zip(block.sent.ranks.iter().copied());
+        let ranks: FxHashMap<u32, u32> = if needs_ranks { sent.collect() } else { FxHashMap::default() };
+        let (mut stored, mut found, mut rows) =
+            (&block.incoming.candidates[..], &searched.matches[..], searched.rows.iter());
+        let (mut candidates, mut squared) = (Vec::new(), Vec::new());
+        for (at, (&point, vector)) in vectors(dim, block).enumerate() {
+            let Ball { radius, error, .. } = ball(&point, block.rule, dim);
+            let reverse_radius_max = if point.is_wanted { block.rule.support_radius } else { 0.0 };
+            let test = |(position, squared): (u32, f64)| {
+                let is_within = |radius: f64| radius > 0.0 && squared.sqrt() <= (radius + error) * ROUND_UP;
+                let own = length(self.radii[position as usize]);
+                let (is_forward, is_reverse) =
+                    (is_within(radius), own <= reverse_radius_max && is_within(own));
+                (is_forward || is_reverse).then_some(Candidate { position, squared, is_forward, is_reverse })
+            };
+            candidates.clear();
+            let extent = match point.candidates {
+                Some(count) => {
+                    let positions = stored.split_off(..count as usize).expect("the counts add up");
+                    squared.clear();
+                    self.index.squared_distances(vector, positions, &mut squared);
+                    candidates
+                        .extend(positions.iter().copied().zip(squared.iter().copied()).filter_map(test));
+                    Extent::All
+                }
+                None => {
+                    let &(extent, count) = rows.next().expect("it was searched for");
+                    let matches = found.split_off(..count).expect("the counts add up").iter().copied();
+                    let is_ours = |candidate: &Candidate| {
+                        point.rank <= *ranks.get(&candidate.position).unwrap_or(&NOT_SENT)
+                    };
+                    candidates.extend(matches.filter_map(test).filter(is_ours));
+                    extent
+                }
+            };
+            each(Finding { at, point, error, candidates: &mut candidates, extent });
+        }
+    }
+}
+
+/// A block's points, each with the vector that stands for it so far.
+fn vectors(dim: usize, block: &Block) -> impl Iterator<Item = (&RemotePoint, &[f32])> {
+    block.incoming.points.iter().zip(block.incoming.coords.chunks_exact(dim))
+}
+
+/// What the index must search for a point. The search compares float32 radii, so its bound on them is a little generous.
+fn ball(point: &RemotePoint, rule: Rule, dim: usize) -> Ball {
+    let generous = f64::from((rule.support_radius as f32).next_up());
+    Ball {
+        radius: if point.radius == FINAL { -1.0 } else { length(point.radius) },
+        error: point.grid.map_or(0.0, |exponent| Grid { exponent }.error(point.error, dim)),
+        reverse_radius_max: if point.is_wanted { generous } else { 0.0 },
+    }
+}

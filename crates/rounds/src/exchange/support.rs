@@ -1,0 +1,175 @@
+//! The first pass: choosing the points that cross each border, and the message that carries them.
+
+use kestrel_codec::{
+    Grid, pack, read_flags, read_numbers, read_sketches, unpack, write_flags, write_numbers, write_sketches,
+};
+use kestrel_plan::{Plan, Walk};
+use kestrel_search::Points;
+use kestrel_task::messages::{
+    HOME_RADII, Incoming, Outgoing, PART_RADII, Radii, RemotePoint, SENT, SUPPORT, Support, SupportRun,
+};
+use kestrel_task::{Exchange, Facts, Result};
+use rayon::prelude::*;
+
+use super::profile::agree;
+use super::rule::{Border, Rule};
+use super::tuning;
+use crate::Context;
+use crate::radius::{FINAL, length};
+use crate::region::load_index;
+
+/// Positions that one thread walks the plan for at a time.
+const WALK_ROWS: usize = 4096;
+
+/// The `Sketch` stage, or in a direct exchange the `Send` stage.
+pub fn send_support(context: Context, exchange: Exchange) -> Result<Facts> {
+    let (files, home, parts) = (context.files, context.index, context.parts()?);
+    let (plan, index) = (Plan::read(files)?, load_index(context)?);
+    let radii = Vec::from_iter(PART_RADII.read(files, 0)?.into_iter().flat_map(|(_, radii)| radii.0));
+    if radii.len() != index.points().len() {
+        return Err(PART_RADII.malformed());
+    }
+    let border =
+        |region| Border { rule: Rule::default(), separator: Default::default(), is_first: home < region };
+    let (mut borders, separators) = (Vec::from_iter((0..plan.regions()).map(border)), plan.separators(home));
+    for (region, rule) in agree(context)?.into_iter().filter(|(_, rule)| rule.has_support()) {
+        borders[region as usize] = Border { rule, separator: separators(region), ..border(region) };
+    }
+
+    let crossings = find_crossings(context, &plan, index.points(), &radii, &borders)?;
+    let messages = crossings.into_par_iter().zip(&borders).zip(0..plan.regions());
+    let (messages, sent): (Vec<_>, Vec<_>) = messages
+        .filter(|((crossing, border), _)| !crossing.is_empty() || border.rule.has_support())
+        .map(|((crossing, border), region)| {
+            let (message, sent) = write_support(exchange, index.points(), crossing, border);
+            ((region * parts + home % parts, message), (region, sent))
+        })
+        .unzip();
+    let copies = sent.iter().map(|(_, sent)| sent.positions.len() as u64).sum();
+    SUPPORT.write(files, messages.into_iter().filter(|(_, message)| !message.runs.is_empty()))?;
+    SENT.write(files, sent)?;
+    HOME_RADII.write(files, [(0, Radii(radii))])?;
+    Ok(Facts { copies, ..Facts::default() })
+}
+
+/// A point that is sent to some region.
+#[derive(Clone, Copy)]
+struct Crossing {
+    position: u32,
+    /// The code of its radius; or [`FINAL`] if its ball misses that region, and it goes only as support.
+    radius: u32,
+}
+
+/// For each region, the points that [`Rule`] sends there, by position.
+fn find_crossings(
+    context: Context,
+    plan: &Plan,
+    points: &Points,
+    radii: &[u32],
+    borders: &[Border],
+) -> Result<Vec<Vec<Crossing>>> {
+    let (k, home) = (context.spec.list_length(), context.index..context.index + 1);
+    let support_radius_max = borders.iter().map(|border| border.rule.support_radius).fold(0.0, f64::max);
+    let walk_from = |first: usize| {
+        let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
+        for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
+            let (vector, radius) = (points.vector(row), length(code));
+            // Equal vectors are adjacent and ascend by id, so only the first k of them can be a stranger's neighbours.
+            if code == FINAL && (support_radius_max == 0.0 || row >= k && vector == points.vector(row - k)) {
+                continue;
+            }
+            let bound_max = |region: u32| {
+                let Border { rule, separator, .. } = &borders[region as usize];
+                rule.bound_max(separator.depth(vector), radius)
+            };
+            for &(region, bound) in walk.reach_each(vector, radius.max(support_radius_max), &home, bound_max)
+            {
+                let radius = if f64::from(bound) <= radius { code } else { FINAL };
+                found.push((region, Crossing { position: row as u32, radius }));
+            }
+        }
+        found
+    };
+    let mut crossings = vec![Vec::new(); borders.len()];
+    let firsts = Vec::from_iter((0..points.len()).step_by(WALK_ROWS));
+    for firsts in firsts.chunks(8 * rayon::current_num_threads()) {
+        context.check_cancelled()?;
+        let found: Vec<_> = firsts.par_iter().map(|&first| walk_from(first)).collect();
+        found.into_iter().flatten().for_each(|(region, crossing)| crossings[region as usize].push(crossing));
+    }
+    Ok(crossings)
+}
+
+/// The message for one region, and what its sender must remember of it.
+fn write_support(
+    exchange: Exchange,
+    points: &Points,
+    crossings: Vec<Crossing>,
+    border: &Border,
+) -> (Support, Outgoing) {
+    let (dim, vector) = (points.dim, |crossing: &Crossing| points.vector(crossing.position as usize));
+    // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
+    let grid = |crossing: &Crossing| {
+        let radius = length(crossing.radius).max(tuning::SUPPORT_RADIUS_TYPICAL * border.rule.support_radius);
+        Grid::with_error(vector(crossing), tuning::SKETCH_ERROR_MAX * radius)
+            .filter(|_| exchange != Exchange::Direct)
+    };
+    let mut crossings = Vec::from_iter(crossings.into_iter().map(|crossing| (grid(&crossing), crossing)));
+    crossings.sort_by_key(|&(grid, _)| grid);
+
+    let mut sent = Outgoing { rule: border.rule.into(), ..Outgoing::default() };
+    let mut write_run = |run: &[(Option<Grid>, Crossing)]| {
+        let (grid, mut known, mut errors) = (run[0].0, vec![0.0; run.len() * dim], Vec::new());
+        for ((_, crossing), known) in run.iter().zip(known.chunks_exact_mut(dim)) {
+            match grid {
+                Some(grid) => {
+                    grid.round(vector(crossing), known);
+                    errors.push(grid.error_units(vector(crossing), known));
+                }
+                None => known.copy_from_slice(vector(crossing)),
+            }
+            sent.positions.push(crossing.position);
+            sent.grids.push(grid.map(|grid| grid.exponent));
+            sent.radii.push(crossing.radius);
+            sent.ranks.push(border.rank(known, crossing.radius));
+        }
+        let radii = run.iter().map(|(_, crossing)| crossing.radius);
+        SupportRun {
+            count: run.len(),
+            grid: grid.map(|grid| grid.exponent),
+            vectors: grid
+                .map_or_else(|| pack(dim, known.chunks_exact(dim)), |grid| write_sketches(dim, grid, &known)),
+            errors: write_numbers(&errors),
+            are_queries: write_flags(&Vec::from_iter(radii.clone().map(|radius| radius != FINAL))),
+            radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
+        }
+    };
+    let runs = crossings.chunk_by(|a, b| a.0 == b.0).map(&mut write_run).collect();
+    let needs_ids = exchange == Exchange::Direct && border.rule.has_support();
+    let ids =
+        sent.positions.iter().filter(|_| needs_ids).map(|&position| points.ids[position as usize]).collect();
+    (Support { runs, ids }, sent)
+}
+
+/// As the receiver: the points of a message, whose sender sees their border as `border`. `None` if it is malformed.
+pub fn read_support(dim: usize, message: &Support, border: &Border) -> Option<Incoming> {
+    let count = message.runs.iter().map(|run| run.count).sum::<usize>();
+    let (mut coords, mut points) = (vec![0.0; count * dim], Vec::with_capacity(count));
+    for run in &message.runs {
+        let known = &mut coords[points.len() * dim..][..run.count * dim];
+        match run.grid {
+            Some(exponent) => read_sketches(&run.vectors, dim, Grid { exponent }, known)?,
+            None => unpack(&run.vectors, dim, known)?,
+        }
+        let are_queries = read_flags(&run.are_queries, run.count);
+        let mut radii = read_numbers(&run.radii, are_queries.iter().filter(|&&is| is).count())?.into_iter();
+        for ((known, error), is_query) in
+            known.chunks_exact(dim).zip(read_numbers(&run.errors, run.count)?).zip(are_queries)
+        {
+            let radius = if is_query { radii.next()? } else { FINAL };
+            let (rank, is_wanted) = (border.rank(known, radius), border.rule.has_support());
+            points.push(RemotePoint { grid: run.grid, error, radius, rank, is_wanted, candidates: None });
+        }
+    }
+    Some(Incoming { coords, points, candidates: Vec::new() })
+}
