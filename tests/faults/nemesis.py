@@ -211,6 +211,42 @@ class Nemesis:
             phase = {"phase": fault.phase} if stored.ok else {}
             self.history.note("fault", fault.action, since, hosts=[host.name], **phase)
 
+    def replace_disks(self, fault: Fault) -> None:
+        """Holds a commit or an acknowledgement while one or two disks are replaced, and then lets it go.
+
+        The cluster is whole again after each disk, so whatever it then says is stored must outlive one
+        more. Repair is held from that moment, or it would hide a file that was recorded with one copy.
+        """
+        cluster, workload, rng = self.cluster, self.workload, Random(fault.seed)
+        if fault.phase == "ingest":
+            batch = workload.new_batch()
+            store = lambda client, _: workload.persist(lambda: client.ingest(batch))
+        else:
+            job = workload.new_job(rng, regions=8)
+            store = lambda client, _: workload.run(client, job)
+        with self.having(cluster.hosts), self.alone(), contextlib.ExitStack() as no_repair:
+            before, since = cluster.holders(), self.history.now()
+            with self.failpoints.gate(fault.failpoint):
+                stored = workload.spawn(f"bait-{fault.seed}", store)
+                held = wait_for(lambda: self.failpoints.held(fault.failpoint), RECOVERY_SECONDS / 2)
+                # The held process must live to try, and a worker dies with its host or with Ray's head.
+                spared = [host for host in cluster.hosts if any(map(host.owns, held)) or host.pids(RAY_HEAD)]
+                others = [host for host in cluster.hosts if host not in spared] or cluster.hosts
+                replaced = []
+                for host in rng.sample(others, min(len(others), rng.choice([1, 2]))):
+                    replaced.append(self.replace_disk(host, rng))
+                    self.recover()
+                no_repair.enter_context(self.failpoints.gate("repair.before_copy"))
+            stored.result()
+            replaced.append(self.replace_disk(self.least_spared(before) or rng.choice(cluster.hosts), rng))
+            caught = {"failpoint": fault.failpoint, "phase": fault.phase} if held else {}
+            self.history.note("fault", fault.action, since, hosts=replaced, **caught)
+
+    def replace_disk(self, host: Host, rng: Random) -> str:
+        """Of that host, unless another is doomed already. Returns the name of the one that was struck."""
+        with actions.empty_disk(self.cluster, Victim([host := self.doom(host)]), rng):
+            return host.name
+
     def least_spared(self, old_files: dict) -> Host | None:
         """A host with the only copy of a new batch or result file, if there is one."""
         for name, hosts in self.cluster.holders().items():

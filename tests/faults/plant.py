@@ -17,6 +17,8 @@ BUGS = {
     "early-acknowledgement": ("ambush an acknowledgement", {"durable"}, 2),
     "no-lease-check": ("depose a coordinator", {"fenced"}, 2),
     "early-result": ("depose a coordinator", {"atomic"}, 2),
+    "unchecked-commit-holders": ("replace disks before a commit", {"durable"}, 2),
+    "unchecked-ingest-holders": ("replace disks before an acknowledgement", {"durable"}, 2),
     "dropped-support": (None, {"exact"}, 2),
     "dropped-answer": (None, {"exact"}, 1002),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
@@ -37,7 +39,8 @@ def seeds_with(action: str | None, first: int) -> list[int]:
     """The first seeds that use this fault, and no other at the same time."""
 
     def uses(seed: int) -> bool:
-        return action in (None, *(fault.action for fault in schedule.draw(seed, LEASE_SECONDS).faults))
+        plan = schedule.draw(seed, LEASE_SECONDS)
+        return action in (None, *(fault.action for fault in (*plan.faults, plan.closing)))
 
     return list(itertools.islice(filter(uses, itertools.count(first, 2)), RUNS))
 

@@ -23,7 +23,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
         seed, dim=rng.choice([3, 8, 24, 24]), batch_points=500, id_type="uint64" if seed % 3 else "int64"
     )
     history = History(folder)
-    faults = [vars(fault) for fault in plan.faults]
+    faults = [vars(fault) for fault in (*plan.faults, plan.closing)]
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
@@ -42,6 +42,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
         nemesis.carry_out(plan)
         if not plan.one_at_a_time:
             nemesis.recover()
+        nemesis.replace_disks(plan.closing)
         workload.stop()
         nemesis.recover()
         nemesis.destroy_a_host(rng)

@@ -62,6 +62,12 @@ SCRIPTS = {
 }
 """Faults in several steps, each aimed at one promise, and their phases."""
 
+CLOSING = {
+    "replace disks before a commit": ("commit", "commit.before"),
+    "replace disks before an acknowledgement": ("ingest", "ingest.before_record"),
+}
+"""One of these follows every run's other faults, once the cluster is whole. Their phases and failpoints."""
+
 FOLDERS = ["empty folder", "old folder"]
 DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
 
@@ -92,6 +98,7 @@ class Fault:
 class Schedule:
     one_at_a_time: bool
     faults: list[Fault]
+    closing: Fault
 
 
 def draw(seed: int, lease_seconds: float) -> Schedule:
@@ -119,7 +126,14 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults.append(fault)
     if is_wide(seed) and not only:
         faults[::2] = [aimed_at_a_relay(fault, lease_seconds) for fault in faults[::2]]
-    return Schedule(one_at_a_time, faults)
+    return Schedule(one_at_a_time, faults, closing_fault(seed))
+
+
+def closing_fault(seed: int) -> Fault:
+    """Drawn apart from the others, so that it changes none of them."""
+    rng = Random(f"{seed} closing")
+    (action,) = rng.choices(list(CLOSING), weights=[3, 1])
+    return Fault(action, "", *CLOSING[action], seconds=0, gap=0, seed=rng.getrandbits(32))
 
 
 def aimed_at_a_relay(fault: Fault, lease_seconds: float) -> Fault:
