@@ -26,7 +26,7 @@ test: build test-tools  ## Every test, Rust and Python
 faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
 	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
 
-planted-bugs: build test-tools  ## Show that the promise check catches six bugs planted in a scratch copy
+planted-bugs: build test-tools  ## Show that the promise check catches the bugs planted in a scratch copy
 	python -m tests.faults plant
 
 lint: build-tools .venv/installed  ## Formatting and lints, without changing anything

@@ -42,3 +42,13 @@ tests are in `crates/job/tests/simulation`.
 | Bug | Found by | Cause | The test that holds it |
 |---|---|---|---|
 | A host that came back within seconds had no workers for two minutes. No data or job was lost. | Seed 33, at `7b7d40d`, in 1 run of 117. | Its new actors never started, most likely because Ray sent them to the host's dead raylet. The placer waited 120 s before it tried again; it now waits 30 s, and longer each time. | The `recovers` rule of the promise check. The race itself cannot be staged. |
+
+## Found by aimed tests from outside
+
+| Bug | Cause | The test that holds it |
+|---|---|---|
+| **A job committed with one copy of a file, or none.** | Nothing checked that its holders were still the same: [confirmed-holders.md](confirmed-holders.md). | `tests/data/test_holders.py`, and the promise check's replaced disks |
+| **New tokens revoked nothing**, and 64 idle sockets locked readers out. | [credentials.md](credentials.md) | `tests/cluster/test_security.py` |
+| One unknown field in a record crashed `status` and stalled jobs. | Records were passed whole to their constructors. | `tests/data/test_upgrade.py` |
+| The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/data/test_nightly.py`, which runs the script from the document |
+| A job submitted during the drop of its dataset's last batch failed for good. | It pinned an empty dataset. The submission now compares the dataset's key. | `test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free` |

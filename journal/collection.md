@@ -69,8 +69,8 @@ own and lists it again.
 Open folders are neither collected nor repaired. The first version of ingest checked that its holders were
 still members and then recorded. A client held between the two, with its lease alive, could acknowledge a
 batch whose disks had both been replaced meanwhile. Now the record compares each holder's membership revision,
-and a client that fails it sends those shards again. A transaction has room for 120 holders; any further ones
-have only the earlier check.
+and a client that fails it sends those shards again. The commit and repair do the same:
+see [confirmed-holders.md](confirmed-holders.md).
 
 ## Whether the tests hold it
 
