@@ -43,7 +43,7 @@ impl Points {
     }
 }
 
-/// A factor that covers the rounding of a contract distance, which is under 2⁻⁴² at 1,024 dimensions, and that
+/// A factor that covers the rounding of a contract distance, which is under 2⁻⁴⁰ at 4,096 dimensions, and that
 /// of a few more operations.
 pub const ROUND_UP: f64 = 1.0 + 1e-9;
 

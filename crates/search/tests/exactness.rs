@@ -232,7 +232,8 @@ fn pairs_used_both_ways_give_the_same_rows() {
 #[test]
 fn the_largest_dimension_and_k_are_exact() {
     for (seed, shape) in SHAPES.into_iter().enumerate() {
-        check_own_points(shape, 300, 1024, 20, seed as u64, 1);
+        check_own_points(shape, 300, 4096, 20, seed as u64, 3);
+        check_join(shape, 100, 4096, 20, seed as u64);
         check_own_points(shape, 2500, 4, 1000, seed as u64, 10);
         check_foreign_queries(shape, 6000, 4, 2008, seed as u64);
     }
@@ -292,6 +293,34 @@ fn a_query_whose_offset_from_the_centre_overflows_still_finds_its_neighbour() {
             &expected,
             &kernel,
         );
+    }
+}
+
+/// From far enough away, an f32 cannot tell the points' distances apart, and at last neither can an f64.
+#[test]
+fn outliers_at_any_distance_find_their_neighbours() {
+    let mut random = Random(7);
+    for (rows, dim) in [(5000, 3), (5000, 24), (200, 4096)] {
+        let mut points = Shape::Noise.points(&mut random, rows, dim);
+        // Points at the ends of the axes make a box whose corners are far longer than any point.
+        for axis in 0..if dim == 4096 { dim } else { 0 } {
+            let vector: Vec<f32> = (0..dim).map(|at| if at == axis { 40.0 } else { 0.0 }).collect();
+            points.push(axis as u64 + 1, &vector);
+        }
+        let indexes = indexes(&points);
+        let mut queries = Shape::Noise.points(&mut random, 80, dim).coords;
+        for (number, query) in queries.chunks_mut(dim).enumerate() {
+            let scale = 10f32.powf(number as f32 / 4.0);
+            query.iter_mut().for_each(|x| *x = scale * if number % 2 == 0 { *x } else { 1.0 + 0.1 * *x });
+        }
+        let nearest = |query| brute_force(indexes[0].1.points(), query, None, f64::INFINITY, 5);
+        let expected: Vec<Row> = queries.par_chunks(dim).map(nearest).collect();
+        for limits in [vec![f64::INFINITY; 80], expected.iter().map(|row| row[4].0).collect()] {
+            for (kernel, index) in &indexes {
+                let lists = index.neighbours_of(&queries, &limits, 5, &|| false).unwrap();
+                assert_rows(index, &lists, &expected, &(dim, kernel));
+            }
+        }
     }
 }
 

@@ -22,10 +22,11 @@ use crate::simd::{Ints, Simd, each_byte, each_half, halves, pair};
 /// `f` is a whole number of these parts.
 const FACTOR_UNITS: f32 = 32768.0;
 /// Errors are measured in these parts of a byte's unit, each coordinate's to within one part.
-const ERROR_UNITS: f32 = 2048.0;
+/// The squares of 4,096 errors of half a unit then fit an `i32`.
+const ERROR_UNITS: f32 = 1024.0;
 /// Bytes span this many times a group's own width, so that few of the queries around it are clamped.
 const SPAN: f32 = 1.15;
-/// The longest `p` on a narrow kernel, before rounding adds up to 16. It leaves room for longer queries.
+/// The longest `p` on a narrow kernel, before rounding adds up to 32. It leaves room for longer queries.
 const NARROW_NORM: f32 = 180.0;
 
 pub(crate) struct ByteFrame {
@@ -97,7 +98,7 @@ impl ByteFrame {
     pub fn add_errors<S: Simd>(&self, simd: S, sums: Ints, at: usize, words: Ints) -> Ints {
         // What rounding drops is the product's low 15 bits, read as a signed number.
         let errors = each_half(words, simd.splat_int(self.centre[at]), |half, centre| {
-            half.wrapping_sub(centre).wrapping_mul(self.factor.wrapping_mul(2)) >> 5
+            half.wrapping_sub(centre).wrapping_mul(self.factor.wrapping_mul(2)) >> 6
         });
         simd.dot_pairs(sums, errors, errors)
     }
@@ -113,8 +114,9 @@ impl ByteFrame {
     /// over `width` words.
     #[inline(always)]
     pub fn limits<S: Simd>(&self, simd: S, limits: Ints, [norms, errors]: [Ints; 2], width: usize) -> Ints {
-        // Over 1,024 coordinates, both errors together are within 1/32. The rest covers the rounding here.
-        let margin = simd.splat(self.errors[width - 1] / ERROR_UNITS + 0.05);
+        // Each of the two errors was measured to within a part in each coordinate. 0.02 covers the rounding here.
+        let unmeasured = 2.0 * (2.0 * width as f32).sqrt();
+        let margin = simd.splat((self.errors[width - 1] + unmeasured) / ERROR_UNITS + 0.02);
         let margins =
             simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin);
         let scale = simd.splat(f32::from(self.factor) / FACTOR_UNITS);

@@ -10,8 +10,10 @@
 //! Leads are computed from the images of `p` and of `u × RADIUS_STEPS`. Each is off by at most the frame's
 //! margin, so the first term is off by under 2.1 margins, and the second, with `D` at least two radii, by
 //! under 0.6. Three margins leave over 0.4 steps for rounding in f32 numbers that matter only below 2¹⁴.
+//!
+//! `D` and `r` stay in f64, with no more slack than their rounding needs: one f32 step of an outlier's distance
+//! can be wider than the whole index.
 
-use super::SLACK;
 use crate::cell::{BoxRow, Cell, Level, Tiles};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix, RADIUS_STEPS};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
@@ -41,8 +43,8 @@ struct Bearing {
 #[inline(always)]
 pub(super) fn offer<S: Simd>(simd: S, points: Matrix, cell: &Cell, vector: &[f32], seeker: &mut impl Seeker) {
     let frame = &cell.frame;
-    let distance = squared_distance(vector, &frame.centre).sqrt();
-    if distance / SLACK - frame.radius * SLACK > seeker.reach() {
+    let (distance, slack) = (squared_distance(vector, &frame.centre).sqrt(), slack(vector.len()));
+    if distance / slack - frame.radius * slack > seeker.reach() * slack {
         return;
     }
     let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), cell.tiles(simd, points));
@@ -63,6 +65,13 @@ pub(super) fn offer<S: Simd>(simd: S, points: Matrix, cell: &Cell, vector: &[f32
             bearing.offer_leaf(simd, tiles, group * LANES + lane, seeker);
         }
     }
+}
+
+/// The root of a contract distance is within `(dim / 2 + 2) × 2⁻⁵³` of the true one, relatively. This factor
+/// covers twice that, and a few more operations.
+#[inline(always)]
+fn slack(dim: usize) -> f64 {
+    1.0 + (dim / 2 + 8) as f64 * f64::EPSILON
 }
 
 impl Bearing {
@@ -86,29 +95,36 @@ impl Bearing {
     /// A computed lead under this is out of reach. Minus infinity if the reach is infinite.
     #[inline(always)]
     fn lead_needed(&self, reach: f64) -> f32 {
-        let (distance, reach) = (self.distance / SLACK, reach * SLACK);
+        let slack = slack(2 * self.words.len());
+        let (distance, reach) = (self.distance / slack, reach * slack);
         let lead = (distance - reach) * (distance + reach) / (2.0 * distance);
         (lead * self.scale - 3.0 * self.margin) as f32
     }
 
     /// From the images' dot products with the direction's, times `factor`, and their squared norms.
     #[inline(always)]
-    fn leads<S: Simd>(&self, simd: S, dots: Ints, factor: f32, norms: Ints) -> Floats {
-        let along = simd.mul(simd.to_floats(dots), simd.splat(1.0 / (factor * RADIUS_STEPS)));
+    fn leads<S: Simd>(&self, simd: S, dots: Floats, factor: f32, norms: Ints) -> Floats {
+        let along = simd.mul(dots, simd.splat(1.0 / (factor * RADIUS_STEPS)));
         simd.mul_add(simd.to_floats(norms), simd.splat((-0.5 / (self.distance * self.scale)) as f32), along)
     }
 
-    /// At least the lead of every image in each box. The dot product with a corner fits an `i32`:
-    /// it is at most about `√1024 × RADIUS_STEPS²`.
+    /// At least the lead of every image in each box.
     #[inline(always)]
     fn box_leads<S: Simd>(&self, simd: S, boxes: &[BoxRow]) -> Floats {
+        /// Over this many words, the dot product with a corner fits an `i32`: it is at most about
+        /// `√512 × RADIUS_STEPS²`.
+        const WORDS_MAX: usize = 256;
         let zero = simd.splat_int(0);
-        let (mut dots, mut norms) = (zero, zero);
-        for (&word, &[low, high]) in self.words.iter().zip(boxes) {
-            dots = simd.dot_pairs(dots, each_half(word, zero, i16::max), high);
-            dots = simd.dot_pairs(dots, each_half(word, zero, i16::min), low);
-            let gaps = simd.gap_pairs(zero, low, high);
-            norms = simd.dot_pairs(norms, gaps, gaps);
+        let (mut dots, mut norms) = (simd.splat(0.0), zero);
+        for (words, boxes) in self.words.chunks(WORDS_MAX).zip(boxes.chunks(WORDS_MAX)) {
+            let mut part = zero;
+            for (&word, &[low, high]) in words.iter().zip(boxes) {
+                part = simd.dot_pairs(part, each_half(word, zero, i16::max), high);
+                part = simd.dot_pairs(part, each_half(word, zero, i16::min), low);
+                let gaps = simd.gap_pairs(zero, low, high);
+                norms = simd.dot_pairs(norms, gaps, gaps);
+            }
+            dots = simd.add(dots, simd.to_floats(part));
         }
         self.leads(simd, dots, 1.0, norms)
     }
@@ -122,8 +138,8 @@ impl Bearing {
                 dots = simd.dot_pairs(dots, words, word);
             }
             // A tile holds −2 times its images.
-            let passed =
-                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
+            let passed = first_lanes(entries.len())
+                & !simd.above(needed, self.leads(simd, simd.to_floats(dots), -2.0, tile.norms()));
             let mut chosen = [0; LANES];
             chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
             seeker.offer(simd, &chosen[..passed.count_ones() as usize]);

@@ -49,7 +49,7 @@ use queries::Queries;
 use scan::Scanner;
 use shortlist::{FarQuery, Shortlists};
 
-/// Makes up for rounding in f64 sums of up to 1,024 squares (2⁻⁴³), with plenty to spare.
+/// Makes up for rounding in f64 sums of up to 4,096 squares (2⁻⁴¹), with plenty to spare.
 const SLACK: f64 = 1.0 + 1e-9;
 
 /// Queries that lie near each other.

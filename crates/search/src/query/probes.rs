@@ -5,9 +5,10 @@ use super::queries::{Balls, Queries};
 use crate::layout::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
 use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, set_bits, specialised, vectorised};
 
-/// No image of a near query is farther than this from that of a point, in steps.
+/// No image of a near query is farther than this from that of a point, in steps. At 4,096 dimensions the
+/// margin takes 66 of the last 100, and the rounding of the test for nearness 3.
 const DISTANCE_MAX: f32 = NEAR_STEPS + RADIUS_STEPS + 100.0;
-/// Makes up for rounding in an f32 sum of up to 1,024 squares (2⁻¹⁴), with plenty to spare.
+/// Makes up for rounding in an f32 sum of up to 4,096 squares (2⁻¹²), with plenty to spare.
 const SLACK: f32 = 1.001;
 
 /// Converts between lengths and a frame's steps, always erring on the safe side.

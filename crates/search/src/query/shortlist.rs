@@ -3,13 +3,12 @@
 //! A found vector is known only by a lower and an upper bound on its distance. The reach is the
 //! `keep`-th smallest upper bound, as `keep` different points lie within it. A vector whose lower bound
 //! is *above* the reach therefore comes after `keep` others, whatever the ids; all others stay.
-//! A pile of repeats counts once here, which can only leave the reach too long. So can distances beyond
-//! the range of an f32, where the search is still exact but falls back on brute force.
+//! A pile of repeats counts once here, which can only leave the reach too long. Where f32 bounds cannot tell
+//! the candidates apart, they are ranked exactly, and the `keep`-th becomes the query's *limit*.
 //!
 //! Finding is cheap and ranking is not, so finds are only appended, in the steps of the cell in hand,
 //! and later *absorbed* for a tile of queries at once. All must be absorbed before the next cell.
 
-use super::SLACK;
 use super::far::Seeker;
 use super::probes::Ruler;
 use super::settle::Ranking;
@@ -24,10 +23,11 @@ const ROOM: usize = LANES + 8;
 
 pub(super) struct Shortlists<'a> {
     points: Matrix<'a>,
+    ids: &'a [u64],
     /// How many points each query wants.
     keep: usize,
-    /// Each query's vector and squared limit.
-    queries: Vec<(&'a [f32], f64)>,
+    /// Each query's vector, and its limit: no point is wanted whose squared distance and id come after these.
+    queries: Vec<(&'a [f32], (f64, u64))>,
     reaches: Vec<Floats>,
     /// For each tile of queries, their smallest upper bounds in ascending order, in `depth` blocks.
     uppers: Vec<Eight>,
@@ -67,6 +67,7 @@ impl<'a> Shortlists<'a> {
     pub fn new(points: Matrix<'a>, ids: &'a [u64]) -> Self {
         Self {
             points,
+            ids,
             keep: 0,
             queries: Vec::new(),
             reaches: Vec::new(),
@@ -87,11 +88,12 @@ impl<'a> Shortlists<'a> {
         (self.keep, self.depth) = (keep, keep.div_ceil(8));
         self.places = (2 * keep.div_ceil(LANES) + 2) * LANES;
         self.queries.clear();
-        self.queries
-            .extend(vectors.iter().enumerate().map(|(query, &vector)| (vector, limit_squared(query))));
+        self.queries.extend(
+            vectors.iter().enumerate().map(|(query, &vector)| (vector, (limit_squared(query), u64::MAX))),
+        );
         self.reaches = vec![Floats::default(); tiles];
         for (reach, query) in bytemuck::cast_slice_mut(&mut self.reaches).iter_mut().zip(&self.queries) {
-            *reach = bounds(query.1.max(0.0))[1];
+            *reach = bounds(query.1.0.max(0.0))[1];
         }
         self.uppers.clear();
         self.uppers.resize(tiles * self.depth, [Lanes([f32::INFINITY; LANES]); 8]);
@@ -196,6 +198,11 @@ impl<'a> Shortlists<'a> {
                 (entries[place], lowers[place]) = (entry as i32, bounds(squared)[0].to_bits() as i32);
             }
             *lane_mut(&mut self.lengths, query) = best.len() as i32;
+            if let Some(&(squared, entry)) = best.get(self.keep - 1) {
+                let (last, limit) =
+                    ((squared, self.ids[(entry & !REPEATED) as usize]), &mut self.queries[query].1);
+                *limit = if last < *limit { last } else { *limit };
+            }
         }
     }
 
@@ -227,11 +234,11 @@ impl<'a> Shortlists<'a> {
         for entries in entries.chunks(8) {
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
-            let (reach, squared) =
-                (f64::from(lane(&self.reaches, query)), self.points.squared_distances(simd, vector, &rows));
+            let squared = self.points.squared_distances(simd, vector, &rows);
+            let (reach, limit) = (lane(&self.reaches, query), self.queries[query].1);
             let (mut found, mut within) = ([simd.splat(f32::INFINITY); 3], 0);
             for (index, (&entry, squared)) in entries.iter().zip(squared).enumerate() {
-                if squared <= reach * reach * SLACK {
+                if (squared, self.ids[rows[index] as usize]) <= limit && bounds(squared)[0] <= reach {
                     [found[0].0[index], found[1].0[index]] = bounds(squared);
                     (found[2].0[index], within) = (f32::from_bits(entry), within | 1 << index);
                 }
@@ -259,7 +266,7 @@ impl<'a> Shortlists<'a> {
                 prefetch_row(simd, self.points.coords, self.points.dim, entry as u32 & !REPEATED);
             }
         }
-        let (vector, limit_squared) = self.queries[query];
+        let (vector, (limit_squared, _)) = self.queries[query];
         let entries =
             &candidates_of(&mut self.candidates, self.places, query)[..lane(&self.lengths, query) as usize];
 
@@ -277,7 +284,8 @@ pub(super) struct FarQuery<'a, 'b> {
 impl Seeker for FarQuery<'_, '_> {
     #[inline(always)]
     fn reach(&self) -> f64 {
-        lane(&self.shortlists.reaches, self.query).into()
+        let Shortlists { reaches, queries, .. } = &self.shortlists;
+        f64::from(lane(reaches, self.query)).min(queries[self.query].1.0.sqrt())
     }
 
     #[inline(always)]
