@@ -59,7 +59,7 @@ build-tools:
 	@scripts/require-rust
 
 cluster-tools:
-	@scripts/require etcd:etcd-server
+	@scripts/require etcd:etcd-server etcdctl:etcd-client
 
 test-tools:
 	@scripts/require ip:iproute2 nft:nftables strace:strace mkfs.ext4:e2fsprogs chromium:chromium

@@ -106,5 +106,5 @@ These were weighed on paper, not built.
 - Scratch stays until its job ends.
 - A node that is paused while leaving, during which both of the other holders are destroyed, unlinks the last
   copy. That is two lost machines, which is beyond the promise.
-- Restoring etcd from an old backup turns time back, which the argument excludes. Folders sealed after the
-  backup are then dead, and are collected.
+- Restoring etcd from an old backup turns time back, which the argument excludes. So a folder is dead only if the
+  catalog also remembers that it was opened: see [backup.md](backup.md).

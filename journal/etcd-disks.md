@@ -4,6 +4,9 @@
 is then restored from an image. A and C are a majority, elect one of themselves, and erase the commit from B.
 Nothing on A's disk shows that it is old.
 
+This is how the rules for such a disk were found. The marks, the spare hosts and the automatic founding below have since
+been removed: see [etcd-members.md](etcd-members.md).
+
 ## First design: never trust a disk while there is a quorum
 
 Every member that restarted was removed, wiped, added as a learner, and promoted when it had caught up (e909390).

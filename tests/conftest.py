@@ -115,6 +115,7 @@ def _machines(tmp_path_factory):
         cluster.kestrel("init", cluster.dir, "--host", *addresses, *layout)
         for name in cluster.config.hosts if command == "host" else cluster.config.nodes:
             cluster.children.append(cluster.popen(command, "--name", name, stdout=None, stderr=None))
+        cluster.kestrel("etcd", "found")
         cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
         return cluster
 

@@ -7,8 +7,8 @@ import os
 import signal
 
 from kestrel import _native
-from kestrel.cluster import metrics, web
-from kestrel.cluster.config import Config, allow_many_connections, write_durably
+from kestrel.cluster import etcd_members, metrics, web
+from kestrel.cluster.config import CATALOG_ID_FILE, Config, allow_many_connections, write_durably
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Get, Put, Session, connect
@@ -89,6 +89,7 @@ class NodeProcess:
     def _stay(self) -> None:
         """One stay in the cluster: from reconciling the disk until the lease is lost."""
         config, node, etcd = self._config, self._node, self._etcd
+        self._check_voters()
         self._check_catalog()
         if former := etcd.get(NODES + node.name):
             etcd.revoke(former.lease)
@@ -115,9 +116,16 @@ class NodeProcess:
         self._serving = serving
         self._store.set_serving(serving)
 
+    def _check_voters(self) -> None:
+        """A catalog begins on one host. Nothing may be acknowledged until a second holds it too."""
+        if len(self._config.hosts) > 1 and not self._config.settings.etcd_endpoints:
+            members = etcd_members.members(self._config, self._etcd).values()
+            if sum(not member.is_learner for member in members) < 2:
+                raise UnavailableError("etcd has only one voter so far")
+
     def _check_catalog(self) -> None:
-        """To an etcd that was lost and founded again, every file looks like an orphan. Do not join one."""
-        path, read = self._node.dir / "catalog-id", [Get("identity")]
+        """An etcd that was lost and founded again knows none of this node's files. Do not join one."""
+        path, read = self._node.dir / CATALOG_ID_FILE, [Get("identity")]
         found = self._etcd.txn(
             [Absent("identity")], [Put("identity", os.urandom(16).hex()), *read], read, idempotent=True
         )
@@ -127,7 +135,7 @@ class NodeProcess:
         if len(own) != 2 or own[0] != own[1]:
             write_durably(path, f"{identity}\n{identity}\n")
         elif own[0] != identity:
-            remedy = "restore etcd's data, or empty the folder to give its files up"
+            remedy = "`kestrel restore` a backup, or empty the folder to give its files up"
             raise ConfigError(f"{self._node.dir} belongs to another catalog than the one in etcd: {remedy}")
 
     def _ensure_keeper(self) -> None:

@@ -1,16 +1,16 @@
 """Members of etcd that return with an old disk, an empty one, or never."""
 
-import json
 import shutil
 import signal
+import time
 
 import pytest
-from kestrel.cluster import etcd_marks, web
-from kestrel.cluster.etcd import connect, connect_to
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import Delete, connect, connect_to
+from kestrel.cluster.etcd_disk import survey
 from kestrel.cluster.etcd_log import last_position
-from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.etcd_members import REACHED, members
 from kestrel.cluster.processes import Site
-from kestrel.cluster.quorum import Mark
 
 
 def voters(status):
@@ -40,15 +40,27 @@ def copy_of_disk(cluster, host):
     return restore
 
 
-def mark_of(cluster, host):
-    config = cluster.config
-    return Mark(
-        *json.loads(web.fetch(config, ("127.0.0.1", config.hosts[host].port), etcd_marks.PATH, timeout=60))
-    )
+def wait_until_applied(cluster, *hosts):
+    """Until those members have every write so far."""
+    for host in hosts:
+        connect_to(cluster.config, [host], patience=120).get("test")
 
 
-def wait_for_mark(cluster, host, revision):
-    cluster.wait_for(lambda _: mark_of(cluster, host).revision >= revision)
+def start_hosts(cluster, *hosts):
+    """As a service manager would, without waiting for anything."""
+    cluster.children += [cluster.popen("host", "--name", host, stdout=None, stderr=None) for host in hosts]
+
+
+def wait_until_waiting(cluster, hosts, reason):
+    """Until each of those hosts says that its member does not start, for that reason."""
+    deadline = time.monotonic() + 120
+    while sum(reason in r.waiting for r in survey(cluster.config, hosts).values()) < len(hosts):
+        assert time.monotonic() < deadline, survey(cluster.config, hosts)
+        time.sleep(0.1)
+
+
+def kept_aside(cluster, host):
+    return list((cluster.dir / host / "etcd").glob("aside-*/member/wal/*.wal"))
 
 
 def test_a_member_keeps_its_seat_unless_its_disk_is_old_or_empty(start_cluster):
@@ -57,25 +69,27 @@ def test_a_member_keeps_its_seat_unless_its_disk_is_old_or_empty(start_cluster):
     restore = copy_of_disk(cluster, "host0")
 
     def reseated_after(spoil):
-        before = {seat.host: seat.id for seat in seats(cluster.config, etcd)}
-        revision = etcd.put("test", before)
-        cluster.wait_for(lambda _: mark_of(cluster, "host1").shown.get("host0", 0) >= revision)
+        before = {host: member.id for host, member in members(cluster.config, etcd).items()}
+        etcd.put("test", before)
+        index = last_position(cluster.dir / "host1/etcd/data/member/wal")[1]
+        cluster.wait_for(lambda _: (seen := etcd.get(REACHED + "host0")) and seen.value > index)
         crash(cluster, "host0")
         spoil()
         cluster.up()
         assert etcd.get("test").value == before
-        return [seat.host for seat in seats(cluster.config, etcd) if seat.id != before[seat.host]]
+        return [host for host, member in members(cluster.config, etcd).items() if member.id != before[host]]
 
     # Leaving would leave two members, of whom neither could be lost.
     assert reseated_after(lambda: None) == []
     assert reseated_after(restore) == ["host0"]
+    assert kept_aside(cluster, "host0")
     assert reseated_after(lambda: shutil.rmtree(cluster.dir / "host0")) == ["host0"]
 
 
 def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
-    wait_for_mark(cluster, "host1", 1)
+    wait_until_applied(cluster, "host1")
     crash(cluster, "host1")
     etcd.put("test", "old")
     restore = copy_of_disk(cluster, "host0")
@@ -84,11 +98,9 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     restore()
     ends = [last_position(cluster.dir / host / "etcd/data/member/wal") for host in cluster.config.hosts]
     assert (0, 0) < ends[1] < ends[0] < ends[2]
-    for host in ("host0", "host2"):  # As when nothing was noted since the last idle spell.
-        shutil.copy(cluster.dir / "host1/etcd/mark.json", cluster.dir / host / "etcd")
     early = [cluster.popen("host", "--name", host) for host in ("host0", "host1")]
     for keeper in early:
-        verdict = next(line for line in keeper.stderr if "etcd_member" in line)
+        verdict = next(line for line in keeper.stderr if "etcd_supervisor" in line)
         assert "waits for host2" in verdict
     for keeper in early:
         keeper.terminate()
@@ -100,39 +112,102 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
 def test_two_that_restart_go_on_without_the_third_when_an_operator_vouches(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
-    revision = etcd.put("test", "kept")
-    for host in ("host0", "host1"):
-        wait_for_mark(cluster, host, revision)
+    etcd.put("test", "kept")
+    wait_until_applied(cluster, "host0", "host1")
     cluster.down()
     for host in ("host0", "host1"):
         (cluster.dir / host / "etcd/disk-is-current").touch()
-        cluster.children.append(cluster.popen("host", "--name", host, stdout=None, stderr=None))
+        start_hosts(cluster, host)
     assert etcd.get("test").value == "kept"
 
 
-def test_a_member_lost_for_good_is_replaced_and_its_host_returns_as_a_standby(start_cluster):
-    cluster = start_cluster(4, etcd_replace_seconds=2)
+def test_a_member_moves_only_when_told_to_and_its_host_keeps_the_data(start_cluster):
+    cluster = start_cluster(4)
     etcd = connect(cluster.config, patience=120)
     etcd.put("test", "kept")
     crash(cluster, "host0")
-    cluster.wait_for(lambda status: voters(status) == ["host1", "host2", "host3"])
+    assert "kestrel etcd replace" in cluster.kestrel("status").stdout
+    # To remove a healthy member now would end the quorum.
+    assert cluster.kestrel("etcd", "replace", "host1", "host3", check=False).returncode == 7
+    assert cluster.kestrel("etcd", "replace", "host0", "host1", check=False).returncode == 3
+    assert cluster.kestrel("etcd", "add", "host3", check=False).returncode == 3
+    for _ in range(2):
+        cluster.kestrel("etcd", "replace", "host0", "host3")
+        assert voters(cluster.status()) == ["host1", "host2", "host3"]
     cluster.up()
+    cluster.wait_for(lambda _: kept_aside(cluster, "host0"))
     cluster.down()
     cluster.up()
-    assert len(voters(cluster.status())) == 3
+    cluster.kestrel("etcd", "replace", "host1", "host0")
+    assert voters(cluster.status()) == ["host0", "host2", "host3"]
     assert etcd.get("test").value == "kept"
 
 
+@pytest.mark.parametrize("have_returned", [False, True])
+def test_former_members_and_an_empty_disk_wait_for_the_real_catalog(start_cluster, have_returned):
+    cluster = start_cluster(5)
+    etcd, first = connect(cluster.config, patience=120), ["host0", "host1", "host2"]
+    for old, new in (("host0", "host3"), ("host1", "host4")):
+        crash(cluster, old)
+        cluster.kestrel("etcd", "replace", old, new)
+    if have_returned:
+        cluster.up()
+        cluster.wait_for(lambda _: kept_aside(cluster, "host0") and kept_aside(cluster, "host1"))
+    etcd.put("test", "kept")
+    crash(cluster, *cluster.config.hosts)
+    for folder in ("host2", "node2"):
+        shutil.rmtree(cluster.dir / folder)
+    start_hosts(cluster, *first)
+    wait_until_waiting(cluster, first, "start the others" if have_returned else "waits for host3")
+    assert "etcd has no quorum" in cluster.kestrel("status", check=False).stderr
+    assert cluster.kestrel("etcd", "found", check=False).returncode == 4
+    cluster.up()
+    assert held_by_each_member(cluster) == ["kept"] * 3
+
+
+def test_a_disk_replaced_while_the_other_members_are_paused_starts_nothing(start_cluster):
+    cluster = start_cluster(5)
+    for old, new in (("host0", "host3"), ("host1", "host4")):
+        cluster.kestrel("etcd", "replace", old, new)
+    connect(cluster.config, patience=120).put("test", "kept")
+    cluster.wait_for(lambda _: kept_aside(cluster, "host0") and kept_aside(cluster, "host1"))
+    paused = [process for host in ("host3", "host4") for _, process in Site(cluster.config, host).running()]
+    for process in paused:
+        process.signal(signal.SIGSTOP)
+    crash(cluster, "host2")
+    shutil.rmtree(cluster.dir / "host2")
+    start_hosts(cluster, "host2")
+    wait_until_waiting(cluster, ["host0", "host1", "host2"], "start the others")
+    for process in paused:
+        process.signal(signal.SIGCONT)
+    cluster.up()
+    assert held_by_each_member(cluster) == ["kept"] * 3
+
+
+def test_status_shows_the_quota_alarm_until_it_is_lifted(start_cluster):
+    cluster = start_cluster(2, etcd_quota_mib=4)
+    etcd = connect(cluster.config, patience=120)
+    with pytest.raises(Rejected, match="space"):
+        for number in range(100):
+            etcd.put(f"ballast/{number}", "x" * 200_000)
+    cluster.wait_for(lambda status: status["etcd_alarms"] == ["NOSPACE"])
+    for file in (cluster.file, cluster.dir / "read-only"):
+        assert "ALARM" in cluster.kestrel("status", "--cluster", file).stdout
+    revision = etcd.txn(then=[Delete("ballast/", prefix=True)]).revision
+    for command in (["compact", "--physical", revision], ["defrag"], ["alarm", "disarm"]):
+        cluster.kestrel("etcd", "ctl", *command)
+    etcd.put("test", "works again")
+    assert "ALARM" not in cluster.kestrel("status").stdout
+
+
 def held_by_each_member(cluster):
-    clients = [connect_to(cluster.config, [host], patience=120) for host in cluster.config.hosts]
+    clients = [connect_to(cluster.config, [host], patience=120) for host in voters(cluster.status())]
     return [(entry := client.get("test")) and entry.value for client in clients]
 
 
 @pytest.mark.parametrize("crashed", [["host0"], ["host1"], ["host0", "host1"]])
 def test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost(start_cluster, crashed):
     cluster = start_cluster(2)
-    for host in cluster.config.hosts:
-        wait_for_mark(cluster, host, 1)
     connect(cluster.config, patience=120).put("test", "kept")
     crash(cluster, *crashed)
     shutil.rmtree(cluster.dir / crashed[0])
@@ -143,11 +218,10 @@ def test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost(start_cluste
 def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
-    wait_for_mark(cluster, "host2", 1)
+    wait_until_applied(cluster, "host2")
     crash(cluster, "host2")
-    revision = etcd.put("test", "kept")
-    for host in ("host0", "host1"):
-        wait_for_mark(cluster, host, revision)
+    etcd.put("test", "kept")
+    wait_until_applied(cluster, "host0", "host1")
     crash(cluster, "host0", "host1")
     (cluster.dir / "host0/etcd/data/member/snap/db").write_bytes(b"garbage" * 10_000)
     cluster.up()
@@ -159,11 +233,14 @@ def test_the_last_of_three_goes_on_alone_when_told_to(start_cluster):
     etcd = connect(cluster.config, patience=120)
     # The leader, since it remembers how much the lost disks held.
     *lost, last = (member["host"] for member in sorted(cluster.status()["etcd"], key=lambda m: m["leader"]))
-    wait_for_mark(cluster, last, etcd.put("test", "kept"))
+    etcd.put("test", "kept")
+    wait_until_applied(cluster, last)
     crash(cluster, *lost)
     for host in lost:
         shutil.rmtree(cluster.dir / host)
-    (cluster.dir / last / "etcd/go-on-alone").touch()
+    start_hosts(cluster, *lost)
+    wait_until_waiting(cluster, lost, "`kestrel restore` there")
+    cluster.kestrel("restore", cluster.dir / last / "etcd/data", "--name", last)
     cluster.up()
     assert held_by_each_member(cluster) == ["kept"] * 3
 
@@ -172,5 +249,11 @@ def test_nodes_refuse_an_etcd_that_was_founded_again(start_cluster):
     cluster = start_cluster(1)
     cluster.down()
     shutil.rmtree(cluster.dir / "host0")
+    reply = cluster.kestrel("up", cluster.dir, check=False)
+    assert reply.returncode and "kestrel restore" in reply.stderr
+    assert cluster.kestrel("etcd", "found", check=False).returncode == 4
+    away = (cluster.dir / "node0").rename(cluster.dir / "away")
+    cluster.kestrel("etcd", "found")
+    away.rename(cluster.dir / "node0")
     reply = cluster.kestrel("up", cluster.dir, check=False)
     assert reply.returncode and "another catalog" in reply.stderr

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel.cluster import etcd, membership
-from kestrel.data import health
+from kestrel.data import health, keys
 
 PATIENCE_SECONDS = 120
 
@@ -59,6 +59,12 @@ class Rig:
 
     def folders_on_disks(self) -> set[str]:
         return {name.split("/")[0] for node in self.config.nodes for name in self.on_disk(node)}
+
+    def wait_for_a_collection(self, node: str) -> None:
+        """The node's collector has made a pass once a dead folder, put there as bait, is gone."""
+        self.etcd.put(keys.known("bait"), [])
+        self.path(node, "bait").mkdir()
+        self.until(lambda: not self.path(node, "bait").exists())
 
     def is_settled(self) -> bool:
         """The live disks hold each durable file on exactly two hosts, as the catalog says, and no more."""

@@ -109,9 +109,8 @@ def test_an_ingest_in_flight_keeps_its_files_and_one_that_overslept_starts_again
     rig.arm("ingest.before_record")
     with rig.cluster.popen("ingest", "sleepy", rig.parquet(7000)) as client:
         held, (folder,) = rig.caught("ingest.before_record"), folders()
-        for node in rig.config.nodes:  # Each collector has made a pass once its own bait is gone.
-            rig.path(node, "bait").mkdir()
-            rig.until(lambda node=node: not rig.path(node, "bait").exists())
+        for node in rig.config.nodes:
+            rig.wait_for_a_collection(node)
         assert folders() == {folder}
         rig.etcd.revoke(rig.etcd.get(keys.writing(folder)).lease)
         rig.until(lambda: not folders())

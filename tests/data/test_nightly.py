@@ -20,14 +20,14 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
         rig.client.ingest("cards", rig.points(50, 50 * number), batch=batch)
     for job in (days_ago(9), days_ago(7), days_ago(6), "1-trial"):
         rig.client.run("cards", job)
-    for folder in ("feeds", "reports"):
+    for folder in ("feeds", "reports", "backups"):
         (rig.folder / folder).mkdir()
     (feed := rig.folder / "feeds" / days_ago(0)).mkdir()
     rig.parquet(50).rename(feed / "part.parquet")
 
     script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
     script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
-    script = re.sub(r"/(feeds|reports)/", rf"{rig.folder}/\1/", script)
+    script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     for _ in range(2):  # It is safe to repeat.
         subprocess.run(["sh", "-euc", script], env=os.environ | {"PATH": path}, check=True)

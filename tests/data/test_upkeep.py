@@ -67,13 +67,16 @@ def test_an_old_disk_is_reconciled_before_its_node_serves(start_rig):
     rig.kill("node0")
     rig.cluster.wipe("node0")
     shutil.copytree(rig.folder / "backup", rig.config.nodes["node0"].dir)
-    shutil.copytree(rig.path("node0", old.folder), rig.path("node0", "job-long-gone"))
+    rig.etcd.put(keys.known("job-long-gone"), [])
+    for folder in ("job-long-gone", "job-unheard-of"):
+        shutil.copytree(rig.path("node0", old.folder), rig.path("node0", folder))
     rig.cluster.up("node0")
 
     short = health.short_of_copies(rig.etcd, membership.members(rig.etcd))
     assert missed and {f"{file.folder}/{file.name}" for file in short} == missed
     assert {file.owner for file in short} == {"batch new of dataset cards"}
     assert "job-long-gone" not in rig.folders_on_disks()
+    assert "job-unheard-of" in rig.folders_on_disks()
 
 
 def test_the_last_copy_is_taken_back_from_a_disk_that_was_written_off(rig):
@@ -113,8 +116,7 @@ def test_a_paused_collector_is_sent_nothing_and_counted_on_by_nobody(start_rig):
     rig.kill(second)
     rig.until(lambda: health.short_of_copies(rig.etcd, membership.members(rig.etcd)))
     for _ in range(20):  # Passes by `first`, enough to outlast its wait for `second`.
-        rig.path(first, "bait").mkdir()
-        rig.until(lambda: not rig.path(first, "bait").exists())
+        rig.wait_for_a_collection(first)
     assert sleeper not in rig.listed()[name]
     held.unlink()
     rig.until(rig.is_settled)

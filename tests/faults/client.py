@@ -1,11 +1,13 @@
 """A client of the `kestrel` command that records everything it sends and gets."""
 
+import contextlib
 import json
 import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -32,6 +34,38 @@ OUTCOMES = {
 }
 
 
+class Turnstile:
+    """Lets any number of commands through at once, unless it is shut."""
+
+    def __init__(self) -> None:
+        self._changed, self._inside, self._is_shut = threading.Condition(), 0, False
+
+    @contextlib.contextmanager
+    def passing(self) -> Iterator[None]:
+        with self._changed:
+            self._changed.wait_for(lambda: not self._is_shut)
+            self._inside += 1
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._inside -= 1
+                self._changed.notify_all()
+
+    @contextlib.contextmanager
+    def shut(self) -> Iterator[None]:
+        """Waits for the commands under way to end, and holds back new ones."""
+        with self._changed:
+            self._is_shut = True
+            self._changed.wait_for(lambda: not self._inside)
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._is_shut = False
+                self._changed.notify_all()
+
+
 @dataclass(frozen=True)
 class Client:
     name: str
@@ -41,6 +75,7 @@ class Client:
     points: Points
     history: History
     patience_seconds: float
+    turnstile: Turnstile = field(default_factory=Turnstile)
 
     def ingest(self, batch: int) -> Op:
         ids, vectors = self.points.batch(batch)
@@ -104,7 +139,11 @@ class Client:
         self._call("status", None, ["--json"], parse)
         return reply or None
 
-    def _call(
+    def _call(self, *arguments, **options) -> Op:
+        with self.turnstile.passing():
+            return self._run(*arguments, **options)
+
+    def _run(
         self,
         kind: str,
         subject: int | str | None,

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from collections import defaultdict
 from pathlib import Path
 from random import Random
@@ -12,6 +13,9 @@ from .failpoints import Failpoints
 from .machines import SCRATCH, Host, sh
 
 LEASE_SECONDS = 3
+RECOVERY_SECONDS = 120
+#: The first hosts, which alone can be members of etcd.
+CONTROL_HOSTS = 5
 SETTINGS = {
     "run_dir": SCRATCH,
     "lease_seconds": LEASE_SECONDS,
@@ -24,24 +28,27 @@ SETTINGS = {
 NODE, ETCD, RAY_HEAD = "kestrel node", "bin/etcd ", "gcs/gcs_server --"
 
 
+class Stuck(Exception):
+    """With no fault left, the cluster did not become whole again."""
+
+
 class Cluster:
-    """Three or four hosts. One of them runs two nodes, which must never count as two machines.
+    """Three or four hosts, or five to seven if large. One runs two nodes, which must never count as two machines.
 
     A wide cluster has twice as many nodes on each host.
     """
 
-    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool):
-        self.hosts = [Host(number) for number in range(rng.choice([3, 4, 4]))]
+    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool):
+        self.hosts = [Host(number) for number in range(rng.choice([5, 6, 7] if large else [3, 4, 4]))]
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
         self._kestrel = kestrel
         self._logs = logs
         self._keepers: dict[Host, subprocess.Popen] = {}
-        # The short wait makes a spare host take the etcd seat of one that will be back.
-        settings = {**SETTINGS, "etcd_replace_seconds": rng.choice([6, 60])}
+        rng.choice([0, 1])  # Once chose a setting. Without it, every seed would make another run than it did.
         self.environment = {
             **os.environ,
-            "KESTREL_CLUSTER": str(self._write_config(settings, 2 if wide else 1)),
+            "KESTREL_CLUSTER": str(self._write_config(SETTINGS, 2 if wide else 1)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
         }
 
@@ -71,6 +78,21 @@ class Cluster:
                     stderr=log,
                     start_new_session=True,
                 )
+
+    def operate(self, *arguments: object, on: Host | None = None) -> subprocess.CompletedProcess:
+        """Runs an operator's `kestrel` command, on a host or beside the clients."""
+        command = [*(on.enter if on else ()), self._kestrel, *map(str, arguments)]
+        return subprocess.run(command, env=self.environment, capture_output=True, text=True, check=False)
+
+    def found(self) -> None:
+        """Starts the hosts of a new cluster, and founds its etcd once they answer."""
+        self.start(self.hosts)
+        for _ in range(RECOVERY_SECONDS):
+            if (done := self.operate("etcd", "found", on=self.hosts[0])).returncode != 7:
+                break
+            time.sleep(1)
+        if done.returncode:
+            raise OSError(f"etcd was not founded: {done.stderr}")
 
     def before_reboot(self, host: Host) -> None:
         """Saves the host's logs, which its disk may not, and clears what a real machine has in memory."""

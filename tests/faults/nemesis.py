@@ -12,20 +12,16 @@ from random import Random
 
 from . import actions
 from .actions import ACTIONS, Victim
-from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, Cluster, ails
+from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, RECOVERY_SECONDS, Cluster, Stuck, ails
 from .history import Op
 from .machines import Host
-from .schedule import DESTRUCTIVE, READERS, SCRIPTS, Fault, Schedule
+from .operations import Operations
+from .schedule import DESTRUCTIVE, OPERATIONS, PHASES, READERS, SCRIPTS, Fault, Schedule
 from .workload import SCORED, Workload
 
 CATCH_SECONDS = 10
 HOLD_SECONDS = 5
-RECOVERY_SECONDS = 120
 POLL_SECONDS = 1
-
-
-class Stuck(Exception):
-    """With no fault left, the cluster did not become whole again."""
 
 
 class Nemesis:
@@ -42,6 +38,7 @@ class Nemesis:
         # may lose more, until Kestrel says that all is repaired. Flipped bits may lie unseen for good.
         self._doomed: Host | None = None
         self._bits_flipped = False
+        self._operations = Operations(self)
 
     def carry_out(self, schedule: Schedule) -> None:
         with ThreadPoolExecutor(len(schedule.faults)) as pool:
@@ -82,6 +79,8 @@ class Nemesis:
 
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
+        if fault.action in OPERATIONS:
+            return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
         if fault.action in SCRIPTS:
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}
             return scripts.get(fault.action, self.ambush)(fault, rng)
@@ -110,6 +109,15 @@ class Nemesis:
                 locks.enter_context(host.busy)
             yield
             self.cluster.start(hosts)
+
+    @contextlib.contextmanager
+    def undisturbed(self) -> Iterator[None]:
+        """Waits for the faults under way to end, and keeps new ones from so much as holding a process."""
+        with contextlib.ExitStack() as locks:
+            for name in sorted({"store.read", *(name for names in PHASES.values() for name in names)}):
+                locks.enter_context(self._failpoint_locks[name])
+            with self.having(self.cluster.hosts):
+                yield
 
     @contextlib.contextmanager
     def recording(self, fault: Fault, hosts: list[Host], **details) -> Iterator[None]:

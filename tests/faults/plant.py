@@ -22,6 +22,7 @@ BUGS = {
     "dropped-support": (None, {"exact"}, 2),
     "dropped-answer": (None, {"exact"}, 1002),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
+    "founded-again": ("exodus", {"durable", "included", "recovers"}, 2002),
 }
 RUNS = 4
 

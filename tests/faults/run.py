@@ -6,15 +6,15 @@ from random import Random
 
 from . import schedule
 from .client import Client
-from .cluster import LEASE_SECONDS, Cluster
+from .cluster import LEASE_SECONDS, Cluster, Stuck
 from .history import History
 from .machines import prepare_sandbox
-from .nemesis import Nemesis, Stuck
+from .nemesis import Nemesis
 from .points import Points
 from .workload import Workload
 
 PATIENCE_SECONDS = 180
-"""A command that takes longer has hung: no fault lasts a tenth of this, and no job a fiftieth."""
+"""A command that takes longer has hung: a long absence lasts less than half of this, and no job a fiftieth."""
 
 
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
@@ -27,12 +27,13 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    cluster = Cluster(kestrel, folder / "logs", rng, schedule.is_wide(seed))
+    cluster = Cluster(kestrel, folder / "logs", rng, schedule.is_wide(seed), schedule.is_large(seed))
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
     nemesis = Nemesis(cluster, workload)
     try:
+        cluster.found()
         nemesis.recover()
         workload.begin()
         workload.submit(workload.client, rng, regions=8)  # so that every disk has something to lose

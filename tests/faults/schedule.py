@@ -68,6 +68,9 @@ CLOSING = {
 }
 """One of these follows every run's other faults, once the cluster is whole. Their phases and failpoints."""
 
+OPERATIONS = ["long absence", "cold start", "drain", "replace member", "exodus", "restore"]
+"""The faults of large runs alone. See `operations`."""
+
 FOLDERS = ["empty folder", "old folder"]
 DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
 
@@ -79,6 +82,11 @@ RELAY_ACTIONS = ["kill node", "pause node", "stall", *FOLDERS]
 def is_wide(seed: int) -> bool:
     """Seeds in an odd thousand have several nodes on every host, many regions, and faults aimed at relays."""
     return seed // 1000 % 2 == 1
+
+
+def is_large(seed: int) -> bool:
+    """Seeds 2000 to 3999 of every 4000 have five to seven hosts, and every other fault is an operation."""
+    return seed // 2000 % 2 == 1
 
 
 @dataclass(frozen=True)
@@ -126,6 +134,10 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults.append(fault)
     if is_wide(seed) and not only:
         faults[::2] = [aimed_at_a_relay(fault, lease_seconds) for fault in faults[::2]]
+    if is_large(seed) and not only:
+        chosen = Random(f"{seed} operations").sample(OPERATIONS, len(faults) // 2)
+        for index, action in enumerate(chosen):
+            faults[2 * index + 1] = replace(faults[2 * index + 1], action=action, target="", failpoint="")
     return Schedule(one_at_a_time, faults, closing_fault(seed))
 
 

@@ -75,6 +75,9 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
     shards = []
     with contextlib.suppress(NotFoundError):
         shards = catalog.snapshot(etcd, record.dataset, revision=record.snapshot_revision).shards
+    # An adopted job has the revision of its adoption, at which other batches may have been live too.
+    if sum(shard.file.rows for shard in shards) > record.points:
+        shards = [shard for shard in shards if shard.batch in report["batches"]]
     inputs = [
         StoredPiece(shard.folder, f"batch {shard.batch}", shard.file, ["id", "vector"]) for shard in shards
     ]

@@ -24,6 +24,7 @@ COMMANDS = [
     "report",
     "cluster",
     "status",
+    "catalog",
 ]
 
 EXIT_USAGE = 2

@@ -97,7 +97,7 @@ def _layout(arguments: argparse.Namespace, cores: int):
 
 
 def _up(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import layout, local
+    from kestrel.cluster import etcd_generation, layout, local
     from kestrel.cluster.config import Config
 
     if (arguments.dir / "cluster.toml").exists():
@@ -112,6 +112,8 @@ def _up(arguments: argparse.Namespace) -> None:
         nodes = arguments.nodes or arguments.hosts or DEFAULT_NODES
         node_size, settings = _layout(arguments, max(1, len(os.sched_getaffinity(0)) // nodes))
         config = layout.for_this_machine(arguments.dir, nodes, arguments.hosts or nodes, node_size, settings)
+        if not config.settings.etcd_endpoints:
+            etcd_generation.found(config, config.control_hosts[0].name)
     local.up(config, arguments.only)
     print(f"The cluster of {len(config.nodes)} nodes on {len(config.hosts)} hosts is up. To use it:")
     print(f"  export KESTREL_CLUSTER={config.path}")
@@ -140,6 +142,9 @@ def _init(arguments: argparse.Namespace) -> None:
     last_port = max(host.worker_ports[1] for host in config.hosts.values())
     print(f"Wrote {config.path}: {len(config.nodes)} nodes, on ports {arguments.port} to {last_port}.")
     print(f"Copy {config.path.parent} to every machine, and run there: kestrel host --cluster {config.path}")
+    if not config.settings.etcd_endpoints:
+        first = config.control_hosts[0].name
+        print(f"Then, once, on {first}: kestrel etcd found --cluster {config.path}")
     print(f"Give those who may only read {config.path.parent / 'read-only'} alone.")
 
 

@@ -4,11 +4,16 @@ import argparse
 import json
 
 from kestrel.cli.arguments import add_cluster_option
+from kestrel.errors import UnavailableError
 from kestrel.units import format_seconds
 
 #: In a larger cluster, the table has only the nodes that need attention.
 NODE_ROWS_MAX = 32
 FINISHED_JOBS_MAX = 5
+ALARM_REMEDIES = {
+    "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`",
+    "CORRUPT": "its members disagree. `kestrel restore` a backup",
+}
 
 
 def register(commands) -> None:
@@ -21,13 +26,16 @@ def register(commands) -> None:
 def _run(arguments: argparse.Namespace) -> None:
     from kestrel.cluster import etcd, membership, status
     from kestrel.cluster.config import Config
-    from kestrel.data import catalog
+    from kestrel.data import catalog, orphans
     from kestrel.data.health import short_of_copies
     from kestrel.jobs.records import overview
 
     config = Config.load(arguments.cluster)
     client = etcd.connect(config, patience=3)
-    members = membership.members(client)
+    try:
+        members = membership.members(client)
+    except UnavailableError as error:
+        raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
     state = status.describe(config, client, members)
     draining = catalog.draining(client)
     for node in state["nodes"]:
@@ -36,6 +44,7 @@ def _run(arguments: argparse.Namespace) -> None:
     state |= {
         "short_of_copies": len(short),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
+        "orphans": orphans.folders(client),
         "jobs": overview(client),
     }
     print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
@@ -52,6 +61,10 @@ def _lines(state: dict):
         roles = {(True, True): " (leader)", (True, False): ""}
         seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])
         yield f"etcd    {', '.join(seats)}"
+        if not all(member["healthy"] for member in state["etcd"]):
+            yield "        if a member's host is gone for good: kestrel etcd replace OLD NEW"
+    for alarm in state["etcd_alarms"]:
+        yield f"ALARM   etcd refuses every write ({alarm}): {ALARM_REMEDIES.get(alarm, 'see its log')}"
     yield f"ray     {'head on ' + state['ray']['head'] if state['ray']['head'] else 'electing a head'}"
     if draining := [node["name"] for node in nodes if node["draining"]]:
         yield f"drain   {', '.join(draining)}"
@@ -59,6 +72,8 @@ def _lines(state: dict):
     yield f"files   {f'{short:,} short of a copy' if short else 'every one is on two hosts'}"
     for owner in state["without_a_live_copy"]:
         yield f"        part of {owner} is on no host that is up"
+    if count := len(state["orphans"]):
+        yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
 
     if shown := [node for node in nodes if len(nodes) <= NODE_ROWS_MAX or not node["worker_pid"]]:
         yield ""

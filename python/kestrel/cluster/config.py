@@ -20,8 +20,10 @@ FORMAT = 1
 #: A host listens on this many ports, from `Host.port` up; a node on `NODE_PORTS`, from `Node.port`.
 HOST_PORTS = 6
 NODE_PORTS = 2
-#: The first hosts of the file may hold an etcd member or the Ray head. Three do, and the rest stand by.
+#: The first hosts of the file may hold an etcd member or the Ray head. Three are members, and the rest spares.
 CONTROL_HOSTS = 5
+#: In a node's folder, the name of the catalog that its files belong to.
+CATALOG_ID_FILE = "catalog-id"
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,8 @@ class Host:
 
     etcd_port = property(lambda self: self.port + 1)
     etcd_peer_port = property(lambda self: self.port + 2)
+    etcd_url = property(lambda self: f"https://{self.ip}:{self.etcd_port}")
+    etcd_peer_url = property(lambda self: f"https://{self.ip}:{self.etcd_peer_port}")
     head_port = property(lambda self: self.port + 3)
     raylet_port = property(lambda self: self.port + 4)
     object_port = property(lambda self: self.port + 5)
@@ -88,8 +92,8 @@ class Settings:
     #: A node that is silent for this long counts as dead.
     #: It must outlast the seconds for which a disk that is writing results can stall etcd.
     lease_seconds: int = 10
-    #: An etcd member that is silent for this long is replaced on another host.
-    etcd_replace_seconds: int = 60
+    #: Once etcd's database is this large, it raises an alarm and refuses every write.
+    etcd_quota_mib: int = 8192
     #: A job in which nothing can run for this long fails.
     stall_seconds: float = 60
     #: The files of a node that has been away for this long are copied again.
@@ -199,6 +203,7 @@ def _parse(path: Path, top: dict) -> Config:
         raise ConfigError(
             f"{path} has format {found}, and this Kestrel reads {FORMAT}: install one that matches"
         )
+    top.pop("etcd_replace_seconds", None)  # Earlier releases wrote it.
     hosts, nodes = {}, {}
     for kind, records, rows in ((Host, hosts, top.pop("hosts")), (Node, nodes, top.pop("nodes"))):
         for row in rows:
@@ -224,7 +229,12 @@ def write_durably(path: Path, text: str) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.replace(path)
-    folder = os.open(path.parent, os.O_RDONLY)
+    sync_folder(path.parent)
+
+
+def sync_folder(path: str | Path) -> None:
+    """Makes the names in a folder durable."""
+    folder = os.open(path, os.O_RDONLY)
     try:
         os.fsync(folder)
     finally:

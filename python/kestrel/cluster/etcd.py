@@ -148,6 +148,10 @@ class Etcd:
         with contextlib.suppress(Rejected):  # It has already expired.
             self.call(self.client.revoke, lease, idempotent=True)
 
+    def alarms(self) -> list[str]:
+        """The names of etcd's alarms that are on, such as NOSPACE. Under any of them it refuses writes."""
+        return sorted(set(self.call(self.client.alarms, idempotent=True)))
+
     def wait(self, prefix: str, after_revision: int, timeout: float) -> bool:
         """Waits for a key under `prefix` to change. True may be a false alarm: read again."""
         deadline = time.monotonic() + timeout
@@ -164,12 +168,16 @@ class Etcd:
     def changes(self, prefix: str, after_revision: int):
         """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
 
-        It ends if the changes have been compacted away: read again.
+        It ends if the changes have been compacted away, or etcd has been restored from a backup, which
+        sets its revisions back: read again.
         """
+        cluster = self.client.cluster_id
         while True:
             try:
                 watch = self.client.watch(self._root + prefix, after_revision)
                 while True:
+                    if self.client.cluster_id != cluster:
+                        return
                     changes = [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
                     after_revision = changes[-1][1].modified if changes else after_revision
                     yield changes
@@ -228,7 +236,11 @@ def request_bytes_max(config: Config) -> int:
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
-    urls = [f"https://{config.hosts[name].ip}:{config.hosts[name].etcd_port}" for name in hosts]
+    return connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience)
+
+
+def connect_urls(config: Config, urls: list[str], patience: float) -> Etcd:
+    """A client of servers that hold this cluster's certificates."""
     client = _native.EtcdClient(urls, (config.secrets.authority, *config.secrets.identity()))
     return Etcd(client, config.settings.id, patience)
 

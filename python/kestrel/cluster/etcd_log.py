@@ -3,9 +3,11 @@
 A member without a quorum answers no request, and a note kept beside it always trails its last write.
 """
 
-from __future__ import annotations
-
 from pathlib import Path
+
+from google.protobuf.empty_pb2 import Empty
+from google.protobuf.message import DecodeError
+from google.protobuf.unknown_fields import UnknownFieldSet
 
 _ENTRY, _SNAPSHOT = 2, 5
 
@@ -23,36 +25,20 @@ def last_position(wal: Path) -> tuple[int, int]:
                 if fields[1] == _SNAPSHOT:  # One sent by a leader may be ahead of every entry.
                     snapshot = _fields(fields[3])
                     position = max(position, (snapshot[2], snapshot[1]))
-            except (LookupError, TypeError):
+            except (LookupError, TypeError, DecodeError):
                 continue  # Torn by a power cut, and so never acknowledged.
     return position
 
 
-def _records(data: bytes) -> list[memoryview]:
+def _records(data: bytes) -> list[bytes]:
     """Each follows seven bytes of length and one of padding. The unwritten rest of the file is zeros."""
-    records, view, at = [], memoryview(data), 0
-    while (length := int.from_bytes(view[at : at + 7], "little")) and at + 8 + length <= len(data):
-        records.append(view[at + 8 : at + 8 + length])
-        at += 8 + length + (view[at + 7] & 7)
+    records, at = [], 0
+    while (length := int.from_bytes(data[at : at + 7], "little")) and at + 8 + length <= len(data):
+        records.append(data[at + 8 : at + 8 + length])
+        at += 8 + length + (data[at + 7] & 7)
     return records
 
 
-def _fields(message: memoryview) -> dict[int, int | memoryview]:
-    """The numbers and byte strings of a protocol buffer."""
-    fields, at = {}, 0
-    while at < len(message):
-        tag, at = _varint(message, at)
-        value, at = _varint(message, at)
-        if tag & 7 == 2:
-            value, at = message[at : at + value], at + value
-        fields[tag >> 3] = value
-    return fields
-
-
-def _varint(data: memoryview, at: int) -> tuple[int, int]:
-    value = 0
-    for count in range(10):
-        value |= (data[at + count] & 0x7F) << (7 * count)
-        if data[at + count] < 0x80:
-            return value, at + count + 1
-    raise IndexError("a number of more than 64 bits")
+def _fields(message: bytes) -> dict[int, int | bytes]:
+    """The fields of a protocol buffer, by number."""
+    return {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(message))}

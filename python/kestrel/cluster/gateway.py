@@ -15,6 +15,7 @@ from kestrel.cluster.etcd import READ_VERBS, Clause, Entry, Etcd, Outcome
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
+ALARMS_PATH = "/alarms"
 _REFUSAL = "this credential can only read: use the cluster's full secrets"
 
 
@@ -36,15 +37,18 @@ class Gateway(Etcd):
 
     def txn(self, when=(), then=(), otherwise=(), *, idempotent=False, fast=False):
         body = json.dumps([when, then, otherwise])
-        succeeded, revision, reads = json.loads(self._post(body))
+        succeeded, revision, reads = json.loads(self._post(PATH, body))
         return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
 
-    def _post(self, body: str) -> str:
+    def alarms(self) -> list[str]:
+        return json.loads(self._post(ALARMS_PATH))
+
+    def _post(self, path: str, body: str = "") -> str:
         deadline = time.monotonic() + self.patience
         while True:
             host, *others = self._hosts
             try:
-                return web.fetch(self._config, (host.address, host.port), PATH, body, timeout=4)
+                return web.fetch(self._config, (host.address, host.port), path, body, timeout=4)
             except UnavailableError as error:
                 if time.monotonic() > deadline:
                     raise UnavailableError(

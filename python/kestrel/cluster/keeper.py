@@ -9,6 +9,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import itertools
+import json
 import logging
 import os
 import shutil
@@ -16,11 +17,11 @@ import signal
 import socket
 import time
 
-from kestrel.cluster import credentials, etcd_marks, gateway, web
+from kestrel.cluster import credentials, etcd_disk, gateway, web
 from kestrel.cluster.config import Config, Host, allow_many_connections
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect
-from kestrel.cluster.etcd_member import EtcdMember
+from kestrel.cluster.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.processes import Site, log_to_stderr
 from kestrel.cluster.ray_host import RayHost
 from kestrel.cluster.services import keep_running, stop_on_signals
@@ -106,13 +107,14 @@ class Keeper:
         if site.host in self._config.control_hosts:
             catalog = connect(self._config, patience=3)
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
-            member = None if settings.etcd_endpoints else EtcdMember(site, stop)
+            routes[gateway.ALARMS_PATH] = lambda _: json.dumps(catalog.alarms())
+            member = None if settings.etcd_endpoints else EtcdSupervisor(site, stop)
             if member:
-                routes[etcd_marks.PATH] = member.marks.answer
+                routes[etcd_disk.PATH] = member.answer
             web.serve(site, "keeper", (site.host.ip, site.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)
-                keep_running("marks", member.marks.gather, stop, pause=2)
+                keep_running("etcd watch", member.watch, stop, pause=2)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)

@@ -12,15 +12,17 @@ from collections.abc import Sequence
 from kestrel.cluster import credentials
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import Delete, Etcd, Get, connect, connect_to
-from kestrel.cluster.etcd_member import find_binary
-from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.etcd import Delete, Etcd, Get, connect
+from kestrel.cluster.etcd_disk import EtcdDisk
+from kestrel.cluster.etcd_server import find_binary
 from kestrel.cluster.keeper import request_node
 from kestrel.cluster.layout import is_free
 from kestrel.cluster.membership import Member, members
 from kestrel.cluster.processes import Site
-from kestrel.cluster.quorum import VOTERS
+from kestrel.cluster.status import etcd_members, why_no_quorum
 from kestrel.errors import KestrelError, UnavailableError
+
+_NO_QUORUM = "etcd has no quorum"
 
 
 def _sites(config: Config) -> dict[str, Site]:
@@ -38,6 +40,9 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
     nodes = [node for node in nodes if not ((found := sites[node.host].find(node.name)) and found.paused)]
     if not config.settings.etcd_endpoints:
         find_binary(config)
+        if not any(EtcdDisk(config, host.name).report().generation for host in config.control_hosts):
+            remedy = "`kestrel restore` a backup, or if the cluster never ran, `kestrel etcd found`"
+            raise ConfigError(f"no host of {config.path} has etcd's data: {remedy}")
     for site in sites.values():
         credentials.check(site)
     was_down = not any(any(site.running()) for site in sites.values())
@@ -90,12 +95,13 @@ def _wait_until_ready(config: Config, sites: dict[str, Site], nodes: list[str]) 
         try:
             problem = _what_is_missing(config, etcd, sites, nodes)
         except UnavailableError:
-            problem = "etcd has no quorum"
+            problem = _NO_QUORUM
         if not problem:
             return
         for name in nodes:
             _raise_if_failed(sites[config.nodes[name].host], name)
         if time.monotonic() > deadline:
+            problem = (problem == _NO_QUORUM and why_no_quorum(config)) or problem
             raise UnavailableError(
                 f"the cluster did not start, as {problem}: see {config.path.parent}/*/logs"
             )
@@ -116,17 +122,11 @@ def _what_is_missing(config: Config, etcd: Etcd, sites: dict[str, Site], nodes: 
         worker = member and sites[member.host].find(f"{member.name}.worker")
         return bool(worker) and worker.pid == member.worker_pid
 
-    def follows_a_leader(host: str) -> bool:
-        status = connect_to(config, [host], 0).client.status(1.0)
-        return bool(status and status[1])
-
     alive = members(etcd)
     if late := next((name for name in nodes if not ready(alive.get(name))), None):
         return f"{late} has no worker" if late in alive else f"{late} has not joined"
-    if not config.settings.etcd_endpoints:
-        voters = [seat for seat in seats(config, etcd) if not seat.learner and follows_a_leader(seat.host)]
-        if len(voters) < min(VOTERS, len(config.hosts)):
-            return "etcd is short of a member"
+    if not all(member["healthy"] for member in etcd_members(config, etcd)):
+        return "etcd is short of a member"
     return None
 
 

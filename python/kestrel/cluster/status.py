@@ -7,16 +7,18 @@ import threading
 
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.etcd import Etcd, connect_to
-from kestrel.cluster.etcd_seats import seats
+from kestrel.cluster.etcd_disk import survey
+from kestrel.cluster.etcd_members import ROSTER, members
 from kestrel.cluster.membership import HEAD_KEY, Member
 from kestrel.cluster.processes import Site
+from kestrel.errors import KestrelError
 
 
-def describe(config: Config, etcd: Etcd, members: dict[str, Member]) -> dict:
+def describe(config: Config, etcd: Etcd, nodes: dict[str, Member]) -> dict:
     """The pids of keepers, raylets and etcd are known only for the hosts of this machine."""
     head = etcd.get(HEAD_KEY, fast=True)
     return {
-        "nodes": [_node(config, name, members.get(name)) for name in {**config.nodes, **members}],
+        "nodes": [_node(config, name, nodes.get(name)) for name in {**config.nodes, **nodes}],
         "hosts": [_host(Site(config, name)) for name in config.hosts],
         "ray": {
             "head": head and head.value["host"],
@@ -24,7 +26,8 @@ def describe(config: Config, etcd: Etcd, members: dict[str, Member]) -> dict:
             "pid": head and head.value.get("pid"),
             "epoch": head and head.created,
         },
-        "etcd": _etcd_members(config, etcd),
+        "etcd": etcd_members(config, etcd),
+        "etcd_alarms": etcd.alarms(),
     }
 
 
@@ -51,7 +54,16 @@ def _host(site: Site) -> dict:
     return {"name": site.host.name, "address": site.host.address, "dir": str(site.host.dir), **pids}
 
 
-def _etcd_members(config: Config, etcd: Etcd) -> list[dict]:
+def why_no_quorum(config: Config) -> str | None:
+    """What the hosts say that etcd is waiting for, if they say anything."""
+    with contextlib.suppress(KestrelError):
+        if reasons := [report.waiting for report in survey(config).values() if report.waiting]:
+            return f"etcd has no quorum: {reasons[0]}"
+    return None
+
+
+def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
+    """Each host that is a member of the cluster's own etcd, or is about to be."""
     if config.settings.etcd_endpoints or config.secrets.read_only:
         return []
 
@@ -61,14 +73,16 @@ def _etcd_members(config: Config, etcd: Etcd) -> list[dict]:
             row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
 
     rows, threads = [], []
-    for seat in sorted(seats(config, etcd), key=lambda seat: seat.host):
-        if host := config.hosts.get(seat.host):
+    current = members(config, etcd)
+    for name in sorted({*current, *etcd.get(ROSTER, fast=True).value["hosts"]}):
+        if host := config.hosts.get(name):
+            is_voter = name in current and not current[name].is_learner
             place = {
                 "host": host.name,
                 "pid": _pid(Site(config, host.name), "etcd"),
                 "dir": str(host.dir / "etcd"),
             }
-            rows.append({**place, "voter": not seat.learner, "leader": False, "healthy": False})
+            rows.append({**place, "voter": is_voter, "leader": False, "healthy": False})
             threads.append(threading.Thread(target=examine, args=(host, rows[-1])))
             threads[-1].start()
     for thread in threads:

@@ -37,7 +37,7 @@ def batch_purpose(dataset: str) -> str:
 
 def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:
     """Keeps the collector away from `folder`. Must take effect before a byte is stored there."""
-    return [Put(keys.writing(folder), note or {}, lease)]
+    return [Put(keys.writing(folder), note or {}, lease), Put(keys.known(folder), [])]
 
 
 def is_open(folder: str) -> list[Clause]:
@@ -45,9 +45,13 @@ def is_open(folder: str) -> list[Clause]:
     return [Exists(keys.writing(folder))]
 
 
-def seal_folder(folder: str, manifest: Manifest) -> list[Clause]:
-    """Keeps the manifest's files for good, and gives up all others in `folder`."""
-    return [Put(keys.manifest(folder), manifest.encode()), Delete(keys.writing(folder))]
+def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Clause]:
+    """Keeps the manifest's files for good, and gives up all others in `folder`.
+
+    `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
+    """
+    known = Put(keys.known(folder), records)
+    return [Put(keys.manifest(folder), manifest.encode()), known, Delete(keys.writing(folder))]
 
 
 def abandon_folder(folder: str) -> list[Clause]:
@@ -68,8 +72,9 @@ def pin(dataset: str, job: str) -> list[Clause]:
 
 def commit_result(result: Result, files: list[DurableFile], report: dict) -> list[Clause]:
     """Shows a job's files to readers, and lets go of its input and its scratch. Needs `is_open`."""
+    records = [keys.result(result.job), keys.report(result.job), keys.JOBS + result.job]
     return [
-        *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files)),
+        *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files), records),
         Put(keys.result(result.job), result.encode()),
         Put(keys.report(result.job), pack(report)),
         Delete(keys.pin(result.dataset, result.job)),

@@ -13,12 +13,15 @@ from kestrel.data.holdings import Holdings
 
 log = logging.getLogger(__name__)
 
-# Each folder takes two of a transaction's 128 operations.
-_FOLDERS_AT_ONCE = 60
+# Each folder takes three of a transaction's 128 operations.
+_FOLDERS_AT_ONCE = 40
 
 
-def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings) -> None:
-    """`listing` must have been taken before this call: a folder in it was opened before we ask."""
+def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings) -> list[str]:
+    """Returns the folders that the catalog has never heard of, which it leaves alone.
+
+    `listing` must have been taken before this call: a folder in it was opened before we ask.
+    """
     unsealed = []
     for folder, found in listing.items():
         if not holdings.is_sealed(folder):
@@ -27,17 +30,25 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings) -> Non
         for scratch in holdings.scratch(folder, found.keys()):
             disk.delete(f"{folder}/{scratch}")
     # Nearly all belong to a running job. A quick read clears those without touching the Raft log.
-    for folder in _dead(etcd, _dead(etcd, unsealed, fast=True), fast=False):
+    dead, unknown = _closed(etcd, unsealed, fast=True)
+    dead, unknown = _closed(etcd, dead + unknown, fast=False)
+    for folder in dead:
         disk.delete(folder)
         log.info("collected %s", folder)
+    return unknown
 
 
-def _dead(etcd: Etcd, folders: list[str], *, fast: bool) -> list[str]:
-    """Both keys of a folder are read at one revision, since sealing trades one for the other."""
-    dead = []
+def _closed(etcd: Etcd, folders: list[str], *, fast: bool) -> tuple[list[str], list[str]]:
+    """The dead folders and the unknown ones.
+
+    All keys of a folder are read at one revision, since sealing trades one for another.
+    """
+    dead, unknown = [], []
     for start in range(0, len(folders), _FOLDERS_AT_ONCE):
-        some = folders[start : start + _FOLDERS_AT_ONCE]
-        gets = [Get(key(folder), keys_only=True) for folder in some for key in (keys.writing, keys.manifest)]
-        found = etcd.txn(then=gets, fast=fast).reads
-        dead += [folder for at, folder in enumerate(some) if not found[2 * at] and not found[2 * at + 1]]
-    return dead
+        some, kinds = folders[start : start + _FOLDERS_AT_ONCE], (keys.writing, keys.manifest, keys.known)
+        found = etcd.txn(then=[Get(key(f), keys_only=True) for f in some for key in kinds], fast=fast).reads
+        for at, folder in enumerate(some):
+            is_open, is_sealed, is_known = found[3 * at : 3 * at + 3]
+            if not is_open and not is_sealed:
+                (dead if is_known else unknown).append(folder)
+    return dead, unknown

@@ -62,27 +62,20 @@ class Vacancy:
 
     def record(self, etcd: Etcd, batch: Batch, manifest: Manifest, conditions: list[Clause]) -> bool:
         """The acknowledgement. False if the vacancy or the batch's folder has closed, or a condition fails."""
-        dataset_key = keys.dataset(self.dataset)
-        batch_key, content_key = (
-            keys.batch(self.dataset, batch.name),
-            keys.content(self.dataset, batch.digest),
-        )
+        when, then = self.clauses(batch, manifest)
+        return etcd.txn([*when, *catalog.is_open(batch.folder), *conditions], then).succeeded
+
+    def clauses(self, batch: Batch, manifest: Manifest) -> tuple[list[Clause], list[Clause]]:
+        """The comparisons that the vacancy still exists, and the writes that fill it."""
+        dataset_key, batch_key = keys.dataset(self.dataset), keys.batch(self.dataset, batch.name)
+        content_key = keys.content(self.dataset, batch.digest)
         same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
-        return etcd.txn(
-            when=[
-                same_dataset,
-                Absent(batch_key),
-                Absent(content_key),
-                *catalog.is_open(batch.folder),
-                *conditions,
-            ],
-            then=[
-                *([Put(dataset_key, {"dim": batch.dim, "slots_dropped": 0})] if self.created is None else []),
-                Put(batch_key, batch.encode()),
-                Put(content_key, batch.name),
-                *catalog.seal_folder(batch.folder, manifest),
-            ],
-        ).succeeded
+        return [same_dataset, Absent(batch_key), Absent(content_key)], [
+            *([Put(dataset_key, {"dim": batch.dim, "slots_dropped": 0})] if self.created is None else []),
+            Put(batch_key, batch.encode()),
+            Put(content_key, batch.name),
+            *catalog.seal_folder(batch.folder, manifest, [batch_key]),
+        ]
 
 
 def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int) -> Batch | Vacancy:

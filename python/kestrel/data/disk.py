@@ -38,6 +38,10 @@ class Disk:
             log.warning("cannot list %s: %s", folder, error)
             return {}
 
+    def size(self, file_or_folder: str) -> int:
+        """In bytes; 0 if it is not here."""
+        return sum(file.bytes for file in self._folder.list(file_or_folder))
+
     def examine(self, folder: str, file: DurableFile) -> State:
         """Reads every byte."""
         try:

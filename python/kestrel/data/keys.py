@@ -5,6 +5,9 @@ it only ever moves forward:
 
     open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (neither exists)
 
+A folder that the catalog has never heard of is not dead but an *orphan*: see `orphans`.
+
+    known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
     writing/FOLDER              who may still add files; put before the first byte is stored
     manifests/FOLDER            the durable files and where they were first put; never changes
     copies/FOLDER/FILE          where one file is now, if repair has moved it
@@ -16,8 +19,11 @@ it only ever moves forward:
     results/JOB                 a committed job; readers look at nothing else of it
     reports/JOB                 its _report.json
     draining/NODE               the node is to hand over its files
+    orphans/FOLDER/NODE         how much of an orphan that node holds
+    labels/FOLDER               the records that an orphan had, as a node saved them
 """
 
+KNOWN = "known/"
 WRITING = "writing/"
 MANIFESTS = "manifests/"
 COPIES = "copies/"
@@ -29,6 +35,22 @@ PINS = "pins/"
 RESULTS = "results/"
 REPORTS = "reports/"
 DRAINING = "draining/"
+ORPHANS = "orphans/"
+LABELS = "labels/"
+#: `kestrel.jobs.records` describes these.
+JOBS = "jobs/"
+
+
+def known(folder: str) -> str:
+    return KNOWN + folder
+
+
+def orphan(folder: str, node: str = "") -> str:
+    return f"{ORPHANS}{folder}/{node}"
+
+
+def label(folder: str) -> str:
+    return LABELS + folder
 
 
 def writing(folder: str) -> str:

@@ -8,11 +8,13 @@ from collections.abc import Iterable
 
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Get, Mirror
+from kestrel.cluster.services import keep_running
 from kestrel.data import datasets, keys
 from kestrel.data.collection import collect
 from kestrel.data.copies import CopyList, Overtaken
 from kestrel.data.disk import Disk, State
 from kestrel.data.holdings import Holding, Holdings
+from kestrel.data.labels import Labels
 from kestrel.data.repair import Absences, Repair
 from kestrel.errors import UnavailableError
 
@@ -92,13 +94,26 @@ class _Upkeep:
         self._disk, self._client = Disk(context.node.dir), context.config.store_client()
         self._holdings = Holdings(context.node.name)
         self._absences = Absences(context.config.settings.repair_after_seconds)
-        self._mirrors = {p: Mirror(context.etcd, p) for p in (keys.MANIFESTS, keys.COPIES, keys.DRAINING)}
+        self._labels = Labels(context.etcd, context.node, self._disk)
+        self._sealed_changed = threading.Event()
+        self._mirrors = {prefix: Mirror(context.etcd, prefix) for prefix in (keys.COPIES, keys.DRAINING)}
+        self._mirrors[keys.MANIFESTS] = Mirror(context.etcd, keys.MANIFESTS, self._sealed_changed.set)
+        self._closed = threading.Event()
+        keep_running("labels", self._save_labels, self._closed)
         self._loaded: dict[str, object] = {}
         self._unscrubbed: list[Holding] = []
         self._scrub_credit = 0.0
         self._stuck = _Backoff()
 
+    def _save_labels(self) -> None:
+        """At once, and not at the pace of upkeep: a folder that has no label yet cannot be adopted."""
+        manifests = self._mirrors[keys.MANIFESTS]
+        self._sealed_changed.wait(self._context.config.settings.upkeep_seconds)
+        self._sealed_changed.clear()
+        self._labels.save(manifests.entries())
+
     def close(self) -> None:
+        self._closed.set()
         for mirror in self._mirrors.values():
             mirror.close()
 
@@ -112,13 +127,14 @@ class _Upkeep:
         if node == min(members):
             datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
-        collect(etcd, self._disk, listing, self._holdings)
+        unknown = collect(etcd, self._disk, listing, self._holdings)
+        self._labels.report(unknown, self._context.session.id)
 
         self._absences.forget(members)
         draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
         repair = Repair(node, members, draining, self._absences, self._disk, self._client)
         held = list(self._holdings.survey(listing))
-        if not all(map(self._holdings.is_sealed, listing)):
+        if not all(map(self._holdings.is_sealed, listing.keys() - unknown)):
             scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
         due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), draining))
         for holding in [*self._scrub(held, scrub_bytes), *due]:

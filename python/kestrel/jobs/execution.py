@@ -179,7 +179,7 @@ class Execution:
         spec = self._spec(snapshot, request.value["options"], excused) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")
-        self._etcd.txn(then=catalog.open_folder(folder, request.lease), idempotent=True)
+        self._etcd.txn(then=catalog.open_folder(folder, lease=request.lease), idempotent=True)
         setup = self._setup(folder, spec, snapshot, 0) | {"plan_only": True}
         driver = Driver(self._roster, setup, 0.0, excused)
         with contextlib.closing(driver.steps()) as steps:

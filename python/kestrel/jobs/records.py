@@ -15,10 +15,10 @@ from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Modified, Put
+from kestrel.data.keys import JOBS
 from kestrel.errors import NotFoundError
 from kestrel.options import JobOptions
 
-JOBS = "jobs/"
 PROGRESS = "progress/"
 FORECASTS = "forecasts/"
 COORDINATOR = "coordinator"

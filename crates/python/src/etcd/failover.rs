@@ -4,6 +4,7 @@
 //! request may take long, but while it waits the members are asked for their status, which needs no disk.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Client, ConnectOptions, Error, StatusResponse};
@@ -78,13 +79,15 @@ pub struct Members {
     current: Mutex<(Route, Option<Instant>)>,
     /// Held during a search for a route, so that all the waiting requests share one. Keeps its failure.
     search: tokio::sync::Mutex<Option<(Instant, Fault)>>,
+    /// The id of the etcd cluster that last answered a probe. A restore from a backup changes it.
+    pub cluster_id: AtomicU64,
 }
 
 impl Members {
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
         let current = Mutex::new((Route { member: 0, term: 0 }, None));
-        Self { urls, options, links, current, search: None.into() }
+        Self { urls, options, links, current, search: None.into(), cluster_id: 0.into() }
     }
 
     async fn client(&self, member: usize) -> Result<Client, Error> {
@@ -113,6 +116,7 @@ impl Members {
         let url = &self.urls[member];
         match self.status(member, STATUS_TIMEOUT).await {
             Some(Ok(status)) if status.leader() != 0 && !status.is_learner() => {
+                self.cluster_id.store(status.header().map_or(0, |h| h.cluster_id()), Ordering::Relaxed);
                 Ok(Route { member, term: status.raft_term() })
             }
             Some(Ok(_)) => Err(Fault::Unavailable(format!("{url} has no leader"))),

@@ -2,13 +2,14 @@
 
 mod failover;
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, Error, EventType, GetOptions,
-    Identity, KeyValue, MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions,
-    WatchStream,
+    AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, Error,
+    EventType, GetOptions, Identity, KeyValue, MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp,
+    TxnOpResponse, WatchOptions, WatchStream,
 };
 use failover::{FRESH, Fault, LAX_FRESH, Members, Route};
 use pyo3::exceptions::{PyException, PyValueError};
@@ -180,7 +181,20 @@ impl EtcdClient {
                 .await
         });
         let (stream, route) = py.detach(|| RUNTIME.block_on(open))?;
-        Ok(Watch { members: self.0.clone(), route, stream: Mutex::new(stream) })
+        Ok(Watch { members: self.0.clone(), route, after, stream: Mutex::new(stream) })
+    }
+
+    /// The id of the etcd cluster that last answered, or 0 if none has.
+    #[getter]
+    fn cluster_id(&self) -> u64 {
+        self.0.cluster_id.load(Ordering::Relaxed)
+    }
+
+    /// The name of each alarm that a member has raised.
+    fn alarms(&self, py: Python<'_>) -> PyResult<Vec<&'static str>> {
+        let ask =
+            |mut client: Client| async move { client.alarm(AlarmAction::Get, AlarmType::None, None).await };
+        Ok(self.send(py, ask)?.alarms().iter().map(|member| member.alarm().as_str_name()).collect())
     }
 
     /// Id, peer address, and whether it is a learner, for each member.
@@ -203,11 +217,12 @@ impl EtcdClient {
         self.send(py, |mut client| async move { client.member_remove(id).await.map(drop) })
     }
 
-    /// The first member's own id, its leader's (0 for none), and its revision. Needs no quorum.
-    fn status(&self, py: Python<'_>, seconds: f64) -> Option<(u64, u64, i64)> {
+    /// The first member's own id, its leader's (0 for none), and the index of the log that it has applied.
+    /// Needs no quorum.
+    fn status(&self, py: Python<'_>, seconds: f64) -> Option<(u64, u64, u64)> {
         let ask = self.0.status(0, Duration::from_secs_f64(seconds));
         let status = py.detach(|| RUNTIME.block_on(ask))?.ok()?;
-        status.header().map(|header| (header.member_id(), status.leader(), header.revision()))
+        status.header().map(|header| (header.member_id(), status.leader(), status.raft_applied_index()))
     }
 }
 
@@ -259,6 +274,8 @@ impl Drop for Lease {
 struct Watch {
     members: Arc<Members>,
     route: Route,
+    /// The revision after which it began.
+    after: i64,
     stream: Mutex<WatchStream>,
 }
 
@@ -273,6 +290,9 @@ impl Watch {
                 let reply = stream.message().await?.ok_or(Fault::Unknown("the watch ended".into()))?;
                 if reply.canceled() {
                     return Err(Fault::Rejected("the watch began before the last compaction".into()));
+                }
+                if reply.created() && reply.header().is_some_and(|header| header.revision() < self.after) {
+                    return Err(Fault::Rejected("the member lags, or was restored from a backup".into()));
                 }
                 let changes = reply.events().iter();
                 let changes =

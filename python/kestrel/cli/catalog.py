@@ -1,0 +1,187 @@
+"""Looking after the catalog: `kestrel backup`, `restore`, `orphans` and `etcd`."""
+
+import argparse
+import dataclasses
+import json
+from pathlib import Path
+
+from kestrel import units
+from kestrel.cli.arguments import add_cluster_command, add_cluster_option, connect
+from kestrel.cli.table import print_table
+from kestrel.errors import AccessDeniedError, InputError, KestrelError
+
+
+def register(commands) -> None:
+    parser = add_cluster_command(
+        commands,
+        "backup",
+        _backup,
+        "save the catalog to a file",
+        "Saves a snapshot of etcd: the records of batches and jobs, but not their files. Keep it off the cluster.",
+    )
+    parser.add_argument("file", metavar="FILE", type=Path, help="replaced if it exists")
+
+    parser = add_cluster_command(
+        commands,
+        "restore",
+        _restore,
+        "go back to a saved catalog",
+        "Run it on one of the first five hosts, as the user of `kestrel host`. Nothing is deleted: the hosts move "
+        "their consensus data aside, and batches and results newer than the backup become `kestrel orphans`.",
+    )
+    add = parser.add_argument
+    add("source", metavar="FILE", type=Path, help="a backup; or a member's data folder, HOST_DIR/etcd/data")
+    add(
+        "--without",
+        nargs="+",
+        default=[],
+        metavar="HOST",
+        help="those of the first five that are switched off",
+    )
+    add("--overwrite", action="store_true", help="even though etcd is working")
+    add("--name", metavar="HOST", help="this host (default: the one whose address is this machine's)")
+
+    parser = add_cluster_command(
+        commands,
+        "orphans",
+        _orphans,
+        "list, adopt or discard files that the catalog has never heard of",
+        "`adopt` makes a folder the batch or the committed job that it was. `discard` deletes it for good. "
+        "`copy FOLDER OUT` writes its Parquet files to a local folder.",
+    )
+    parser.add_argument("action", nargs="?", choices=["list", "adopt", "discard", "copy"], default="list")
+    parser.add_argument("folders", nargs="*", metavar="FOLDER")
+    parser.add_argument("--all", action="store_true", help="every orphan; for adopt, every one with a label")
+    parser.add_argument("--json", action="store_true")
+
+    etcd = commands.add_parser("etcd", help="found the cluster's etcd, or change its members")
+    actions = etcd.add_subparsers(title="commands", metavar="COMMAND", required=True)
+    add_cluster_command(actions, "found", _found, "once, on the first host of a new cluster")
+    parser = add_cluster_command(
+        actions, "replace", _replace, "move a member to another of the first five hosts"
+    )
+    parser.add_argument("old", metavar="OLD", help="the host to leave, up or not")
+    parser.add_argument("new", metavar="NEW", help="the host to join, which must be up")
+    parser = add_cluster_command(actions, "add", _replace, "add a member, while there are fewer than three")
+    parser.add_argument("new", metavar="NEW", help="the host to join, which must be up")
+    parser.set_defaults(old=None)
+    parser = actions.add_parser("ctl", help="run etcdctl against all members, with the cluster's credential")
+    add_cluster_option(parser)
+    parser.add_argument("arguments", nargs=argparse.REMAINDER, metavar="ARGUMENT")
+    parser.set_defaults(run=_ctl)
+
+
+def _config(arguments: argparse.Namespace):
+    """Of a cluster that runs its own etcd, with the full credential."""
+    from kestrel.cluster.config import Config
+
+    config = Config.load(arguments.cluster)
+    if config.settings.etcd_endpoints:
+        raise InputError("this cluster uses your own etcd: look after it with etcd's own tools")
+    if config.secrets.read_only:
+        raise AccessDeniedError("this credential can only read: use the cluster's full secrets")
+    return config
+
+
+def _this_host(config) -> str:
+    """Where all hosts share this machine, the first."""
+    from kestrel.cluster.keeper import this_host
+
+    is_local = all(host.ip.startswith("127.") for host in config.control_hosts)
+    return config.control_hosts[0].name if is_local else this_host(config)
+
+
+def _backup(arguments: argparse.Namespace) -> None:
+    from kestrel.backup import backup
+
+    backup(_config(arguments), arguments.file.absolute())
+    print(f"Saved the catalog to {arguments.file} ({units.format_bytes(arguments.file.stat().st_size)}).")
+
+
+def _restore(arguments: argparse.Namespace) -> None:
+    from kestrel.backup import restore
+
+    config = _config(arguments)
+    host = arguments.name or _this_host(config)
+    is_live = restore(config, host, arguments.source, arguments.without, arguments.overwrite)
+    print("The catalog is restored." if is_live else "The catalog is restored once you start the hosts.")
+    print("When all nodes are up, `kestrel orphans` lists the batches and results that are newer.")
+
+
+def _found(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.etcd_generation import found
+
+    config = _config(arguments)
+    print(f"etcd is founded. Its members will be {', '.join(found(config, _this_host(config)))}.")
+
+
+def _replace(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.etcd_members import replace
+
+    replace(_config(arguments), arguments.old, arguments.new)
+    print(f"{arguments.new} is a member of etcd, and votes.")
+
+
+def _ctl(arguments: argparse.Namespace) -> int:
+    from kestrel.cluster import etcd, etcd_ctl, etcd_members
+
+    config = _config(arguments)
+    hosts = list(etcd_members.members(config, etcd.connect(config)))
+    return min(1, abs(etcd_ctl.etcdctl(config, hosts, arguments.arguments).returncode))
+
+
+def _orphans(arguments: argparse.Namespace) -> None:
+    from kestrel.data import orphans
+
+    config, etcd = connect(arguments)
+    action, names = arguments.action, arguments.folders
+    if action == "copy":
+        if len(names) != 2:
+            raise InputError("give one orphan and a new local folder: kestrel orphans copy FOLDER OUT")
+        count = orphans.copy(config, etcd, orphans.describe(etcd, names[0]), Path(names[1]))
+        print(f"Wrote {units.format_count(count, 'file')} to {names[1]}.")
+        return
+    if action != "list" and bool(names) == arguments.all:
+        raise InputError(f"name the folders to {action}, or pass --all")
+    chosen = [orphans.describe(etcd, name) for name in names or orphans.folders(etcd)]
+    if action == "list":
+        _list(chosen, arguments.json)
+    elif action == "discard":
+        for orphan in chosen:
+            orphans.discard(etcd, orphan)
+            print(f"Discarded {orphan.owner or orphan.folder}.")
+    else:
+        _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names])
+
+
+def _adopt(config, etcd, chosen: list) -> None:
+    """One that cannot be adopted does not hold up the others."""
+    from kestrel.data import orphans
+
+    failures = []
+    for orphan in chosen:
+        try:
+            orphans.adopt(config, etcd, orphan)
+            print(f"Adopted {orphan.owner}.")
+        except KestrelError as error:
+            failures.append(error)
+    if failures:
+        raise type(failures[0])("; ".join(map(str, failures)))
+
+
+def _list(chosen: list, as_json: bool) -> None:
+    rows = [
+        {
+            "folder": orphan.folder,
+            "size": units.format_bytes(orphan.bytes),
+            "nodes": str(len(orphan.nodes)),
+            "was": orphan.owner or "(no label: most likely never finished)",
+        }
+        for orphan in chosen
+    ]
+    if as_json:
+        print(json.dumps([dataclasses.asdict(orphan) for orphan in chosen], indent=2))
+    elif rows:
+        print_table(rows)
+    else:
+        print("No node that is up has a file that the catalog does not know.")

@@ -1,0 +1,191 @@
+"""The faults of large runs: long absences, cold starts, and what an operator does to a cluster under load.
+
+The operator follows docs/operations.md and nothing else.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import shutil
+import subprocess
+import threading
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from random import Random
+from typing import TYPE_CHECKING
+
+from . import actions
+from .actions import Victim
+from .client import Turnstile
+from .cluster import CONTROL_HOSTS, RECOVERY_SECONDS, Stuck, ails
+from .machines import SCRATCH, Host
+from .schedule import Fault
+
+if TYPE_CHECKING:
+    from .nemesis import Nemesis
+
+
+class Operations:
+    """Each public method carries out the fault of its name."""
+
+    def __init__(self, nemesis: Nemesis):
+        self._nemesis, self._cluster, self._workload = nemesis, nemesis.cluster, nemesis.workload
+        self._control = self._cluster.hosts[:CONTROL_HOSTS]
+        self._changing_members = threading.Lock()
+
+    def long_absence(self, fault: Fault, rng: Random) -> None:
+        """A host, most often a member of etcd, is off, frozen or cut off for many leases or over a minute."""
+        host = rng.choice([*self._members(), rng.choice(self._cluster.hosts)])
+        leave = rng.choice([actions.power_loss, actions.pause_host, actions.partition])
+        nemesis = self._nemesis
+        with (
+            nemesis.having([host]),
+            nemesis.recording(fault, [host]),
+            leave(self._cluster, Victim([host]), rng),
+        ):
+            time.sleep(rng.choice([20, 70]))
+
+    def cold_start(self, fault: Fault, rng: Random) -> None:
+        """All power fails, a disk may be lost, and the hosts come back one by one, in any order."""
+        hosts = self._cluster.hosts
+        with self._nemesis.undisturbed(), self._nemesis.recording(fault, hosts):
+            with actions.power_loss(self._cluster, Victim(hosts), rng):
+                if rng.random() < 0.7:
+                    self._spoil_disk(rng.choice(self._members()), rng)
+            for host in rng.sample(hosts, len(hosts)):
+                self._cluster.start([host])
+                time.sleep(rng.uniform(0, 4))
+
+    def drain(self, fault: Fault, rng: Random) -> None:
+        """A host's nodes are drained. Their folders are then destroyed, and another host's disk with them."""
+        with self._whole(fault):
+            doomed = self._nemesis.doom(rng.choice(self._cluster.hosts))
+            drained = rng.choice([host for host in self._cluster.hosts if host is not doomed])
+            nodes = [node["name"] for node in self._nemesis.look()["nodes"] if node["host"] == drained.name]
+            for node in nodes:
+                self._insist("drain", node)
+            drained.kill()
+            for node in nodes:
+                shutil.rmtree(drained.disk.path / node)
+            self._spoil_disk(doomed, rng)
+            self._cluster.start(self._cluster.hosts)
+            for node in nodes:
+                self._insist("drain", node, "--undo")
+            self._nemesis.recover()
+
+    def replace_member(self, fault: Fault, rng: Random) -> None:
+        """A member of etcd, dead or alive, is moved to a spare host, while other faults may strike."""
+        with self._changing_members:
+            # Not the last status known, which may be from before an earlier move.
+            members = self._cluster.etcd_hosts(self._until("status", self._nemesis.client.status))
+            old, new = rng.choice(members), rng.choice([h for h in self._control if h not in members])
+            command = ("etcd", "replace", old.name, new.name)
+            with self._nemesis.having([old]), self._nemesis.recording(fault, [old, new]):
+                if rng.random() < 0.7:
+                    old.kill()
+                self._kestrel(*command)
+            self._insist(*command)
+
+    def exodus(self, fault: Fault, rng: Random) -> None:
+        """Two members move to the last two control hosts. Then the third loses its disk while those are away.
+
+        That leaves the first three hosts with stale data or none. They must not act as etcd.
+        """
+        first, last = self._control[:3], self._control[3:]
+        with self._whole(fault):
+            for new in (host for host in last if host not in self._members()):
+                old = next(host for host in self._members() if host in first)
+                old.kill()
+                self._insist("etcd", "replace", old.name, new.name)
+            if rng.random() < 0.7:  # The former members return, and learn that they are no longer wanted.
+                self._nemesis.recover()
+                time.sleep(3)
+            batch, third = self._workload.new_batch(), self._members()[0]
+            self._workload.persist(lambda: self._nemesis.client.ingest(batch))
+            if rng.random() < 0.5:
+                with actions.power_loss(self._cluster, Victim(self._cluster.hosts), rng):
+                    pass
+            with actions.pause_host(self._cluster, Victim(last), rng):
+                self._spoil_disk(third, rng, [actions.empty_disk])
+                self._cluster.start(first)
+                time.sleep(12)
+
+    def restore(self, fault: Fault, rng: Random) -> None:
+        """A backup is made, a batch is acknowledged and a job committed, and the catalog goes back.
+
+        The steady clients wait meanwhile, since a restore is meant to undo their drops and deletions. Once the
+        orphans are adopted, every promise must hold as if nothing had happened.
+        """
+        backup, workload = SCRATCH / f"backup-{fault.seed}", self._workload
+        client = replace(self._nemesis.client, turnstile=Turnstile())
+        with self._whole(fault):
+            members = self._members()
+            with workload.client.turnstile.shut():
+                self._insist("backup", backup)
+                batch, job = workload.new_batch(), workload.new_job(rng)
+                workload.persist(lambda: client.ingest(batch))
+                workload.run(client, job)
+                client.export(job)
+                if rng.random() < 0.6:
+                    self._destroy_catalog(rng.sample(members, rng.choice([2, 3])))
+                self._insist("restore", backup, "--overwrite", on=rng.choice(self._control))
+                self._until("whole after a restore", lambda: not ails(self._json("status")))
+                self._until(
+                    "the list of orphans", lambda: self._are_orphans(f"batch b{batch} ", f"job {job}")
+                )
+                self._insist("orphans", "adopt", "--all")
+                self._insist("orphans", "discard", "--all")
+                client.batches()
+                client.export(job)
+
+    def _destroy_catalog(self, hosts: list[Host]) -> None:
+        """The data of those members. No other host is restarted."""
+        for host in hosts:
+            host.kill()
+        for host in hosts:
+            shutil.rmtree(host.disk.path / host.name / "etcd")
+        self._cluster.start(hosts)
+
+    def _are_orphans(self, *names: str) -> bool:
+        owners = [orphan["owner"] or "" for orphan in self._json("orphans") or ()]
+        return all(any(name in owner for owner in owners) for name in names)
+
+    @contextlib.contextmanager
+    def _whole(self, fault: Fault) -> Iterator[None]:
+        """Waits until the cluster has recovered, and keeps other faults away."""
+        with self._changing_members, self._nemesis.undisturbed():
+            self._nemesis.recover()
+            with self._nemesis.recording(fault, self._cluster.hosts):
+                yield
+
+    def _members(self) -> list[Host]:
+        return self._cluster.etcd_hosts(self._nemesis.look())
+
+    def _spoil_disk(self, host: Host, rng: Random, ways=(actions.empty_disk, actions.old_disk)) -> None:
+        with rng.choice(ways)(self._cluster, Victim([self._nemesis.doom(host)]), rng):
+            pass
+
+    def _kestrel(self, *arguments: object, on: Host | None = None) -> subprocess.CompletedProcess:
+        since, done = self._nemesis.history.now(), self._cluster.operate(*arguments, on=on)
+        said = {"exit": done.returncode, "said": done.stderr[-300:]}
+        self._nemesis.history.note("operator", " ".join(map(str, arguments)), since, **said)
+        return done
+
+    def _json(self, command: str):
+        done = self._kestrel(command, "--json")
+        return None if done.returncode else json.loads(done.stdout)
+
+    def _insist(self, *arguments: object, on: Host | None = None) -> None:
+        self._until(f"kestrel {arguments}", lambda: not self._kestrel(*arguments, on=on).returncode)
+
+    def _until(self, what: str, probe: Callable):
+        history = self._nemesis.history
+        since = history.now()
+        while not (found := probe()):
+            if history.now() > since + RECOVERY_SECONDS:
+                history.note("stuck", since=since, why=f"the operator never got past {what}")
+                raise Stuck(what)
+            time.sleep(1)
+        return found
