@@ -9,7 +9,7 @@ ROUNDS = {
     "round 1": ["route", "check-ids", "home"],
     "round 2": ["repeats", "sketch", "match"],
     "round 3": ["refine", "measure", "complete", "answer"],
-    "round 4": ["finish"],
+    "round 4": ["merge", "resolve", "finish"],
 }
 WRITE = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
 

@@ -40,6 +40,8 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Answer => exchange::answer(context),
         Stage::Send => exchange::send_support(context, Exchange::Direct),
         Stage::Join => exchange::join(context),
+        Stage::Merge => exchange::merge(context),
+        Stage::Resolve => exchange::resolve(context),
         Stage::Finish => exchange::finish(context),
         Stage::Radii => scores::radii(context),
         Stage::Spreads => scores::spreads(context),

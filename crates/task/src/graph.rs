@@ -49,7 +49,11 @@ pub enum Stage {
     Send,
     /// Searches a region for those points, and replies with ids and distances.
     Join,
-    /// Merges what the exchange found, and stores the last lists.
+    /// Gathers what the sketch exchange found, and asks about the rounded distances that tie.
+    Merge,
+    /// Tells those distances exactly.
+    Resolve,
+    /// Adds what the exchange found to the home lists, and stores the last rows.
     Finish,
     /// With scores only: tells other regions the k-th distances of the points that they borrowed.
     Radii,
@@ -95,7 +99,11 @@ pub enum Kind {
     Details,
     Completed,
     Answers,
+    Told,
     ReverseMatches,
+    Gathered,
+    Ties,
+    TieBreaks,
     FinishRows,
     FinishWants,
     Radii,
@@ -258,8 +266,8 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
         stage(name, round, Width::Parts, &[Region(K::Index), Region(K::HomeRadii), Region(K::Sent), Mail(K::Support), Every(K::Plan)],
               outputs).idle_without(K::Support)
     };
-    let finish = |last_pass, matches| {
-        stage(S::Finish, 4, Regions, &[Own(K::Index), Parts(K::HomeLists), Own(last_pass), matches, Mail(K::Answers), Every(K::Plan)],
+    let finish = |found: &[Input]| {
+        stage(S::Finish, 4, Regions, &[&[Own(K::Index), Parts(K::HomeLists), Every(K::Plan)], found].concat(),
               &[K::FinishRows, K::FinishWants]).idle_without(K::HomeLists)
     };
     match plan.exchange {
@@ -274,13 +282,16 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
             stage(S::Complete, 3, Regions, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Own(K::Refined), Mail(K::Estimates), Every(K::Plan)],
                   &[K::Details, K::Completed]).idle_without(K::Estimates),
             stage(S::Answer,   3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Sent), Own(K::Measured), Mail(K::Details)],
-                  &[K::Answers, K::ReverseMatches]).idle_without(K::Details),
-            finish(K::Completed, Own(K::ReverseMatches)),
+                  &[K::Answers, K::Told, K::ReverseMatches]).idle_without(K::Details),
+            stage(S::Merge,    4, Regions, &[Own(K::Index), Parts(K::HomeLists), Own(K::Completed), Own(K::ReverseMatches), Mail(K::Answers), Every(K::Plan)],
+                  &[K::Gathered, K::Ties]).idle_without(K::HomeLists),
+            stage(S::Resolve,  4, Regions, &[Own(K::Told), Mail(K::Ties)], &[K::TieBreaks]).idle_without(K::Ties),
+            finish(&[Own(K::Gathered), Mail(K::TieBreaks)]),
         ]),
         Exchange::Direct => stages.extend([
             send(S::Send),
             search(S::Join, 3, &[K::Answers, K::ReverseMatches]),
-            finish(K::Sent, Parts(K::ReverseMatches)),
+            finish(&[Own(K::Sent), Parts(K::ReverseMatches), Mail(K::Answers)]),
         ]),
     }
     if spec.scores.is_some() {
@@ -476,7 +487,9 @@ impl Kind {
             | K::Refinements
             | K::Estimates
             | K::Details
-            | K::Answers => Class::Exchange,
+            | K::Answers
+            | K::Ties
+            | K::TieBreaks => Class::Exchange,
             K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
             K::Surplus
             | K::Index
@@ -490,6 +503,8 @@ impl Kind {
             | K::Measured
             | K::Completed
             | K::ReverseMatches
+            | K::Told
+            | K::Gathered
             | K::OwnRadii
             | K::OwnSpreads => Class::State,
             K::HomeScores | K::RepeatScores | K::FinishScores => Class::Result,
@@ -517,10 +532,10 @@ impl Kind {
     /// Every later message follows the first pass, there or back.
     const fn correspondents(self) -> Option<Correspondents> {
         match self {
-            Kind::Survivors | Kind::Estimates | Kind::Answers => {
+            Kind::Survivors | Kind::Estimates | Kind::Answers | Kind::TieBreaks => {
                 Some(Correspondents::AddressedBy(Kind::Support))
             }
-            Kind::Refinements | Kind::Details => Some(Correspondents::Addressing(Kind::Support)),
+            Kind::Refinements | Kind::Details | Kind::Ties => Some(Correspondents::Addressing(Kind::Support)),
             _ => None,
         }
     }

@@ -246,18 +246,28 @@ pub struct Answers {
     /// Wide numbers: for each neighbour, zero for the next unused id, or how far back among the used ones it is.
     #[serde(with = "raw")]
     pub references: Vec<u8>,
-    /// Wide numbers: the bits of the exact squared distances, farthest first, each as a step down from the one
-    /// before or from the squared radius. A float32 would do for the output, but not for breaking ties.
+    /// Wide numbers: the distances, farthest first, each as a step down from the one before or from the radius.
+    /// `join` tells the bits of their exact squares, and `answer` only those of the float32 that the output needs.
     #[serde(with = "raw")]
     pub steps: Vec<u8>,
 }
 
-/// From `answer` or `join` to the region's own `finish`, under key 0.
-pub const REVERSE_MATCHES: Channel<Vec<ReverseMatches>> = Channel::new(Kind::ReverseMatches);
+/// The exact squares of the distances that `answer` told, for the region's `resolve`, keyed by their receiver.
+pub const TOLD: Channel<ExactDistances> = Channel::new(Kind::Told);
+
+/// Squared distances, as the contract computes them.
+#[derive(Serialize, Deserialize)]
+pub struct ExactDistances(#[serde(with = "raw")] pub Vec<f64>);
+
+/// From `answer` or `join` to the region's own `merge` or `finish`, under key 0.
+pub const REVERSE_MATCHES: Channel<Vec<RemoteNeighbours>> = Channel::new(Kind::ReverseMatches);
+
+/// Those and the decoded answers, from `merge` to the region's `finish`, under key 0.
+pub const GATHERED: Channel<Vec<RemoteNeighbours>> = Channel::new(Kind::Gathered);
 
 /// One region's points that came within the radii of this region's.
 #[derive(Default, Serialize, Deserialize)]
-pub struct ReverseMatches {
+pub struct RemoteNeighbours {
     /// The region that sent them.
     pub region: u32,
     /// Their ids.
@@ -266,7 +276,25 @@ pub struct ReverseMatches {
     /// For each match, the local point's position and the remote point's place in `ids`.
     #[serde(with = "raw")]
     pub pairs: Vec<[u32; 2]>,
-    /// For each match, the exact squared distance.
+    /// For each match, the squared distance; or if it was told rounded, a value that rounds the same.
     #[serde(with = "raw")]
     pub squared: Vec<f64>,
+    /// The rounded matches that tie with a distance from elsewhere, ascending.
+    pub tied: Vec<u32>,
 }
+
+/// From `merge` to `resolve`, keyed by the region that answered.
+pub const TIES: Channel<Ties> = Channel::new(Kind::Ties);
+
+/// The places among a region's [`Answers`] whose rounded distances cannot be ranked.
+#[derive(Serialize, Deserialize)]
+pub struct Ties {
+    /// How many there are.
+    pub count: usize,
+    /// Numbers: the steps from one place to the next.
+    #[serde(with = "raw")]
+    pub steps: Vec<u8>,
+}
+
+/// Their exact distances, from `resolve` back to `finish`, keyed by the region that asked.
+pub const TIE_BREAKS: Channel<ExactDistances> = Channel::new(Kind::TieBreaks);

@@ -10,8 +10,9 @@
 //! pass 2     refine    three more bits of those    ──▶    measure   tests the candidates again
 //!                                                  ◀──              rough distances; which points it wants
 //! pass 3     complete  shrinks radii; sends the    ──▶    answer    ranks the candidates exactly
-//!                      rest of those that matter   ◀──              ids and distances
-//!            finish    merges, and stores the rows
+//!                      rest of those that matter   ◀──              ids and rounded distances
+//! ties       merge     the few that tie            ──▶    resolve   looks them up
+//!            finish    stores the rows             ◀──              their exact distances
 //! ```
 //!
 //! That is the *sketch* exchange. Where bytes are plentiful the *direct* one does it in one pass: `send` sends the same
@@ -22,6 +23,8 @@
 //! There, a sketch and its measured error only ever rule candidates out, by the triangle inequality. Lists are ranked
 //! by the contract's distance, between vectors that arrived losslessly.
 
+mod answers;
+mod by_position;
 mod candidates;
 mod finish;
 mod levels;
@@ -30,6 +33,7 @@ mod receive;
 mod rule;
 mod send;
 mod support;
+mod ties;
 mod tuning;
 
 pub use finish::finish;
@@ -37,3 +41,4 @@ pub use profile::{ProfileSample, send_profiles};
 pub use receive::{answer, join, match_sketches, measure};
 pub use send::{complete, refine};
 pub use support::send_support;
+pub use ties::{merge, resolve};

@@ -1,23 +1,22 @@
 //! The receiver's side of each pass.
 
-use kestrel_codec::{
-    Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers, write_wide_numbers,
-};
+use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
 use kestrel_plan::Plan;
 use kestrel_task::messages::{
-    ANSWERS, Answers, DETAILS, Details, ESTIMATES, Estimates, Incoming, MATCHED, MEASURED, REFINEMENTS,
-    REVERSE_MATCHES, Refinements, RemotePoint, ReverseMatches, SUPPORT, SURVIVORS, Support, Survivors,
+    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Incoming, MATCHED, MEASURED, REFINEMENTS,
+    REVERSE_MATCHES, Refinements, RemoteNeighbours, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors,
+    TOLD,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
+use super::answers::{Precision, Ranked};
 use super::candidates::{Block, Extent, Finding, Pass, Receiver};
 use super::levels::Levels;
 use super::rule::Border;
 use super::support::read_support;
 use crate::Context;
-use crate::radius::{FINAL, length};
+use crate::radius::length;
 use crate::region::{load_index, load_radii};
 
 /// Blocks are opened until they hold this many coordinates for each thread, and then searched together.
@@ -74,14 +73,15 @@ pub fn answer(context: Context) -> Result<Facts> {
             apply_details(context.spec.dim, &measured, message).ok_or_else(|| DETAILS.malformed())?;
         Ok(())
     };
-    answer_whole(context, DETAILS.read(context.files, context.index)?, open, |message| message.ids)
+    answer_whole(context, Precision::Rounded, DETAILS.read(context.files, context.index)?, open, |message| {
+        message.ids
+    })
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.
 pub fn join(context: Context) -> Result<Facts> {
-    answer_whole(context, SUPPORT.read(context.files, context.index)?, open_support(context)?, |message| {
-        message.ids
-    })
+    let messages = SUPPORT.read(context.files, context.index)?;
+    answer_whole(context, Precision::Exact, messages, open_support(context)?, |message| message.ids)
 }
 
 /// Runs a pass over a task's messages, a few senders at a time, so that memory does not grow with the traffic.
@@ -230,65 +230,30 @@ fn apply_details(dim: usize, measured: &Incoming, message: &Details) -> Option<I
 /// The last pass of either exchange. `ids` gives those of a message's wanted points.
 fn answer_whole<M: Sync>(
     context: Context,
+    precision: Precision,
     messages: Vec<(u32, M)>,
     open: impl Fn(&mut Block, &M) -> Result<()> + Sync,
     ids: impl Fn(M) -> Vec<u64>,
 ) -> Result<Facts> {
     let (index, k) = (load_index(context)?, context.spec.list_length());
-    let (mut replies, mut kept) = (Vec::new(), Vec::new());
-    let rank = |ranked: &mut Ranked, _: &Block, finding: Finding| ranked.add(k, &index.points().ids, finding);
+    let (mut replies, mut told, mut kept) = (Vec::new(), Vec::new(), Vec::new());
+    let rank = |ranked: &mut Ranked, _: &Block, finding: Finding| {
+        ranked.add(k, &index.points().ids, precision, finding)
+    };
     receive(context, Pass::Whole, messages, open, rank, |region, message, ranked: Ranked| {
-        if !ranked.ids.is_empty() {
-            let (references, steps) =
-                (write_wide_numbers(&ranked.references), write_wide_numbers(&ranked.steps));
-            replies.push((
-                region,
-                Answers { counts: write_numbers(&ranked.counts), ids: ranked.ids, references, steps },
-            ));
+        let (answers, exact, reverse) = ranked.finish();
+        if !answers.ids.is_empty() {
+            replies.push((region, answers));
+            told.extend((precision == Precision::Rounded).then_some((region, exact)));
         }
-        if !ranked.reverse.pairs.is_empty() {
-            kept.push(ReverseMatches { region, ids: ids(message), ..ranked.reverse });
+        if !reverse.pairs.is_empty() {
+            kept.push(RemoteNeighbours { region, ids: ids(message), ..reverse });
         }
     })?;
+    if precision == Precision::Rounded {
+        TOLD.write(context.files, told)?;
+    }
     ANSWERS.write(context.files, replies)?;
     REVERSE_MATCHES.write(context.files, (!kept.is_empty()).then_some((0, kept)))?;
     Ok(Facts::default())
-}
-
-/// A block's [`Answers`] and [`ReverseMatches`] in the making.
-#[derive(Default)]
-struct Ranked {
-    counts: Vec<u32>,
-    ids: Vec<u64>,
-    /// From a position to its place in `ids`.
-    places: FxHashMap<u32, u32>,
-    references: Vec<u64>,
-    steps: Vec<u64>,
-    reverse: ReverseMatches,
-    wanted_so_far: u32,
-}
-
-impl Ranked {
-    fn add(&mut self, k: usize, ids: &[u64], Finding { point, candidates, .. }: Finding) {
-        for found in candidates.iter().filter(|found| found.is_reverse) {
-            self.reverse.pairs.push([found.position, self.wanted_so_far]);
-            self.reverse.squared.push(found.squared);
-        }
-        self.wanted_so_far += u32::from(point.is_wanted);
-
-        let radius = length(point.radius);
-        let mut above = (radius * radius).to_bits();
-        candidates.sort_unstable_by_key(|found| (found.squared.to_bits(), ids[found.position as usize]));
-        let count = candidates
-            .partition_point(|found| point.radius != FINAL && found.squared.to_bits() <= above)
-            .min(k);
-        self.counts.push(count as u32);
-        for found in candidates[..count].iter().rev() {
-            let used = self.ids.len() as u32;
-            let place = *self.places.entry(found.position).or_insert(used);
-            self.ids.extend((place == used).then(|| ids[found.position as usize]));
-            self.references.push((used - place).into());
-            self.steps.push(std::mem::replace(&mut above, found.squared.to_bits()) - found.squared.to_bits());
-        }
-    }
 }

@@ -11,7 +11,7 @@ use kestrel_task::messages::{
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
 
-use super::finish::ByPosition;
+use super::by_position::ByPosition;
 use super::levels::Levels;
 use crate::Context;
 use crate::radius::{code_above, length};

@@ -1,0 +1,108 @@
+//! Ranking distances that were told rounded.
+//!
+//! Rounding is monotone, so two distances that differ as float32 values are ranked rightly by them. Equal ones from one
+//! sender are ranked by the order in which it told them. What is left, on real data about one distance in 100,000, are
+//! equal values from different sources. For those alone the exact distance is asked for.
+
+use kestrel_codec::{read_numbers, write_numbers};
+use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
+use kestrel_task::{Facts, Result};
+use rayon::prelude::*;
+
+use super::answers::{Precision, gather};
+use super::by_position::ByPosition;
+use crate::Context;
+use crate::region::{OpenLists, load_index};
+
+/// The source of every distance that is known exactly.
+const EXACT: u32 = u32::MAX;
+
+/// One distance of one point's list.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Entry {
+    bits: u32,
+    /// Which of the answering regions told it, or [`EXACT`].
+    source: u32,
+    /// Its place among that region's answers.
+    place: u32,
+}
+
+impl Entry {
+    fn new(squared: f64, source: u32, place: usize) -> Self {
+        Self { bits: Precision::Rounded.bits(squared) as u32, source, place: place as u32 }
+    }
+}
+
+/// The `Merge` stage.
+pub fn merge(context: Context) -> Result<Facts> {
+    let (index, [mut told, found]) = (load_index(context)?, gather(context, Precision::Rounded)?);
+    let sources = told.iter().zip(0..).chain(found.iter().map(|found| (found, EXACT)));
+    let entries = sources.flat_map(|(from, source)| {
+        let pairs = from.pairs.iter().zip(&from.squared).enumerate();
+        pairs.map(move |(place, (pair, &squared))| (pair[0], Entry::new(squared, source, place)))
+    });
+    let remote = ByPosition::new(index.points().len(), entries);
+
+    for lists in OpenLists::load(context, context.parts()?)? {
+        let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
+            entries.clear();
+            if remote.of(position).iter().any(|entry| entry.source != EXACT) {
+                entries.extend_from_slice(remote.of(position));
+                lists.list(at, &index, squared);
+                entries.extend(squared.iter().map(|&squared| Entry::new(squared, EXACT, 0)));
+                entries.sort();
+            }
+            let mixed = entries
+                .chunk_by(|a, b| a.bits == b.bits)
+                .filter(|run| run[0].source != run[run.len() - 1].source);
+            Vec::from_iter(mixed.flatten().filter(|entry| entry.source != EXACT).copied())
+        };
+        let tied: Vec<Entry> =
+            lists.rows().par_iter().enumerate().map_init(Default::default, tied_in).flatten_iter().collect();
+        tied.into_iter().for_each(|entry| told[entry.source as usize].tied.push(entry.place));
+    }
+    drop(remote);
+
+    let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
+        from.tied.sort_unstable();
+        let steps = Vec::from_iter(
+            from.tied.iter().scan(0, |last, &place| Some(place - std::mem::replace(last, place))),
+        );
+        (from.region, Ties { count: steps.len(), steps: write_numbers(&steps) })
+    });
+    TIES.write(context.files, requests)?;
+    told.extend(found);
+    GATHERED.write(context.files, [(0, told)])?;
+    Ok(Facts::default())
+}
+
+/// The `Resolve` stage.
+pub fn resolve(context: Context) -> Result<Facts> {
+    let reply = |(region, ties): (u32, Ties)| {
+        let (told, mut place) = (TOLD.read_one(context.files, region)?.ok_or_else(|| TIES.malformed())?, 0);
+        let next = |step: u32| {
+            place += step as usize;
+            told.0.get(place).copied()
+        };
+        let exact =
+            read_numbers(&ties.steps, ties.count).and_then(|steps| steps.into_iter().map(next).collect());
+        Ok((region, ExactDistances(exact.ok_or_else(|| TIES.malformed())?)))
+    };
+    let replies = TIES.read(context.files, context.index)?.into_iter().map(reply);
+    TIE_BREAKS.write(context.files, replies.collect::<Result<Vec<_>>>()?)?;
+    Ok(Facts::default())
+}
+
+/// What `merge` gathered, with exact distances in place of the tied ones.
+pub fn load_resolved(context: Context) -> Result<Vec<RemoteNeighbours>> {
+    let mut found = GATHERED.read_one(context.files, 0)?.ok_or_else(|| GATHERED.malformed())?;
+    let mut replies = TIE_BREAKS.read(context.files, context.index)?.into_iter();
+    for from in found.iter_mut().filter(|from| !from.tied.is_empty()) {
+        let reply = replies
+            .next()
+            .filter(|(region, exact)| (*region, exact.0.len()) == (from.region, from.tied.len()));
+        let (_, ExactDistances(exact)) = reply.ok_or_else(|| TIE_BREAKS.malformed())?;
+        from.tied.iter().zip(exact).for_each(|(&place, squared)| from.squared[place as usize] = squared);
+    }
+    Ok(found)
+}
