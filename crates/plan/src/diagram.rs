@@ -22,6 +22,7 @@ pub struct Diagram {
     pub lengths: Vec<Floats>,
     /// A task needs few rows of this table, so each is made when first asked for.
     spans: Vec<OnceLock<Vec<Floats>>>,
+    inverse_spans: Vec<OnceLock<Vec<Floats>>>,
     havens: Vec<OnceLock<f32>>,
 }
 
@@ -38,6 +39,7 @@ impl Diagram {
             biases: padded(biases.iter().copied(), f32::NEG_INFINITY),
             lengths: padded(pivots.chunks_exact(dim).map(length_above), 0.0),
             spans: vec![OnceLock::new(); biases.len()],
+            inverse_spans: vec![OnceLock::new(); biases.len()],
             havens: vec![OnceLock::new(); biases.len()],
             frame,
             pivots,
@@ -73,6 +75,13 @@ impl Diagram {
             let span = |to| squared_distance(self.pivot(from), self.pivot(to)).sqrt() as f32;
             padded((0..self.len()).map(|to| span(to).next_up() + TINY), 1.0)
         })
+    }
+
+    /// About one over each of [`Diagram::spans`]. They only guide the choice of faces, so their rounding is harmless.
+    #[inline(always)]
+    pub fn inverse_spans(&self, from: usize) -> &[Floats] {
+        self.inverse_spans[from]
+            .get_or_init(|| padded(flat(self.spans(from)).iter().map(|span| span.recip()), 1.0))
     }
 
     /// The radius of a ball about a pivot that lies well inside its part: so far inside that the

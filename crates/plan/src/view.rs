@@ -113,6 +113,17 @@ impl View {
         true
     }
 
+    /// A distance that no point of this part is nearer than: that to its bisector with the leader, as one [`Face`] proves it.
+    #[inline(always)]
+    pub fn bisector_bound(&self, diagram: &Diagram, part: usize) -> f64 {
+        let (lengths, slack) = (flat(&diagram.lengths), slack(self.local.len()));
+        let steepness =
+            flat(diagram.spans(self.leader))[part] + slack * (lengths[self.leader] + lengths[part]);
+        let lead = f64::from(flat(&self.lows)[self.leader]) - f64::from(flat(&self.highs)[part]);
+        let bound = lead / f64::from(steepness * (1.0 + slack));
+        if bound > 0.0 { bound.min(HORIZON) / diagram.frame.scale } else { 0.0 }
+    }
+
     /// Pushes `wall` away from the query, by leaning it on the faces of part `inner` that its foot violates most.
     #[inline(always)]
     pub fn tighten<S: Simd>(
@@ -133,13 +144,13 @@ impl View {
             let foot = (wall.offset * scale) as f32;
             let own = simd.splat(flat(&self.slopes)[inner] * foot + high);
             let mut largest = Largest::new();
-            for (block, ((&lows, &slopes), &spans)) in
-                self.lows.iter().zip(&self.slopes).zip(spans).enumerate()
+            for (block, ((&lows, &slopes), &inverse)) in
+                self.lows.iter().zip(&self.slopes).zip(diagram.inverse_spans(inner)).enumerate()
             {
                 largest.offer(
                     simd,
                     block,
-                    simd.div(simd.sub(simd.fused(slopes, simd.splat(foot), lows), own), spans),
+                    simd.mul(simd.sub(simd.fused(slopes, simd.splat(foot), lows), own), inverse),
                 );
             }
             let (outer, violation) = largest.get(simd);

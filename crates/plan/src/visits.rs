@@ -42,9 +42,9 @@ impl Plan {
     }
 }
 
-/// The radius that counts for a region, given what has been found so far.
-trait Radius: Fn(u32, &[(u32, f32)]) -> Option<f64> {}
-impl<F: Fn(u32, &[(u32, f32)]) -> Option<f64>> Radius for F {}
+/// The radius that counts for a region, given a quick bound and what has been found so far.
+trait Radius: Fn(u32, f64, &[(u32, f32)]) -> Option<f64> {}
+impl<F: Fn(u32, f64, &[(u32, f32)]) -> Option<f64>> Radius for F {}
 
 /// A descent of the tree, with buffers that last from one query to the next.
 pub struct Walk<'a> {
@@ -79,23 +79,24 @@ impl<'a> Walk<'a> {
     /// The regions outside `home` that may hold a point whose contract distance from `query` is at most `radius`,
     /// ascending, each with a distance that none of its points is nearer than. They depend on the arguments alone.
     pub fn reach(&mut self, query: &[f32], radius: f64, home: &Range<u32>) -> &[(u32, f32)] {
-        self.reach_each(query, radius, home, |_| Some(radius))
+        self.reach_each(query, radius, home, |_, _| Some(radius))
     }
 
     /// Whether [`Walk::reach`] would name any region.
     pub fn reaches_any(&mut self, query: &[f32], radius: f64, home: &Range<u32>) -> bool {
-        !self.run(query, radius, home, |_, found| found.is_empty().then_some(radius)).is_empty()
+        !self.run(query, radius, home, |_, _, found| found.is_empty().then_some(radius)).is_empty()
     }
 
     /// As [`Walk::reach`], with a radius of at most `radius_max` for each region. `None` leaves that region out.
+    /// `radius` is also told a quick lower bound on the distance to the cell in question, which may spare it some work.
     pub fn reach_each(
         &mut self,
         query: &[f32],
         radius_max: f64,
         home: &Range<u32>,
-        radius: impl Fn(u32) -> Option<f64>,
+        radius: impl Fn(u32, f64) -> Option<f64>,
     ) -> &[(u32, f32)] {
-        self.run(query, radius_max, home, |region, _| radius(region))
+        self.run(query, radius_max, home, |region, bound, _| radius(region, bound))
     }
 
     fn run(
@@ -188,7 +189,12 @@ impl<'a> Walk<'a> {
                 Child::Node(_) => radius,
                 Child::Cell(cell) => {
                     let region = Some(self.plan.region_of(cell)).filter(|region| !home.contains(region));
-                    let Some(radius) = region.and_then(|region| each(region, &self.found)) else { continue };
+                    let bound = diagram.map_or(0.0, |diagram| {
+                        self.view.bisector_bound(diagram, index) * (1.0 - CONTRACT_SLACK)
+                    });
+                    let Some(radius) = region.and_then(|region| each(region, bound, &self.found)) else {
+                        continue;
+                    };
                     radius * (1.0 + CONTRACT_SLACK)
                 }
             };

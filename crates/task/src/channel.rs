@@ -80,7 +80,7 @@ pub mod raw {
     pub fn deserialize<'de, T: Pod, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
         let bytes = <&[u8]>::deserialize(deserializer)?;
         match bytes.len() % size_of::<T>() {
-            0 => Ok(bytemuck::pod_collect_to_vec(bytes)),
+            0 => Ok(bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect()),
             _ => Err(D::Error::custom("the last value is cut short")),
         }
     }

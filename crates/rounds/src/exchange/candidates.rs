@@ -3,12 +3,13 @@
 //! The index is searched once, for the coarse sketch. Each later pass only tests the candidates that are left, unless
 //! there were too many to keep, as beside a bot. Then the point is searched for again, as it has become more precise.
 
+use std::sync::Mutex;
+
 use kestrel_codec::Grid;
 use kestrel_search::{Ball, Index, ROUND_UP};
 use kestrel_task::Result;
 use kestrel_task::messages::{Incoming, Outgoing, RemotePoint, SENT};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use super::rule::{NOT_SENT, Rule};
 use super::tuning;
@@ -88,6 +89,8 @@ pub struct Receiver<'a> {
     /// The same as lengths, for the search. They are rounded up.
     lengths: Vec<f32>,
     pass: Pass,
+    /// Tables with a rank for each position, all [`NOT_SENT`], for threads to borrow.
+    rank_tables: Mutex<Vec<Vec<u32>>>,
 }
 
 /// What the searches found for some remote points, in order.
@@ -101,7 +104,14 @@ impl<'a> Receiver<'a> {
     /// `radii` has the code of each position's radius.
     pub fn new(context: Context<'a>, index: &'a Index, radii: Vec<u32>, pass: Pass) -> Self {
         let above = |&code: &u32| if code == FINAL { 0.0 } else { (length(code) as f32).next_up() };
-        Self { context, index, lengths: radii.iter().map(above).collect(), radii, pass }
+        Self {
+            context,
+            index,
+            lengths: radii.iter().map(above).collect(),
+            radii,
+            pass,
+            rank_tables: Mutex::default(),
+        }
     }
 
     /// Calls `each` on the finding of every point of every block, in order, with that block's own value of `T`.
@@ -113,10 +123,24 @@ impl<'a> Receiver<'a> {
         let searched = self.search(blocks)?;
         let find = |(block, searched): (&Block, Searched)| {
             let mut out = T::default();
-            self.filter(block, &searched, |finding| each(&mut out, block, finding));
+            let needs_ranks = block.rule.has_support() && !searched.matches.is_empty();
+            self.with_ranks(Some(&block.sent).filter(|_| needs_ranks), |ranks| {
+                self.filter(block, &searched, ranks, |finding| each(&mut out, block, finding));
+            });
             out
         };
         Ok(blocks.par_iter().zip(searched).map(find).collect())
+    }
+
+    /// Lends `visit` the rank of each position in `sent`. Without `sent` the table is empty.
+    fn with_ranks(&self, sent: Option<&Outgoing>, visit: impl FnOnce(&[u32])) {
+        let Some(sent) = sent else { return visit(&[]) };
+        let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
+        let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.radii.len()]);
+        sent.positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
+        visit(&ranks);
+        sent.positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);
+        self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
     }
 
     /// Searches the index for all the points that have no stored candidates. They go together, since a search is
@@ -181,11 +205,8 @@ impl<'a> Receiver<'a> {
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, block: &Block, searched: &Searched, mut each: impl FnMut(Finding)) {
+    fn filter(&self, block: &Block, searched: &Searched, ranks: &[u32], mut each: impl FnMut(Finding)) {
         let dim = self.context.spec.dim;
-        let needs_ranks = block.rule.has_support() && !searched.matches.is_empty();
-        let sent = block.sent.positions.iter().copied().zip(block.sent.ranks.iter().copied());
-        let ranks: FxHashMap<u32, u32> = if needs_ranks { sent.collect() } else { FxHashMap::default() };
         let (mut stored, mut found, mut rows) =
             (&block.incoming.candidates[..], &searched.matches[..], searched.rows.iter());
         let (mut candidates, mut squared) = (Vec::new(), Vec::new());
@@ -212,10 +233,10 @@ impl<'a> Receiver<'a> {
                 None => {
                     let &(extent, count) = rows.next().expect("it was searched for");
                     let matches = found.split_off(..count).expect("the counts add up").iter().copied();
-                    let is_ours = |candidate: &Candidate| {
-                        point.rank <= *ranks.get(&candidate.position).unwrap_or(&NOT_SENT)
+                    let is_ours = |&(position, _): &(u32, f64)| {
+                        point.rank <= *ranks.get(position as usize).unwrap_or(&NOT_SENT)
                     };
-                    candidates.extend(matches.filter_map(test).filter(is_ours));
+                    candidates.extend(matches.filter(is_ours).filter_map(test));
                     extent
                 }
             };

@@ -53,13 +53,12 @@ pub fn finish(context: Context) -> Result<Facts> {
             near.clear();
             let positions = lists.list(at, &index, &mut squared);
             near.extend(squared.iter().copied().zip(positions.iter().copied()));
-            if !remote.of(position).is_empty() {
-                near.extend_from_slice(remote.of(position));
-                let id = |near: &(f64, u32)| dictionary[near.1 as usize];
-                near.sort_by(|a, b| a.0.total_cmp(&b.0).then_with(|| id(a).cmp(&id(b))));
-                near.truncate(k);
-                near.iter().for_each(|near| is_listed[near.1 as usize].store(true, Relaxed));
+            for &found in remote.of(position) {
+                insert(&mut near, k, found, &dictionary);
             }
+            near.iter()
+                .filter(|near| near.1 as usize >= points.len())
+                .for_each(|near| is_listed[near.1 as usize].store(true, Relaxed));
             group.push(points.ids[position as usize], k, near.iter().copied());
         }
         group
@@ -77,4 +76,17 @@ pub fn finish(context: Context) -> Result<Facts> {
     }
     wants.send(context)?;
     Ok(facts)
+}
+
+/// Lets a squared distance and a slot compete for a place in an ascending list of at most `k`.
+/// It looks from the far end, where most newcomers belong.
+#[inline]
+fn insert(list: &mut Vec<(f64, u32)>, k: usize, new: (f64, u32), ids: &[u64]) {
+    let follows =
+        |old: &(f64, u32)| new.0 > old.0 || new.0 == old.0 && ids[new.1 as usize] > ids[old.1 as usize];
+    let place = list.iter().rposition(follows).map_or(0, |before| before + 1);
+    if place < k {
+        list.truncate(k - 1);
+        list.insert(place, new);
+    }
 }

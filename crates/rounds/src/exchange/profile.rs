@@ -83,7 +83,7 @@ pub fn send_profiles(
         (region, Profile { radius_max, weight: (sample.stride * step) as f32, points })
     };
     let mut profiles: Vec<_> = by_region.into_par_iter().map(profile).collect();
-    profiles.retain(|(_, profile)| profile.points.len() >= 2);
+    profiles.retain(|(_, profile)| profile.points.len() >= tuning::PROFILE_POINTS_MIN);
     PROFILES.write(context.files, profiles.iter().cloned())?;
     OWN_PROFILES.write(context.files, profiles)
 }

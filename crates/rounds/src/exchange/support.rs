@@ -78,9 +78,10 @@ fn find_crossings(
             if code == FINAL && (support_radius_max == 0.0 || row >= k && vector == points.vector(row - k)) {
                 continue;
             }
-            let bound_max = |region: u32| {
+            let bound_max = |region: u32, bound: f64| {
                 let Border { rule, separator, .. } = &borders[region as usize];
-                rule.bound_max(separator.depth(vector), radius)
+                let may_be_sent = bound <= radius.max(rule.support_radius);
+                may_be_sent.then(|| rule.bound_max(separator.depth(vector), radius)).flatten()
             };
             for &(region, bound) in walk.reach_each(vector, radius.max(support_radius_max), &home, bound_max)
             {

@@ -18,6 +18,8 @@ pub const PROFILE_STRIDE: usize = 32;
 pub const PROFILE_SAMPLE_MIN: usize = 256;
 /// And from at most this many, which keeps their search to a hundredth of a large region's.
 pub const PROFILE_SAMPLE_MAX: usize = 32_768;
+/// A profile with fewer points is not worth its message.
+pub const PROFILE_POINTS_MIN: usize = 4;
 /// The most points in one profile. Choosing a rule takes time in proportion.
 pub const PROFILE_POINTS_MAX: usize = 1024;
 
