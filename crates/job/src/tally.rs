@@ -119,6 +119,11 @@ pub struct Tally {
     plan: Option<PlanSummary>,
     kinds: BTreeMap<Kind, Traffic>,
     copies: u64,
+    /// The copies of state that let another node work on a region.
+    moved_bytes: u64,
+    /// What each task's first success moved, and how many files of each kind those wrote.
+    first_kinds: BTreeMap<Kind, Traffic>,
+    first_files: BTreeMap<Kind, u64>,
     first_successes: BTreeMap<TaskId, Cost>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
@@ -137,6 +142,9 @@ impl Tally {
             plan: None,
             kinds: BTreeMap::new(),
             copies: 0,
+            moved_bytes: 0,
+            first_kinds: BTreeMap::new(),
+            first_files: BTreeMap::new(),
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
             piles: Vec::new(),
@@ -168,6 +176,10 @@ impl Tally {
         });
         if let Ok(facts) = &receipt.outcome {
             self.add_facts(task, facts, &written);
+            if !self.first_successes.contains_key(&task) {
+                add_traffic(&mut self.first_kinds, &written, &receipt.read);
+                written.iter().for_each(|(kind, _)| *self.first_files.entry(*kind).or_default() += 1);
+            }
             let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
             self.first_successes.entry(task).or_insert_with(cost);
         }
@@ -213,18 +225,46 @@ impl Tally {
         traffic.copied_bytes += bytes;
     }
 
+    /// Counts a copy of state that lets another node work on its region.
+    pub fn add_move(&mut self, kind: Kind, bytes: u64) {
+        self.add_copy(kind, bytes);
+        self.moved_bytes += bytes;
+    }
+
+    /// The replication so far that any run of the job would have had.
+    pub fn first_exchange_bytes(&self) -> u64 {
+        let exchanged = self.first_kinds.iter().filter(|(kind, _)| kind.class() == Class::Exchange);
+        exchanged.map(|(_, traffic)| traffic.exchanged_bytes()).sum()
+    }
+
+    /// The replication that writing these outputs of the task again would add.
+    pub fn exchange_bytes_of(&self, task: TaskId, kinds: &[Kind]) -> u64 {
+        let written = self.first_successes.get(&task).into_iter().flat_map(|cost| &cost.written);
+        written
+            .filter(|(kind, _)| kind.class() == Class::Exchange && kinds.contains(kind))
+            .map(|file| file.1)
+            .sum()
+    }
+
+    /// The mean size of the files of `kind` so far.
+    pub fn mean_bytes(&self, kind: Kind) -> f64 {
+        let files = self.first_files.get(&kind);
+        files.map_or(0.0, |files| self.first_kinds[&kind].written_bytes as f64 / *files as f64)
+    }
+
     /// All that tasks have written so far, second copies included.
     pub fn written_bytes(&self) -> u64 {
         self.kinds.values().map(|traffic| traffic.written_bytes + traffic.copied_bytes).sum()
     }
 
-    /// The second copies of scratch files so far.
+    /// The spare copies of scratch files so far.
     pub fn spare_bytes(&self) -> u64 {
         self.kinds
             .iter()
             .filter(|(kind, _)| !kind.is_durable())
             .map(|(_, traffic)| traffic.copied_bytes)
-            .sum()
+            .sum::<u64>()
+            - self.moved_bytes
     }
 
     pub fn add_fault(&mut self, fault: Fault) {

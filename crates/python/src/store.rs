@@ -157,6 +157,7 @@ impl StoreClient {
         remotely(py, |stop| self.0.delete(&to_peer(peer), names.collect::<Result<_>>()?, stop))
     }
 
+    #[pyo3(signature = (peer, name, checksum, sources, *, durable=true))]
     fn copy(
         &self,
         py: Python<'_>,
@@ -164,9 +165,18 @@ impl StoreClient {
         name: &str,
         checksum: &str,
         sources: Vec<Address>,
+        durable: bool,
     ) -> PyResult<StoredFile> {
+        let durability = if durable { Durability::Now } else { Durability::Scratch };
         let copy = |stop: Stop| {
-            self.0.copy(&to_peer(peer), Name::new(name)?, checksum.parse()?, to_peers(sources), stop)
+            self.0.copy(
+                &to_peer(peer),
+                Name::new(name)?,
+                checksum.parse()?,
+                to_peers(sources),
+                durability,
+                stop,
+            )
         };
         Ok(StoredFile::new(name, remotely(py, copy)?))
     }

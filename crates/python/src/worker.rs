@@ -48,20 +48,22 @@ impl Worker {
         self.0.computing_seconds()
     }
 
-    /// Returns to the system the memory that has long been free, or with `at_once` all that is free,
-    /// and an idle worker's cache with it.
-    fn trim(&self, py: Python<'_>, at_once: bool) {
-        py.detach(|| {
-            if at_once {
-                self.0.release(None);
-            }
-            mimalloc::collect(at_once);
-        });
+    fn is_waiting(&self) -> bool {
+        self.0.is_waiting()
     }
 
-    /// Drops what was cached for a job that has ended.
-    fn release(&self, py: Python<'_>, folder: &str) {
-        py.detach(|| self.0.release(Some(folder)));
+    /// Returns to the system the memory that has long been free, or with `at_once` all that is free.
+    fn trim(&self, py: Python<'_>, at_once: bool) {
+        py.detach(|| mimalloc::collect(at_once));
+    }
+
+    /// Drops what was cached for the job in `folder`, or with `None` all that an idle worker has cached, and
+    /// returns the memory to the system.
+    fn release(&self, py: Python<'_>, folder: Option<&str>) {
+        py.detach(|| {
+            self.0.release(folder);
+            mimalloc::collect(true);
+        });
     }
 
     fn give_up_on(&self, node: String, address: String, is_down: bool) {

@@ -86,8 +86,10 @@ class NodeWorker:
         return joined.revision
 
     def _trim(self, node: Node) -> None:
-        """Tasks keep freed memory for each other, but not once half of the node's is in use."""
-        self._worker.trim(at_once=Process.of(os.getpid()).private_bytes > node.memory / 2)
+        """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
+        self._worker.trim(at_once=_is_short_of_memory(node))
+        if _is_short_of_memory(node):
+            self._worker.release(None)
 
     def run(self, assignment: str) -> str:
         """Runs one task, from its assignment to its receipt, both in JSON."""
@@ -115,8 +117,17 @@ class NodeWorker:
 
     @ray.method(concurrency_group="control")
     def meters(self) -> dict[str, float]:
-        """The CPU time that it has had so far, and the time for which its tasks have wanted it."""
-        return {"cpu_seconds": time.process_time(), "computing_seconds": self._worker.computing_seconds()}
+        """The CPU time that it has had so far, the time for which its tasks have wanted it, and whether one
+        of them is waiting for another node."""
+        return {
+            "cpu_seconds": time.process_time(),
+            "computing_seconds": self._worker.computing_seconds(),
+            "is_waiting": self._worker.is_waiting(),
+        }
+
+
+def _is_short_of_memory(node: Node) -> bool:
+    return Process.of(os.getpid()).private_bytes > node.memory / 2
 
 
 def _tether(node: Process, session: Session) -> None:

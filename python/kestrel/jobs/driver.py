@@ -43,7 +43,10 @@ class Driver:
         self._roster, self._folder, self._excused = roster, setup["folder"], excused
         self._store = roster.store.impatient(timeout=_CHORE_SECONDS)
         self._zero = time.monotonic() - seconds_before
-        self.schedule = _native.Schedule(json.dumps(setup), seconds_before)
+        self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
+        self.schedule = _native.Schedule(
+            json.dumps(setup | {"poll_seconds": self._poll_seconds}), seconds_before
+        )
         #: Events as JSON. None only wakes the loop.
         self._events: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._pool = ThreadPoolExecutor(_STORE_CALLS_MAX, "store call")
@@ -171,7 +174,7 @@ class Driver:
 
     def _poll_cpu(self) -> None:
         if self.now() >= self._poll_at:
-            self._poll_at = self.now() + max(_POLL_SECONDS, len(self._posts) / _POLLS_PER_SECOND_MAX)
+            self._poll_at = self.now() + self._poll_seconds
             for node, actor in self._busy_actors().items():
                 actor.meters.remote().future().add_done_callback(partial(self._on_cpu, node))
 
@@ -184,7 +187,9 @@ class Driver:
 
     def _copy(self, target: tuple[str, str], source: tuple[str, str], action: dict) -> list[str]:
         try:
-            self._store.copy(target, action["path"], action["checksum"], [source])
+            self._store.copy(
+                target, action["path"], action["checksum"], [source], durable=action["is_durable"]
+            )
         except _native.StoreError as error:
             if error.kind in ("missing", "corrupt"):
                 return [action["path"]]

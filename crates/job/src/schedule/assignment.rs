@@ -6,11 +6,9 @@ use kestrel_task::{Input, Kind};
 
 use super::Schedule;
 use super::lineage::File;
+use super::policy::{MIRRORS, SOURCES_MAX};
 use super::survey::Need;
 use crate::protocol::{Assignment, NodeId, Shard, Source};
-
-const MIRRORS: usize = 3;
-const SOURCES_MAX: usize = 4;
 
 impl Schedule {
     pub(super) fn assignment(&self, need: &Need, node: NodeId) -> Assignment {

@@ -1,20 +1,22 @@
 //! The attempts in flight, and what each one's end teaches.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_task::{FileId, TaskError, TaskId};
+use kestrel_task::{FileId, Graph, TaskError, TaskId};
 
+use super::estimate::Estimates;
 use super::lineage::Contradiction;
 use super::pace::Took;
+use super::policy::{
+    COMPUTING_SHARE_MIN, CRASH_SPELL_SECONDS, FAILURES_MAX, HEALTHY_PATIENCE_FACTOR, HUNG_LATENESS,
+    HUNG_SECONDS, LATE_FACTOR, LATE_FACTOR_UNPREDICTABLE, LOST_FILE_SPELL_SECONDS, NODES_PER_SLOW_NODE,
+    RELIEF_SECONDS_MIN, SICK_SPELL_SECONDS, SLOW_SPELL_SECONDS, SLOWDOWN_MIN, STALLED_SECONDS, STARVED_SHARE,
+    STUCK_LATENESS,
+};
 use super::survey::Survey;
 use super::{Action, Failure, Schedule};
 use crate::protocol::{AttemptId, NodeId, Receipt, Waits};
-
-/// A task that fails this often fails its job. Single faults come nowhere near it.
-const FAILURES_MAX: u32 = 16;
-/// An attempt this old and this late is stopped, even if no node is free to race it.
-const HUNG_SECONDS: f64 = 600.0;
-const HUNG_LATENESS: f64 = 50.0;
 
 pub struct Attempt {
     pub task: TaskId,
@@ -41,14 +43,66 @@ impl Schedule {
         let takes_turns = self.setup.spec.worker_threads == 1;
         let mut allowances = vec![0f64; self.nodes.ids().len()];
         for attempt in self.attempts.values() {
-            let (allowance, own) =
-                (&mut allowances[attempt.node as usize], self.pace.late_after(attempt.task));
+            let (allowance, own) = (&mut allowances[attempt.node as usize], self.late_after(attempt));
             *allowance = if takes_turns { allowance.max(own) } else { *allowance + own };
         }
         for attempt in self.attempts.values_mut() {
             let service = self.now - attempt.start.max(self.nodes[attempt.node].delivered_at);
             attempt.lateness = service / allowances[attempt.node as usize];
         }
+        self.find_stalled_workers();
+    }
+
+    /// A second attempt would do just the same work. So in a job with parts, where it also costs a copy of
+    /// the region, a task is given time for as long as its worker is seen to have the usual share of a core.
+    fn late_after(&self, attempt: &Attempt) -> f64 {
+        let by_peers = self.pace.late_after(attempt.task);
+        if self.graph.parts() == 1 || self.graph.region(attempt.task).is_none() {
+            return by_peers;
+        }
+        let speed = &self.nodes[attempt.node].speed;
+        let is_healthy = !self.nodes.is_slow(attempt.node)
+            && speed.relative_share.is_none_or(|share| share >= STARVED_SHARE);
+        let limit = by_peers.max(LATE_FACTOR * self.estimates.seconds(attempt.task));
+        if is_healthy { HEALTHY_PATIENCE_FACTOR * limit } else { limit }
+    }
+
+    /// Marks as stuck the attempts of a worker that does nothing, however long they were expected to take.
+    /// If many workers seem so, it is their meters that do not reach the coordinator.
+    fn find_stalled_workers(&mut self) {
+        let patience = STALLED_SECONDS + 2.0 * self.setup.poll_seconds;
+        let quiet_seconds =
+            |attempt: &Attempt| self.service(attempt).min(self.now - self.nodes[attempt.node].active_at);
+        let mut quiet: BTreeMap<NodeId, f64> = BTreeMap::new();
+        for attempt in self.attempts.values().filter(|attempt| quiet_seconds(attempt) > patience / 2.0) {
+            let seconds = quiet.entry(attempt.node).or_default();
+            *seconds = seconds.max(quiet_seconds(attempt));
+        }
+        if quiet.len() <= self.slow_nodes_max() {
+            for attempt in self.attempts.values_mut() {
+                if let Some(seconds) = quiet.get(&attempt.node).filter(|seconds| **seconds > patience) {
+                    attempt.lateness = attempt.lateness.max(STUCK_LATENESS * seconds / patience);
+                }
+            }
+        }
+    }
+
+    /// How many times longer than usual the node's tasks are expected to take.
+    pub(super) fn slowdown(&self, node: NodeId) -> f64 {
+        let speed = &self.nodes[node].speed;
+        let by_meters = speed.relative_share.map_or(1.0, |share| 1.0 / share.max(COMPUTING_SHARE_MIN));
+        if self.nodes.is_slow(node) { speed.slowdown().max(by_meters).max(SLOWDOWN_MIN) } else { 1.0 }
+    }
+
+    /// For each node, the seconds that its attempts still need.
+    pub(super) fn seconds_in_flight(&self) -> Vec<f64> {
+        let mut work = vec![(0.0, 0f64); self.nodes.ids().len()];
+        for attempt in self.attempts.values().filter(|attempt| attempt.cancelled.is_none()) {
+            let (expected, served) = &mut work[attempt.node as usize];
+            *expected += self.estimates.seconds(attempt.task) * self.slowdown(attempt.node);
+            *served = served.max(self.service(attempt));
+        }
+        work.into_iter().map(|(expected, served)| Estimates::remainder(expected, served)).collect()
     }
 
     /// The seconds since it started, or since its node's last success if that was later. See [`super::pace`].
@@ -72,7 +126,7 @@ impl Schedule {
                 // Finding its other losses one failed task at a time would take far longer.
                 if !file.kind.is_durable() {
                     self.forget(holder, |kind| !kind.is_durable());
-                    self.nodes[holder].sick.strike(self.now, 0.5);
+                    self.nodes[holder].sick.strike(self.now, LOST_FILE_SPELL_SECONDS);
                 }
             }
         }
@@ -99,8 +153,9 @@ impl Schedule {
             }));
         }
         if let Some(plan) = self.tally.plan().filter(|_| self.graph.regions() == 0) {
-            self.graph = Arc::new((self.build_graph)(&self.setup.spec, Some(plan)));
+            self.graph = Arc::new(Graph::new(&self.setup.spec, Some(plan)));
             self.lineage.extend(Arc::clone(&self.graph));
+            self.estimates.set_forecast(Arc::clone(&self.graph), plan);
             self.pace.set_forecast(Arc::clone(&self.graph), plan);
         }
     }
@@ -141,24 +196,45 @@ impl Schedule {
         } else if !winner.is_redo {
             self.pace.learn(winner.task, took);
         }
+        if !self.nodes.is_slow(winner.node) {
+            self.estimates.learn(winner.task, service);
+        }
         let rivals = self.attempts.values().filter(|rival| rival.task == winner.task);
         let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, self.service(rival))).collect();
         for (node, start, rival_service) in rivals {
             if start > winner.start {
                 self.pace.note_false_alarm(winner.task.stage);
-            } else if rival_service > 2.0 * service + 1.0 {
+            } else if rival_service > LATE_FACTOR_UNPREDICTABLE * service + RELIEF_SECONDS_MIN {
                 self.mark_slow(node, "it lost a race");
             }
         }
     }
 
     /// Finds a node that gets little of its core without waiting for one of its tasks to end.
-    pub(super) fn note_cpu(&mut self, node: NodeId, cpu_seconds: f64, computing_seconds: f64) {
+    pub(super) fn note_cpu(
+        &mut self,
+        node: NodeId,
+        cpu_seconds: f64,
+        computing_seconds: f64,
+        is_waiting: bool,
+    ) {
         let reading = [self.now, cpu_seconds, computing_seconds];
-        let Some(before) = self.nodes[node].speed.reading.replace(reading) else { return };
+        let Some(before) = self.nodes[node].speed.reading.replace(reading) else {
+            self.nodes[node].active_at = self.now;
+            return;
+        };
         let [seconds, cpu, computing] = std::array::from_fn(|meter| reading[meter] - before[meter]);
+        // A new worker's meters start again from zero.
+        let share = self.pace.relative_share(cpu / seconds.max(1e-3));
+        if is_waiting || cpu < 0.0 || share > COMPUTING_SHARE_MIN {
+            self.nodes[node].active_at = self.now;
+        }
         // A worker that mostly waited for peers, or has been replaced, has shown nothing.
-        let is_starved = computing > 0.5 * seconds.max(1e-3) && self.pace.is_starved(cpu / computing);
+        let has_computed = computing > 0.5 * seconds.max(1e-3);
+        let is_starved = has_computed && self.pace.is_starved(cpu / computing);
+        if has_computed {
+            self.nodes[node].speed.relative_share = Some(self.pace.relative_share(cpu / computing));
+        }
         if self.nodes[node].speed.add_reading(is_starved) {
             self.mark_slow(node, "it gets little CPU");
         }
@@ -166,13 +242,13 @@ impl Schedule {
 
     /// If many nodes seem slow, the cause is something that they share, and avoiding them would not help.
     pub(super) fn slow_nodes_max(&self) -> usize {
-        1 + self.nodes.ids().len() / 5
+        1 + self.nodes.ids().len() / NODES_PER_SLOW_NODE
     }
 
     fn mark_slow(&mut self, node: NodeId, evidence: &str) {
         let slow_count = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).count();
         if !self.nodes.is_slow(node) && slow_count < self.slow_nodes_max() {
-            self.nodes[node].slow.strike(self.now, 15.0);
+            self.nodes[node].slow.strike(self.now, SLOW_SPELL_SECONDS);
             self.note_fault(node, format!("is slow: {evidence}"));
             self.give_up_on(node, false);
         }
@@ -196,7 +272,7 @@ impl Schedule {
                 self.lineage.file_mut(*file).into_iter().for_each(|file| file.holders.clear());
             }
             TaskError::Unreadable { .. } | TaskError::Storage(_) => {
-                self.nodes[attempt.node].sick.strike(self.now, 2.0);
+                self.nodes[attempt.node].sick.strike(self.now, SICK_SPELL_SECONDS);
                 self.note_fault(attempt.node, error.to_string());
             }
             _ => return self.fail(Failure::Task(error.clone())),
@@ -217,7 +293,7 @@ impl Schedule {
     pub(super) fn crash(&mut self, id: AttemptId, reason: &str) {
         let Some(attempt) = self.attempts.remove(&id) else { return };
         if !self.nodes[attempt.node].crashed.holds(self.now) {
-            self.nodes[attempt.node].crashed.strike(self.now, 1.0);
+            self.nodes[attempt.node].crashed.strike(self.now, CRASH_SPELL_SECONDS);
             self.note_fault(attempt.node, "lost its worker".to_owned());
         }
         self.count_failure(&attempt, reason);

@@ -6,12 +6,8 @@
 use kestrel_task::{FileId, Graph, Input, Kind, Width};
 
 use super::Schedule;
+use super::policy::{BROADCAST_BYTES_PER_HOLDER_MAX, BROADCAST_PATIENCE_SECONDS};
 use super::survey::Survey;
-
-/// Below this, a holder serves all its readers in less time than a round of copies takes.
-const BYTES_PER_HOLDER_MAX: u64 = 16 << 20;
-/// Readers wait no longer than this for the copies.
-const PATIENCE_SECONDS: f64 = 0.5;
 
 fn is_broadcast(graph: &Graph, kind: Kind) -> bool {
     let is_single = graph.producer(kind).is_some_and(|stage| stage.width == Width::Fixed(1));
@@ -36,7 +32,8 @@ impl Schedule {
                 .ids()
                 .filter(|node| self.nodes.can_store(*node) && !sources.contains(node))
                 .collect();
-            let is_heavy = file.bytes * others.len() as u64 > BYTES_PER_HOLDER_MAX * sources.len() as u64;
+            let is_heavy =
+                file.bytes * others.len() as u64 > BROADCAST_BYTES_PER_HOLDER_MAX * sources.len() as u64;
             if is_heavy && graph.readers(id.kind).any(|spec| survey.needs_stage(spec.stage)) {
                 let targets = others.iter().step_by(others.len().isqrt().max(1));
                 targets
@@ -44,7 +41,8 @@ impl Schedule {
                     .for_each(|(node, source)| self.order_copy(id, *source, *node));
             }
         }
-        let mut recent = self.broadcast_at.iter().filter(|(_, since)| self.now < **since + PATIENCE_SECONDS);
+        let mut recent =
+            self.broadcast_at.iter().filter(|(_, since)| self.now < **since + BROADCAST_PATIENCE_SECONDS);
         recent.any(|(id, _)| self.custody.is_copying(*id))
     }
 }

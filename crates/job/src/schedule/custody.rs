@@ -1,4 +1,4 @@
-//! Keeps durable files on two hosts, confirms the results before the commit, and frees scratch.
+//! Keeps durable files on two hosts, and confirms the results before the commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -6,18 +6,13 @@ use kestrel_task::{Class, FileId, Input, Kind};
 
 use super::lineage::File;
 use super::messages::{ChoreId, StoredFile};
-use super::survey::{Need, Survey};
+use super::policy::{
+    CHORE_PATIENCE_SECONDS, COPIES_PER_NODE_MAX, LATE_FACTOR_UNPREDICTABLE, SICK_SPELL_SECONDS,
+    SPARE_FILE_SHARE_EARLY, SPARE_FILE_SHARE_LATE, SPARE_SHARE_MAX, SPARE_SLACK,
+};
+use super::survey::Need;
 use super::{Action, Failure, Schedule};
 use crate::protocol::NodeId;
-
-const COPIES_PER_NODE_MAX: u32 = 2;
-/// However little the forecast says is left to write, a node wants room for this many times its share of
-/// the input. One task can write about that much: an index, its lists and its mail.
-const FREE_PER_INPUT_MIN: u64 = 3;
-
-/// Spare copies of scratch stop at this share of the input, and need this much room under the limit.
-const SPARE_SHARE_MAX: f64 = 0.05;
-const SPARE_SLACK: f64 = 0.5;
 
 pub struct Chore {
     node: NodeId,
@@ -48,6 +43,13 @@ impl Custody {
         self.chores.values().any(|chore| chore.source.is_some() && chore.files == [file])
     }
 
+    /// The copies under way, each as its file, its source, its target and when it began.
+    pub fn copies(&self) -> impl Iterator<Item = (FileId, NodeId, NodeId, f64)> {
+        self.chores
+            .values()
+            .filter_map(|chore| Some((*chore.files.first()?, chore.source?, chore.node, chore.start)))
+    }
+
     fn add(&mut self, chore: Chore) -> ChoreId {
         self.next_chore += 1;
         self.chores.insert(self.next_chore, chore);
@@ -73,15 +75,22 @@ impl Schedule {
         // What is made from result files, which are on two hosts, is quick to make again.
         let reads_results =
             stage.inputs.iter().any(|input| matches!(input, Input::Own(kind) if is_result(kind)));
-        if !has_slack || reads_results || need.is_redo || !stage.is_regional() {
+        // A region in parts is rebuilt by thieves, whose copies make better use of the room.
+        if !has_slack || self.graph.parts() > 1 || reads_results || need.is_redo || !stage.is_regional() {
             return 0;
         }
-        // The early files are the large ones, and must leave most of the share to the replies.
-        let share = if stage.round >= 2 { 0.25 } else { 0.02 };
+        let share = if stage.round >= 2 { SPARE_FILE_SHARE_LATE } else { SPARE_FILE_SHARE_EARLY };
         (share * input_bytes / f64::from(self.graph.tasks(stage.stage))) as u64
     }
 
     pub(super) fn lose_copy(&mut self, file: FileId, node: NodeId) {
+        if self
+            .lineage
+            .file(file)
+            .is_some_and(|file| file.freed_from.contains(&node) && !file.holders.contains(&node))
+        {
+            return;
+        }
         self.lineage.drop_holder(file, node);
         self.custody.confirmed.remove(&(file, node));
         self.note_fault(node, format!("lost {}", self.path(file)));
@@ -97,8 +106,12 @@ impl Schedule {
                 self.lose_copy(id, chore.source.unwrap_or(chore.node));
             } else if let Some(file) = self.lineage.file_mut(id) {
                 file.add_holder(chore.node);
-                if chore.source.is_some() {
-                    self.tally.add_copy(id.kind, file.bytes);
+                match chore.source {
+                    Some(_) if id.kind.is_durable() => self.tally.add_copy(id.kind, file.bytes),
+                    Some(source) if !self.nodes.is_slow(source) => {
+                        self.estimates.learn_copy(file.bytes, self.now - chore.start)
+                    }
+                    _ => {}
                 }
                 self.custody.confirmed.insert((id, chore.node));
                 self.idle_seconds = 0.0;
@@ -110,10 +123,9 @@ impl Schedule {
         let Some(chore) = self.custody.chores.remove(&id) else { return };
         match chore.source {
             Some(source) if unreachable => self.nodes.complain(chore.node, source),
-            _ => self.nodes[chore.node].sick.strike(self.now, 2.0),
+            _ => self.nodes[chore.node].sick.strike(self.now, SICK_SPELL_SECONDS),
         }
-        self.last_trouble =
-            Some(format!("{} could not store a result: {reason}", self.nodes[chore.node].name));
+        self.last_trouble = Some(format!("{} could not store a file: {reason}", self.nodes[chore.node].name));
     }
 
     /// The nodes whose chores take far longer than confirmations usually do: slow disks, most likely.
@@ -123,8 +135,12 @@ impl Schedule {
             return BTreeSet::new();
         }
         seconds.sort_by(f64::total_cmp);
-        let patience = 2.0 + 2.0 * seconds[seconds.len() * 3 / 4];
-        let overdue = self.custody.chores.values().filter(|chore| self.now - chore.start > patience);
+        let patience = CHORE_PATIENCE_SECONDS + LATE_FACTOR_UNPREDICTABLE * seconds[seconds.len() * 3 / 4];
+        let overdue = self
+            .custody
+            .chores
+            .values()
+            .filter(|chore| self.now - chore.start > patience && chore.files[0].kind.is_durable());
         overdue.map(|chore| chore.node).collect()
     }
 
@@ -180,8 +196,13 @@ impl Schedule {
     pub(super) fn order_copy(&mut self, id: FileId, source: NodeId, node: NodeId) {
         let chore = self.custody.add(Chore { node, source: Some(source), files: vec![id], start: self.now });
         let (node, source) = (self.nodes[node].name.clone(), self.nodes[source].name.clone());
-        let checksum = self.lineage.file(id).expect("only a file is copied").checksum.clone();
-        self.actions.push(Action::Copy { chore, node, source, path: self.path(id), checksum });
+        let file = self.lineage.file(id).expect("only a file is copied");
+        let (checksum, is_durable) = (file.checksum.clone(), id.kind.is_durable());
+        if !is_durable {
+            // It counts from now, so that the limit on replication allows for it, and even if it fails halfway.
+            self.tally.add_move(id.kind, file.bytes);
+        }
+        self.actions.push(Action::Copy { chore, node, source, path: self.path(id), checksum, is_durable });
     }
 
     fn results(&self) -> impl Iterator<Item = (FileId, &File)> {
@@ -246,50 +267,6 @@ impl Schedule {
             self.fail(Failure::Stuck(format!(
                 "the tasks wrote {rows} rows for {points} points; this is a bug"
             )));
-        }
-    }
-
-    /// For each node, whether its disk has less space free than the rest of the job may need there.
-    /// The nodes of one host are taken to share a disk.
-    fn filling_disks(&self) -> Vec<bool> {
-        let spec = &self.setup.spec;
-        let forecast = self.plan().map_or(0, |plan| plan.chosen.disk_bytes);
-        let to_write = forecast.saturating_sub(self.tally.written_bytes());
-        let per_node = to_write.max(FREE_PER_INPUT_MIN * spec.input_bytes()) / u64::from(spec.workers.max(1));
-        let is_filling = |node| {
-            let free = self.nodes[node].disk_free_bytes;
-            free.is_some_and(|free| free < per_node * self.nodes.host_mates(node).len() as u64)
-        };
-        self.nodes.ids().map(is_filling).collect()
-    }
-
-    /// Deletes scratch that no single fault could make useful again; and, from a disk that is filling,
-    /// all that only a recovery would read.
-    pub(super) fn free_scratch(&mut self, survey: &Survey) {
-        let is_filling = self.filling_disks();
-        let (mut retired, mut doomed) = (Vec::new(), Vec::new());
-        for kind in self.graph.kinds().filter(|kind| !kind.is_durable()).rev() {
-            if self.graph.readers(kind).any(|spec| survey.needs_stage(spec.stage)) {
-                continue;
-            }
-            let mut made_from_it = self.graph.readers(kind).flat_map(|spec| &spec.outputs);
-            if made_from_it.all(|made| made.is_durable() || retired.contains(made)) {
-                retired.push(kind);
-            }
-            doomed.push(kind);
-        }
-        let mut deletions: BTreeMap<NodeId, Vec<FileId>> = BTreeMap::new();
-        for kind in doomed {
-            for (id, file) in self.lineage.files_mut(kind) {
-                let goes = |node: &mut NodeId| retired.contains(&kind) || is_filling[*node as usize];
-                file.holders
-                    .extract_if(.., goes)
-                    .for_each(|node| deletions.entry(node).or_default().push(id));
-            }
-        }
-        for (node, files) in deletions.into_iter().filter(|(node, _)| self.nodes[*node].is_up) {
-            let paths = files.into_iter().map(|id| self.path(id)).collect();
-            self.actions.push(Action::Delete { node: self.nodes[node].name.clone(), paths });
         }
     }
 }

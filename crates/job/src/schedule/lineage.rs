@@ -14,6 +14,8 @@ pub struct File {
     pub keys: Vec<u32>,
     /// Whether or not they are up.
     pub holders: Vec<NodeId>,
+    /// Nodes that held it until it was deleted there as no longer needed.
+    pub freed_from: Vec<NodeId>,
 }
 
 impl File {

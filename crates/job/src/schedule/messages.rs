@@ -18,6 +18,8 @@ pub struct Setup {
     pub first_attempt: AttemptId,
     /// The job fails once it has been unable to do anything for this long.
     pub stall_seconds: f64,
+    /// How often a busy worker's meters are read.
+    pub poll_seconds: f64,
     /// Stop as soon as the plan is known.
     pub plan_only: bool,
 }
@@ -53,12 +55,13 @@ pub enum Event {
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
     Receipt(Box<Receipt>),
-    /// A busy worker's meters, about twice a second: its process's CPU time so far, and how long its tasks
-    /// have spent computing, by the clock.
+    /// A busy worker's meters: its process's CPU time so far, and how long its tasks
+    /// have spent computing, by the clock; and whether one of them is waiting for a peer now.
     Cpu {
         node: String,
         cpu_seconds: f64,
         computing_seconds: f64,
+        is_waiting: bool,
     },
     /// The worker died, or the call to it failed.
     Crashed {
@@ -97,13 +100,14 @@ pub enum Action {
         node: String,
         attempt: AttemptId,
     },
-    /// `node` is to fetch a file from `source`, and fsync it.
+    /// `node` is to fetch a file from `source`, and to fsync it if it is durable.
     Copy {
         chore: ChoreId,
         node: String,
         source: String,
         path: String,
         checksum: String,
+        is_durable: bool,
     },
     /// `node` is to say which of these (path, checksum) it lacks, once the others are fsynced.
     Confirm {

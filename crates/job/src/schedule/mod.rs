@@ -5,47 +5,53 @@
 //!
 //! Each step surveys what is still needed ([`survey`]), stops what is not ([`attempts`]), fills the
 //! free slots ([`placement`]) of the nodes that it trusts ([`nodes`]), tells each attempt where its inputs
-//! lie ([`assignment`]), races late tasks ([`pace`]), and sees to second copies and the commit ([`custody`]).
+//! lie ([`assignment`]), races late tasks ([`pace`]), spreads late regions over idle nodes ([`stealing`], by the
+//! times in [`estimate`]), deletes what is used up ([`scratch`]), and sees to second copies and the commit
+//! ([`custody`]). Its numbers are all in [`policy`].
 
 mod assignment;
 mod attempts;
 mod broadcast;
 mod custody;
+mod estimate;
 mod lineage;
 mod messages;
 mod nodes;
 mod pace;
 mod placement;
+mod policy;
 mod progress;
+mod scratch;
+mod stealing;
 mod survey;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use kestrel_task::{FileId, Graph, JobSpec, Kind, PlanSummary, TaskId};
+use kestrel_task::{Class, FileId, Graph, Kind, PlanSummary, TaskId};
 
 use self::attempts::Attempt;
 use self::custody::Custody;
+use self::estimate::Estimates;
 use self::lineage::{File, Lineage};
 pub use self::messages::{Action, ChoreId, Event, Failure, Member, Setup, StoredFile};
 use self::nodes::{Node, Nodes};
 use self::pace::Pace;
+use self::policy::{AFTER_SHUNNING_SECONDS, BALANCE_INTERVAL_SECONDS, OWN_PAUSE_SECONDS};
 pub use self::progress::Progress;
+use self::survey::Survey;
 use crate::protocol::{self, AttemptId, NodeId, Receipt};
 use crate::tally::{Fault, Tally};
 
-/// Builds a job's graph, before its plan is known and after.
-pub type GraphBuilder = fn(&JobSpec, Option<&PlanSummary>) -> Graph;
-
 pub struct Schedule {
     setup: Setup,
-    build_graph: GraphBuilder,
     graph: Arc<Graph>,
     /// Seconds since the job was submitted.
     now: f64,
     lineage: Lineage,
     nodes: Nodes,
     pace: Pace,
+    estimates: Estimates,
     custody: Custody,
     tally: Tally,
     attempts: BTreeMap<AttemptId, Attempt>,
@@ -61,19 +67,20 @@ pub struct Schedule {
     redo_waits_since: Option<f64>,
     broadcast_at: BTreeMap<FileId, f64>,
     round: u8,
-    planned_at: Option<f64>,
+    /// What the last step found to be needed.
+    survey: Survey,
+    /// Regions that a fault has set back. They may use the replication that is reserved for faults.
+    troubled_regions: BTreeSet<u32>,
+    /// What thefts have cost, from regions that have met no fault and from those that have.
+    stolen_bytes: [f64; 2],
+    balanced_at: f64,
     actions: Vec<Action>,
     is_over: bool,
 }
 
 impl Schedule {
     pub fn new(setup: Setup, now: f64) -> Schedule {
-        Schedule::with_graph(setup, now, Graph::new)
-    }
-
-    /// Schedules a graph of the caller's own.
-    pub fn with_graph(setup: Setup, now: f64, build_graph: GraphBuilder) -> Schedule {
-        let graph = Arc::new(build_graph(&setup.spec, None));
+        let graph = Arc::new(Graph::new(&setup.spec, None));
         assert_eq!(setup.shards.len(), setup.spec.shards as usize);
         let mut nodes = Nodes::default();
         let shard = |stored: &StoredFile| {
@@ -86,6 +93,7 @@ impl Schedule {
             lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             nodes,
             pace: Pace::new(Arc::clone(&graph), setup.shards.iter().map(|shard| shard.rows).collect()),
+            estimates: Estimates::new(Arc::clone(&graph)),
             custody: Custody::default(),
             tally: Tally::new(setup.spec.clone()),
             attempts: BTreeMap::new(),
@@ -98,11 +106,13 @@ impl Schedule {
             redo_waits_since: None,
             broadcast_at: BTreeMap::new(),
             round: 0,
-            planned_at: None,
+            survey: Survey::default(),
+            troubled_regions: BTreeSet::new(),
+            stolen_bytes: [0.0; 2],
+            balanced_at: now,
             actions: Vec::new(),
             is_over: false,
             setup,
-            build_graph,
             graph,
         }
     }
@@ -117,15 +127,15 @@ impl Schedule {
         let seconds = (now - self.now).max(0.0);
         self.now += seconds;
         self.nodes.set_time(self.now);
+        if seconds > OWN_PAUSE_SECONDS {
+            self.nodes.ids().for_each(|node| self.nodes[node].active_at = self.now);
+        }
         if self.attempts.values().all(|attempt| attempt.cancelled.is_some()) && self.custody.chores.is_empty()
         {
             self.idle_seconds += seconds;
         }
         events.into_iter().for_each(|event| self.take_in(event));
-        if self.plan().is_some() {
-            self.planned_at.get_or_insert(self.now);
-            self.is_over |= self.setup.plan_only;
-        }
+        self.is_over |= self.setup.plan_only && self.plan().is_some();
         if !self.is_over {
             self.decide();
         }
@@ -144,9 +154,9 @@ impl Schedule {
                 }
             }
             Event::Receipt(receipt) => self.receive(&receipt),
-            Event::Cpu { node, cpu_seconds, computing_seconds } => {
+            Event::Cpu { node, cpu_seconds, computing_seconds, is_waiting } => {
                 let node = self.nodes.id(&node);
-                self.note_cpu(node, cpu_seconds, computing_seconds);
+                self.note_cpu(node, cpu_seconds, computing_seconds, is_waiting);
             }
             Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
             Event::ChoreDone { chore, absent } => self.finish_chore(chore, &absent),
@@ -196,7 +206,18 @@ impl Schedule {
     fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)>) {
         receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
         receipts.dedup_by_key(|receipt| receipt.attempt);
-        receipts.iter().for_each(|receipt| self.learn_files(receipt));
+        let mut receipted = BTreeSet::new();
+        for receipt in &receipts {
+            self.learn_files(receipt);
+            if receipt.outcome.is_ok() && self.graph.get(receipt.task.stage).is_some() {
+                self.estimates
+                    .learn(receipt.task, (receipt.seconds - f64::from(receipt.waits.core)).max(0.0));
+            }
+            for file in &receipt.written {
+                let id = FileId { kind: file.kind, index: receipt.task.index };
+                receipted.extend([&receipt.node].into_iter().chain(&file.mirror).map(|name| (id, name)));
+            }
+        }
         let written =
             self.graph.kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| self.lineage.files(kind));
         let ids: HashMap<_, _> =
@@ -204,7 +225,12 @@ impl Schedule {
         for (name, held) in files {
             let node = self.nodes.id(&name);
             for id in held.iter().filter_map(|file| ids.get(file)) {
-                self.lineage.file_mut(*id).expect("it was just listed").add_holder(node);
+                let file = self.lineage.file_mut(*id).expect("it was just listed");
+                file.add_holder(node);
+                // A thief's copy leaves no receipt, and counts as replication all the same.
+                if id.kind.class() == Class::State && !receipted.contains(&(*id, &name)) {
+                    self.tally.add_move(id.kind, file.bytes);
+                }
             }
         }
     }
@@ -215,7 +241,7 @@ impl Schedule {
             self.do_without(node, "cannot be reached by other nodes");
             self.give_up_on(node, true);
             // Outlasts the shunning, so that its files are tried again before it is trusted with new ones.
-            self.nodes[node].slow.strike(self.now, 60.0);
+            self.nodes[node].slow.strike(self.now, AFTER_SHUNNING_SECONDS);
         }
         let is_readable: Vec<bool> = self.nodes.ids().map(|node| self.nodes.is_readable(node)).collect();
         let survey = self.lineage.survey(&is_readable);
@@ -232,7 +258,9 @@ impl Schedule {
         self.restore_copies(!survey.needs.is_empty());
         if survey.needs.is_empty() {
             self.confirm_and_commit();
-        } else {
+        } else if self.now >= self.balanced_at + BALANCE_INTERVAL_SECONDS {
+            self.balanced_at = self.now;
+            self.balance(&survey);
             self.free_scratch(&survey);
         }
         if self.idle_seconds > self.setup.stall_seconds {
@@ -240,6 +268,7 @@ impl Schedule {
                 format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
             self.fail(survey.lost_shard.map_or(Failure::Stuck(stuck), |index| Failure::ShardLost { index }));
         }
+        self.survey = survey;
     }
 
     fn stall_reason(&self) -> String {

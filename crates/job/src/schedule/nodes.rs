@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use super::messages::Member;
 use super::pace::Speed;
+use super::policy::{
+    COMPLAINT_SPELL_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS, GRUMBLE_SECONDS, HOSTS_PER_SHUNNED_HOST,
+    SHUNNED_SPELL_SECONDS,
+};
 use crate::protocol::NodeId;
-
-/// How long a complaint counts against the holder after its reader is trusted again.
-const EVIDENCE_SECONDS: f64 = 7.0;
 
 /// A spell of distrust that doubles each time, so that a passing fault costs little, and a lasting
 /// one is tried ever more rarely.
@@ -21,9 +22,14 @@ impl Penalty {
     /// A strike during a spell is taken for the same fault.
     pub fn strike(&mut self, now: f64, first_seconds: f64) {
         if !self.holds(now) {
-            self.until = now + first_seconds * 2f64.powi(self.strikes.min(8));
+            self.until = now + first_seconds * 2f64.powi(self.strikes.min(DOUBLINGS_MAX));
             self.strikes += 1;
         }
+    }
+
+    /// Whether it has held at any moment since `time`.
+    pub fn held_since(&self, time: f64) -> bool {
+        self.strikes > 0 && self.holds(time)
     }
 
     pub fn holds(&self, now: f64) -> bool {
@@ -52,6 +58,8 @@ pub struct Node {
     pub disk_free_bytes: Option<u64>,
     /// When a task last succeeded there.
     pub delivered_at: f64,
+    /// When its worker was last seen to compute, or to wait for a peer.
+    pub active_at: f64,
     /// Several hosts cannot reach it, though the coordinator can.
     shunned: Penalty,
     /// It cannot reach a node that others can.
@@ -126,7 +134,7 @@ impl Nodes {
 
     pub fn complain(&mut self, reader: NodeId, holder: NodeId) {
         if self[reader].is_up && self.is_readable(holder) {
-            self.complaints.entry((reader, holder)).or_default().strike(self.now, 2.0);
+            self.complaints.entry((reader, holder)).or_default().strike(self.now, COMPLAINT_SPELL_SECONDS);
         }
     }
 
@@ -134,7 +142,8 @@ impl Nodes {
     pub fn grumble(&mut self, reader: NodeId, holder: NodeId) -> bool {
         let (host, now) = (self[reader].host, self.now);
         let last = self[holder].last_grumble.replace((host, now));
-        self.is_readable(holder) && last.is_some_and(|(other, then)| other != host && now - then < 5.0)
+        self.is_readable(holder)
+            && last.is_some_and(|(other, then)| other != host && now - then < GRUMBLE_SECONDS)
     }
 
     pub fn set_time(&mut self, now: f64) {
@@ -161,8 +170,11 @@ impl Nodes {
             let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
             let is_guilty = hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
             let host = self[holder].host;
-            if is_guilty && (shunned_hosts.contains(&host) || shunned_hosts.len() <= self.hosts.len() / 8) {
-                self.all[holder as usize].shunned.strike(self.now, 10.0);
+            if is_guilty
+                && (shunned_hosts.contains(&host)
+                    || shunned_hosts.len() <= self.hosts.len() / HOSTS_PER_SHUNNED_HOST)
+            {
+                self.all[holder as usize].shunned.strike(self.now, SHUNNED_SPELL_SECONDS);
                 shunned_hosts.insert(host);
                 shunned.push(holder);
             }
@@ -199,6 +211,11 @@ impl Nodes {
     /// The nodes of the host of `id`, which must have been up. It is among them.
     pub fn host_mates(&self, id: NodeId) -> &[NodeId] {
         &self.residents[self[id].host as usize]
+    }
+
+    /// The most nodes that one host has.
+    pub fn largest_host(&self) -> usize {
+        self.residents.iter().map(Vec::len).max().unwrap_or(0)
     }
 
     /// Whether `nodes` are on two hosts or more.

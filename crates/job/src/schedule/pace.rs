@@ -7,19 +7,11 @@ use std::sync::Arc;
 
 use kestrel_task::{Graph, Input, PlanSummary, Stage, TaskId, Width};
 
-/// With too few finished tasks to compare with, a task is late after this long, plus its forecast.
-const BLIND_SECONDS: f64 = 4.0;
-/// No task is late sooner than this, for a second attempt has its own fixed costs.
-const SLACK_SECONDS: f64 = 0.25;
-
-/// What even a task with nothing to do may take.
-const DISPATCH_SECONDS: f64 = 0.01;
-
-/// A node is slow only once it has lost this share of the job's time so far. Busy machines stutter.
-const LOST_SHARE_MIN: f64 = 0.04;
-/// How much later work counts for, against the same time in `home`, in the order in which regions start.
-/// Later tasks are pinned, and every round waits for the node that has most of them.
-const LATER_WORK_URGENCY: f64 = 3.0;
+use super::policy::{
+    BLIND_FACTOR, BLIND_SECONDS, DISPATCH_SECONDS, DOUBLINGS_MAX, FALSE_ALARM_FACTOR, LATE_FACTOR,
+    LATE_FACTOR_UNPREDICTABLE, LATER_WORK_URGENCY, LOST_SHARE_MIN, NEARLY_DONE_QUANTILE, SLACK_SECONDS,
+    SLOW_EVIDENCE_COUNT, SLOWDOWN_MIN, STARVED_SHARE, USUAL_SHARE_SMOOTHING,
+};
 
 /// The seconds of one successful attempt.
 #[derive(Clone, Copy)]
@@ -135,7 +127,10 @@ impl Pace {
             return 0.0;
         }
         let stage = &self.stages[task.stage as usize];
-        let long = stage.services_per_weight.quantile(0.8).map(|seconds| seconds * self.weight(task));
+        let long = stage
+            .services_per_weight
+            .quantile(NEARLY_DONE_QUANTILE)
+            .map(|seconds| seconds * self.weight(task));
         let transfers = stage.transfers.quantile(0.5).unwrap_or(0.0);
         // The first tasks to finish are the quickest, and say little about the rest.
         let is_known = 4 * stage.services.0.len() >= self.region_seconds.len();
@@ -146,8 +141,13 @@ impl Pace {
     /// Whether this share of a core is far below the usual. It becomes part of the usual, so that a
     /// stall of the whole cluster accuses no node for long.
     pub fn is_starved(&mut self, share: f64) -> bool {
-        self.usual_share += 0.1 * (share - self.usual_share);
-        share < 0.35 * self.usual_share
+        self.usual_share += USUAL_SHARE_SMOOTHING * (share - self.usual_share);
+        share < STARVED_SHARE * self.usual_share
+    }
+
+    /// This share of a core, as a share of the usual.
+    pub fn relative_share(&self, share: f64) -> f64 {
+        share / self.usual_share.max(f64::MIN_POSITIVE)
     }
 
     pub fn note_false_alarm(&mut self, stage: Stage) {
@@ -175,11 +175,13 @@ impl Pace {
     pub fn late_after(&self, task: TaskId) -> f64 {
         let stage = &self.stages[task.stage as usize];
         let limit = match (self.usual(task), stage.services.0.last()) {
-            (Some(usual), _) if self.is_predictable(task.stage) => 1.5 * usual + SLACK_SECONDS,
-            (Some(_), Some(longest)) => 2.0 * longest + self.forecast(task) + 4.0 * SLACK_SECONDS,
-            _ => BLIND_SECONDS + 3.0 * self.forecast(task),
+            (Some(usual), _) if self.is_predictable(task.stage) => LATE_FACTOR * usual + SLACK_SECONDS,
+            (Some(_), Some(longest)) => {
+                LATE_FACTOR_UNPREDICTABLE * longest + self.forecast(task) + 4.0 * SLACK_SECONDS
+            }
+            _ => BLIND_SECONDS + BLIND_FACTOR * self.forecast(task),
         };
-        limit * 1.25f64.powi(stage.false_alarms.min(8))
+        limit * FALSE_ALARM_FACTOR.powi(stage.false_alarms.min(DOUBLINGS_MAX))
     }
 
     /// How much mail a task gets depends on its neighbours: tasks of equal weight differ a hundredfold.
@@ -203,17 +205,20 @@ pub struct Speed {
     /// When its worker last told its meters, and their CPU and computing time.
     pub reading: Option<[f64; 3]>,
     starved_readings: u32,
+    /// Its share of a core at the last reading in which it computed, as a share of the usual.
+    pub relative_share: Option<f64>,
 }
 
 impl Speed {
     /// Returns whether the node now seems slow. One slow task proves nothing.
     pub fn add(&mut self, computing: f64, due: f64, now: f64) -> bool {
-        self.slow_tasks += u32::from(computing > 3.0 * due);
+        self.slow_tasks += u32::from(computing > SLOWDOWN_MIN * due);
         (self.served, self.due) = (self.served + computing, self.due + due);
-        if self.served <= 3.0 * self.due {
+        if self.served <= SLOWDOWN_MIN * self.due {
             (self.slow_tasks, self.served, self.due) = (0, 0.0, 0.0);
         }
-        self.slow_tasks >= 3 && self.served > self.due + (2.0 * SLACK_SECONDS).max(LOST_SHARE_MIN * now)
+        self.slow_tasks >= SLOW_EVIDENCE_COUNT
+            && self.served > self.due + (2.0 * SLACK_SECONDS).max(LOST_SHARE_MIN * now)
     }
 
     /// Returns whether the node now seems slow.
@@ -223,10 +228,11 @@ impl Speed {
     }
 
     pub fn is_starved(&self) -> bool {
-        self.starved_readings >= 3
+        self.starved_readings >= SLOW_EVIDENCE_COUNT
     }
 
+    /// How many times longer than usual its tasks have lately taken, if they have been slow.
     pub fn slowdown(&self) -> f64 {
-        if self.slow_tasks >= 3 { self.served / self.due } else { 1.0 }
+        if self.slow_tasks >= SLOW_EVIDENCE_COUNT { self.served / self.due } else { 1.0 }
     }
 }

@@ -4,49 +4,56 @@
 //! *movable*, and merely prefers a node that holds its own input. Every node gets one task before any
 //! gets two. The second hides the first one's waits, and is sent only when the first is nearly done. The
 //! last tasks of a stage are kept back for whichever nodes fall idle first.
+//!
+//! Where regions are cut into parts, a pinned task never leaves its crew: see [`super::stealing`].
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId};
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
 
 use super::attempts::Attempt;
+use super::policy::{
+    CANCEL_SECONDS, NODES_PER_RACE, PARTS_KEPT_BACK, REDO_PATIENCE_SECONDS, RELIEF_SECONDS_MIN,
+    RELIEF_SHARE_MIN, RIVALS_MAX, SHARD_COPIES_IN_MEMORY, SHARD_PATIENCE_SECONDS, SLOTS, STUCK_LATENESS,
+    WORTH_MOVING_SECONDS,
+};
 use super::survey::{Need, Survey};
 use super::{Action, Schedule};
 use crate::protocol::NodeId;
-
-const SLOTS: u32 = 2;
-const RIVALS_MAX: usize = 3;
-/// A worker that has not obeyed a cancellation after this long is not to be waited for.
-const CANCEL_SECONDS: f64 = 1.0;
-/// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
-/// second slot may be behind the longest task of the stage.
-const REDO_PATIENCE_SECONDS: f64 = 0.1;
-const SHARD_PATIENCE_SECONDS: f64 = 0.6;
-/// A task that is quicker than this waits for a node that has its shard: fetching one would take longer.
-const WORTH_MOVING_SECONDS: f64 = 0.15;
 
 #[derive(Clone, Copy, Default)]
 struct Load {
     attempts: u32,
     redos: u32,
     is_stuck: bool,
+    lateness: f64,
+    memory_bytes: u64,
+    /// Its latest task.
+    task: Option<TaskId>,
     /// It has a task that is not nearly done.
     is_engaged: bool,
 }
 
 /// One step's view of who has room.
-struct Room {
+pub struct Room {
     loads: Vec<Load>,
-    slots: u32,
     /// The nodes that take movable tasks.
     willing: Vec<bool>,
 }
 
 impl Room {
-    /// A redo holds up the whole job, so only another redo may share its core.
-    fn takes(&self, need: &Need, node: NodeId) -> bool {
-        self.attempts(node) < self.slots && (need.is_redo || self.loads[node as usize].redos == 0)
+    /// Whether the node is fit for any task, or no node is and it can work at all.
+    pub fn is_willing(&self, node: NodeId) -> bool {
+        self.willing[node as usize]
+    }
+
+    pub fn is_stuck(&self, node: NodeId) -> bool {
+        self.loads[node as usize].is_stuck
+    }
+
+    pub fn lateness(&self, node: NodeId) -> f64 {
+        self.loads[node as usize].lateness
     }
 
     fn attempts(&self, node: NodeId) -> u32 {
@@ -62,9 +69,14 @@ impl Schedule {
         let is_hopeless = |attempt: &Attempt| {
             let node = attempt.node;
             !room.willing[node as usize]
-                && self.state_holders(attempt.task).is_empty()
                 && self.nodes[node].speed.is_starved()
-                && self.can_afford_restarts(attempt.task.stage)
+                && match &self.anchors(attempt.task)[..] {
+                    [] => {
+                        self.state_holders(attempt.task).is_empty()
+                            && self.can_afford_restarts(attempt.task.stage)
+                    }
+                    anchors => self.crew(anchors, &room).iter().any(|node| room.is_willing(*node)),
+                }
         };
         for attempt in
             self.attempts.values().filter(|attempt| attempt.cancelled.is_none() && !is_hopeless(attempt))
@@ -108,27 +120,33 @@ impl Schedule {
     }
 
     /// Gives up the state of a slow node whose pinned tasks would hold up the job for longer than
-    /// rebuilding it elsewhere. Fetching it instead would only wait on the same node.
+    /// rebuilding it elsewhere. Fetching it instead would only wait on the same node. Regions that are cut
+    /// into parts are far more work than bytes, so [`super::stealing`] copies those.
     pub(super) fn relieve_slow_nodes(&mut self, survey: &Survey) {
-        let slow: Vec<_> = self.nodes.ids().filter(|node| self.nodes.is_slow(*node)).collect();
+        let slow: Vec<_> =
+            self.nodes.ids().filter(|node| self.graph.parts() == 1 && self.nodes.is_slow(*node)).collect();
         for node in slow {
             let pinned = survey.needs.iter().filter(|need| self.state_holders(need.task) == [node]);
             let seconds: f64 = pinned.filter_map(|need| self.pace.expected(need.task)).sum();
-            if seconds * (self.nodes[node].speed.slowdown() - 1.0) > 1.0 + 0.03 * self.now {
+            if seconds * (self.nodes[node].speed.slowdown() - 1.0)
+                > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * self.now
+            {
                 self.forget(node, |kind| kind.class() == Class::State);
                 self.note_fault(node, "is too slow to wait for".to_owned());
             }
         }
     }
 
-    fn room(&self) -> Room {
+    pub(super) fn room(&self) -> Room {
         let mut loads = vec![Load::default(); self.nodes.ids().len()];
         for attempt in self.attempts.values() {
             let load = &mut loads[attempt.node as usize];
             load.attempts += 1;
+            (load.task, load.lateness) = (Some(attempt.task), load.lateness.max(attempt.lateness));
+            load.memory_bytes += self.memory_bytes(attempt.task);
             load.redos += u32::from(attempt.is_redo);
             load.is_engaged |= self.service(attempt) < self.pace.nearly_done_after(attempt.task);
-            load.is_stuck |= attempt.lateness > 2.0
+            load.is_stuck |= attempt.lateness > STUCK_LATENESS
                 || attempt
                     .cancelled
                     .is_some_and(|time| self.now - time > CANCEL_SECONDS || self.nodes.is_slow(attempt.node));
@@ -136,53 +154,121 @@ impl Schedule {
         let is_fit = |node| !self.nodes.is_slow(node) && !loads[node as usize].is_stuck;
         let any_is_fit = self.nodes.ids().any(|node| self.nodes.can_work(node) && is_fit(node));
         let willing = self.nodes.ids().map(|node| self.nodes.can_work(node) && (is_fit(node) || !any_is_fit));
-        let task_bytes = self.tally.plan().map_or(0, |plan| plan.chosen.task_memory_bytes);
-        let slots =
-            if task_bytes * u64::from(SLOTS) <= self.setup.spec.worker_memory_bytes { SLOTS } else { 1 };
-        Room { willing: willing.collect(), loads, slots }
+        Room { willing: willing.collect(), loads }
+    }
+
+    /// The most memory that the task may need.
+    fn memory_bytes(&self, task: TaskId) -> u64 {
+        let largest = self.plan().map_or(0, |plan| plan.chosen.task_memory_bytes);
+        match self.graph.spec(task.stage).width {
+            Width::Shards => {
+                largest.min(SHARD_COPIES_IN_MEMORY * self.setup.shards[task.index as usize].bytes)
+            }
+            _ => largest,
+        }
+    }
+
+    /// Whether the task fits in the node's memory beside what is running there. Parts of one region share
+    /// its decoded state.
+    fn fits(&self, task: TaskId, node: NodeId, room: &Room) -> bool {
+        let load = &room.loads[node as usize];
+        let Some(other) = load.task else { return true };
+        let fits_less = |shared: u64| {
+            load.memory_bytes + self.memory_bytes(task) <= self.setup.spec.worker_memory_bytes + shared
+        };
+        let anchor_bytes =
+            || self.anchors(task).iter().filter_map(|id| self.lineage.file(*id)).map(|file| file.bytes).max();
+        fits_less(0) || self.are_siblings(task, other) && anchor_bytes().is_some_and(fits_less)
+    }
+
+    /// A redo holds up the whole job, so only another redo may share its core.
+    fn takes(&self, need: &Need, node: NodeId, room: &Room) -> bool {
+        room.attempts(node) < SLOTS
+            && (need.is_redo || room.loads[node as usize].redos == 0)
+            && self.fits(need.task, node, room)
+    }
+
+    /// Gives each region's tasks to its crew, and returns the tasks that have no anchors.
+    fn place_with_crews<'a>(&mut self, tasks: &'a [Need], room: &mut Room) -> Vec<&'a Need> {
+        let (mut groups, mut others) = (Vec::new(), Vec::new());
+        for tasks in tasks.chunk_by(|a, b| self.are_siblings(a.task, b.task)) {
+            match &self.anchors(tasks[0].task)[..] {
+                [] => others.extend(tasks),
+                anchors => groups.push((self.crew(anchors, room), tasks)),
+            }
+        }
+        // A node begins with the tasks that the fewest others could run, which are those of its own region.
+        groups.sort_by_key(|(crew, _)| crew.len());
+        for (mut crew, mut tasks) in groups {
+            let is_parted = self.graph.spec(tasks[0].task.stage).width == Width::Parts;
+            if !is_parted {
+                crew = Vec::from_iter(self.keeper(tasks[0].task, &crew));
+            }
+            for level in 0..SLOTS {
+                for &node in &crew {
+                    // A queued part cannot be stolen, so the last few go to whichever members fall idle first.
+                    let is_plentiful = !is_parted || tasks.len() > PARTS_KEPT_BACK * crew.len();
+                    let may_queue = is_plentiful && room.is_willing(node);
+                    if let [need, rest @ ..] = tasks
+                        && room.attempts(node) == level
+                        && (level == 0 || may_queue)
+                        && self.takes(need, node, room)
+                    {
+                        self.start(need, node, false, room);
+                        tasks = rest;
+                    }
+                }
+            }
+        }
+        others
     }
 
     /// Places what it can of one stage's waiting tasks, in their order.
     fn place_stage(&mut self, tasks: &[Need], room: &mut Room) {
         let mut movable = Vec::new();
-        for need in tasks {
+        for need in self.place_with_crews(tasks, room) {
             let can_wait_for =
                 |node: &NodeId| self.nodes.can_work(*node) && !room.loads[*node as usize].is_stuck;
             // The writer comes before the keeper of a spare copy, and holds the task's smaller files too.
             match self.state_holders(need.task).iter().copied().find(can_wait_for) {
-                Some(node) if room.takes(need, node) => self.start(need, node, false, room),
+                Some(node) if self.takes(need, node, room) => self.start(need, node, false, room),
                 Some(_) => {}
                 None => movable.push(need),
             }
         }
         let willing_count = room.willing.iter().filter(|is_willing| **is_willing).count();
         let is_redo = tasks[0].is_redo;
+        let Some(largest) = movable.iter().map(|need| need.task).max_by_key(|task| self.memory_bytes(*task))
+        else {
+            return;
+        };
         let holds_out =
             is_redo && self.redo_waits_since.is_some_and(|since| self.now < since + REDO_PATIENCE_SECONDS);
-        for level in 0..if holds_out { 1 } else { room.slots } {
+        for level in 0..if holds_out { 1 } else { SLOTS } {
             // Recovery holds up everything, so it takes any second slot, but only one on each node.
-            let is_open = |room: &Room, node: NodeId| {
+            let is_open = |this: &Self, room: &Room, node: NodeId| {
                 let load = room.loads[node as usize];
                 room.willing[node as usize]
                     && load.attempts == level
                     && load.redos == 0
                     && (is_redo || !load.is_engaged)
+                    && this.fits(largest, node, room)
             };
             let kept_back = if level == 0 || is_redo { 0 } else { willing_count / 2 };
             let mut spare = movable.len().saturating_sub(kept_back);
-            let mut open: Vec<NodeId> = self.nodes.ids().filter(|node| is_open(room, *node)).collect();
+            let mut open: Vec<NodeId> = self.nodes.ids().filter(|node| is_open(self, room, *node)).collect();
             if spare == 0 || open.is_empty() {
                 continue;
             }
             movable.retain(|need| {
-                let near = self.beside_input(need.task, |node| spare > 0 && is_open(room, node));
+                let near = self.beside_input(need.task, |node| spare > 0 && is_open(self, room, node));
                 if let Some(node) = near {
                     self.start(need, node, false, room);
                     spare -= 1;
                 }
                 near.is_none()
             });
-            open.retain(|node| is_open(room, *node));
+            open.retain(|node| is_open(self, room, *node));
             let may_move = |need: &mut &Need| self.may_leave_its_shard(need, room);
             let moving: Vec<_> = movable.extract_if(.., may_move).take(spare.min(open.len())).collect();
             if !moving.is_empty() {
@@ -242,11 +328,15 @@ impl Schedule {
     /// Starts another attempt at a late task, if a node has nothing better to do.
     fn race(&mut self, need: &Need, room: &mut Room) {
         let racing = self.attempts.values().filter(|attempt| attempt.is_second && !attempt.is_late());
-        if racing.count() >= (self.nodes.ids().len() / 8).max(SLOTS as usize) {
+        if racing.count() >= (self.nodes.ids().len() / NODES_PER_RACE).max(SLOTS as usize) {
             return;
         }
         let holders = self.own_holders(need.task, |_| true);
-        let idle = self.nodes.ids().filter(|node| room.willing[*node as usize] && room.attempts(*node) == 0);
+        let able = match &self.anchors(need.task)[..] {
+            [] => self.nodes.ids().collect(),
+            anchors => self.crew(anchors, room),
+        };
+        let idle = able.into_iter().filter(|node| room.willing[*node as usize] && room.attempts(*node) == 0);
         let best = idle.min_by_key(|node| (!holders.contains(node), self.started[*node as usize]));
         if let Some(node) = best {
             self.start(need, node, true, room);
@@ -279,9 +369,11 @@ impl Schedule {
         self.attempts.insert(assignment.attempt, attempt);
         self.next_attempt += 1;
         self.started[node as usize] += 1;
-        room.loads[node as usize].attempts += 1;
-        room.loads[node as usize].is_engaged |= self.pace.nearly_done_after(task) > 0.0;
-        room.loads[node as usize].redos += u32::from(is_redo);
+        let load = &mut room.loads[node as usize];
+        (load.attempts, load.task) = (load.attempts + 1, Some(task));
+        load.memory_bytes += self.memory_bytes(task);
+        load.is_engaged |= self.pace.nearly_done_after(task) > 0.0;
+        load.redos += u32::from(is_redo);
         self.actions.push(Action::Run { node: self.nodes[node].name.clone(), assignment });
     }
 }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{StageSpec, TaskId};
+use kestrel_task::{TaskId, Width};
 use serde::Serialize;
 
 use super::Schedule;
-use super::survey::LAST_ROUND;
+use super::estimate::Estimates;
+use super::policy::{OVERRUN_SHARE, RESERVED_COPIES_PER_REGION};
+use super::survey::{LAST_ROUND, Survey};
 use crate::tally::Report;
 
 #[derive(Clone, Debug, Serialize)]
@@ -40,23 +42,51 @@ impl Schedule {
         Progress {
             round: self.round,
             rounds,
-            seconds_left: self.seconds_left(),
+            seconds_left: self.seconds_left(&self.survey),
             replication: self.tally.replication(),
             slowest_nodes: self.slowest_nodes(),
             stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
         }
     }
 
-    /// The plan's forecast, or the work that is known to remain if that is more.
-    fn seconds_left(&self) -> Option<f64> {
-        let forecast = self.tally.plan()?.chosen.seconds - (self.now - self.planned_at?);
+    /// The sum over the stages of the longer of two times: that of the stage's work shared evenly, and that
+    /// of its longest task. A stage waits for the one before, since most regions write to most others.
+    pub(super) fn seconds_left(&self, survey: &Survey) -> Option<f64> {
+        self.plan()?;
         let workers = self.nodes.ids().filter(|node| self.nodes.can_work(*node)).count().max(1);
-        let stage_left = |&StageSpec { stage, .. }: &StageSpec| {
-            let (ran, all) = self.lineage.count(stage);
-            let tasks = (0..all as u32).filter_map(|index| self.pace.expected(TaskId { stage, index }));
-            tasks.sum::<f64>() * (all - ran) as f64 / all.max(1) as f64
-        };
-        Some(forecast.max(self.graph.stages().iter().map(stage_left).sum::<f64>() / workers as f64).max(0.0))
+        // Of the attempts on one node, only the oldest has had the core.
+        let mut oldest = BTreeMap::new();
+        for attempt in self.attempts.values().rev().filter(|attempt| attempt.cancelled.is_none()) {
+            oldest.insert(attempt.node, (attempt.task, self.service(attempt)));
+        }
+        let served: BTreeMap<TaskId, f64> = oldest.into_values().collect();
+        // Before any region's task has ended, those that outrun their forecast show that it is too short.
+        let regional = served.iter().filter(|(task, _)| self.graph.region(**task).is_some());
+        let (taken, due) = regional.fold((0.0, 0.0), |sum, (task, seconds)| {
+            (sum.0 + seconds, sum.1 + self.estimates.seconds(*task))
+        });
+        let is_overrun = !self.estimates.is_measured() && taken > due;
+        let scale = if is_overrun { (1.0 + OVERRUN_SHARE) * taken / due } else { 1.0 };
+        let mut total = 0.0;
+        for needs in survey.needs.chunk_by(|a, b| a.task.stage == b.task.stage) {
+            let spec = self.graph.spec(needs[0].task.stage);
+            let left = |task| {
+                let expected = self.estimates.seconds(task) * if spec.is_regional() { scale } else { 1.0 };
+                Estimates::remainder(expected, served.get(&task).copied().unwrap_or(0.0))
+            };
+            let (mut sum, mut longest) = (0.0, 0f64);
+            for parts in needs.chunk_by(|a, b| self.are_siblings(a.task, b.task)) {
+                let seconds: f64 = parts.iter().map(|need| left(need.task)).sum();
+                let sharers = if spec.width == Width::Parts {
+                    (parts.len() as f64).min(RESERVED_COPIES_PER_REGION)
+                } else {
+                    1.0
+                };
+                (sum, longest) = (sum + seconds, longest.max(seconds / sharers));
+            }
+            total += (sum / workers as f64).max(longest);
+        }
+        Some(total)
     }
 
     /// Those marked slow, then those whose tasks are overdue.

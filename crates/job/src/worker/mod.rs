@@ -11,7 +11,7 @@ mod turn;
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,8 @@ pub struct Worker {
     plans: PlanCache,
     cache: Cache,
     core: Core,
+    /// How many calls to other nodes are being waited for.
+    peer_waits: AtomicU32,
 }
 
 impl Worker {
@@ -66,6 +68,7 @@ impl Worker {
             plans,
             cache: Cache::default(),
             core: Core::new(threads),
+            peer_waits: AtomicU32::new(0),
         }
     }
 
@@ -104,6 +107,11 @@ impl Worker {
     /// For how long, in all, a task has wanted the processor and not been waiting for a peer.
     pub fn computing_seconds(&self) -> f64 {
         self.core.held().as_secs_f64()
+    }
+
+    /// Whether a task is waiting for another node, and so may be using no CPU without being hung.
+    pub fn is_waiting(&self) -> bool {
+        self.peer_waits.load(Ordering::Relaxed) > 0
     }
 
     /// Drops what is cached for the job in `folder`; or, with `None`, all that is cached, unless a task is running.
@@ -202,7 +210,15 @@ impl Attempt<'_> {
         if kind.class() != Class::Control {
             self.turn.give();
         }
-        self.waiting(|waits| &mut waits.inputs, fetch)
+        self.waiting(|waits| &mut waits.inputs, || self.calling_peers(fetch))
+    }
+
+    /// See [`Worker::is_waiting`].
+    fn calling_peers<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.worker.peer_waits.fetch_add(1, Ordering::Relaxed);
+        let outcome = call();
+        self.worker.peer_waits.fetch_sub(1, Ordering::Relaxed);
+        outcome
     }
 
     fn failpoint(&self, moment: &str) -> Result<()> {

@@ -72,7 +72,7 @@ impl Attempt<'_> {
         for file in written.iter_mut().filter(|file| file.kind.is_durable() || file.bytes <= spare_bytes_max)
         {
             failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
-            file.mirror = self.mirror(file.kind, file.bytes)?;
+            file.mirror = self.calling_peers(|| self.mirror(file.kind, file.bytes))?;
         }
         Ok(())
     }

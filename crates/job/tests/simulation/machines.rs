@@ -38,6 +38,8 @@ pub struct Machine {
     pub running: Vec<Running>,
     pub cpu_seconds: f64,
     pub computing_seconds: f64,
+    /// When its store will have sent the copies that it was asked for.
+    pub sends_until: f64,
     pub is_dead: bool,
     /// Paused, or destroyed: it does not even refuse.
     pub is_silent: bool,

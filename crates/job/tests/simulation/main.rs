@@ -5,6 +5,7 @@
 mod faults;
 mod machines;
 mod model;
+mod parts;
 mod world;
 
 use std::panic::catch_unwind;
@@ -46,6 +47,11 @@ fn simulate(seed: u64) -> bool {
 
 #[test]
 fn random_faults_never_cause_a_wrong_commit_and_single_ones_never_prevent_a_commit() {
+    check_seeds(simulate);
+}
+
+/// `simulate` returns whether its job committed, and panics if it broke a promise.
+fn check_seeds(simulate: fn(u64) -> bool) {
     let range = std::env::var("KESTREL_SEEDS").unwrap_or("0..400".into());
     let (first, end) = range.split_once("..").expect("KESTREL_SEEDS is a range such as 0..400");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();

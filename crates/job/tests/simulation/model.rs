@@ -11,6 +11,9 @@ use kestrel_task::{
     Width,
 };
 
+/// The replication that a job with parts has, undisturbed.
+pub const PARTED_REPLICATION: f64 = 1.6;
+
 pub fn hash(value: impl Hash) -> u64 {
     let mut hasher = DefaultHasher::new();
     value.hash(&mut hasher);
@@ -41,23 +44,45 @@ pub struct Model {
     seed: u64,
     pub spec: JobSpec,
     pub regions: u32,
+    parts: u32,
     pub graph: Graph,
     /// How many times longer than usual each region takes.
     pub hardness: f64,
+    /// How many times longer than their forecast some regions take.
+    pub surprises: BTreeMap<u32, f64>,
+    /// What the plan's times are multiplied by.
+    pub forecast_scale: f64,
+    /// Whether a node has memory for only one task of a region at a time.
+    pub is_memory_tight: bool,
     /// Every file of an undisturbed run.
     pub truth: BTreeMap<FileId, Output>,
 }
 
 impl Model {
     pub fn new(seed: u64, workers: u32, shards: u32, regions: u32) -> Model {
+        Model::with_parts(seed, workers, shards, regions, 1)
+    }
+
+    /// With several parts, the job has the sizes of connected data, and a region is `hardness` times 1.6 s of work.
+    pub fn with_parts(seed: u64, workers: u32, shards: u32, regions: u32, parts: u32) -> Model {
         let spec = serde_json::json!({
             "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards,
             "scores": (seed % 2 == 1).then_some("robust"),
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
         let spec = serde_json::from_value(spec).unwrap();
-        let graph = Graph::new(&spec, None);
-        let mut model = Model { seed, spec, regions, graph, hardness: 1.0, truth: BTreeMap::new() };
+        let mut model = Model {
+            seed,
+            graph: Graph::new(&spec, None),
+            spec,
+            regions,
+            parts,
+            hardness: 1.0,
+            surprises: BTreeMap::new(),
+            forecast_scale: 1.0,
+            is_memory_tight: false,
+            truth: BTreeMap::new(),
+        };
         model.graph = Graph::new(&model.spec, Some(&model.plan()));
         (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
         model.graph.clone().stages().iter().for_each(|spec| model.run_stage(spec.stage));
@@ -108,10 +133,14 @@ impl Model {
         self.truth.range(FileId { kind, index: 0 }..=FileId { kind, index: u32::MAX })
     }
 
+    /// Whether the graph lists the kind, though this job has no scores and so never writes it.
+    fn is_for_scores_only(&self, kind: Kind) -> bool {
+        self.spec.scores.is_none() && [Kind::FinishWants, Kind::RepeatScores].contains(&kind)
+    }
+
     /// Files that can leave a task idle are sometimes not written.
     fn exists(&self, id: FileId) -> bool {
-        use Kind::{FinishWants, RepeatScores};
-        if self.spec.scores.is_none() && [FinishWants, RepeatScores].contains(&id.kind) {
+        if self.is_for_scores_only(id.kind) {
             return false;
         }
         // A region without an index has no points, and so keeps no other state either.
@@ -122,7 +151,7 @@ impl Model {
             return false;
         }
         let may_idle = self.graph.stages().iter().any(|spec| spec.idle_without == Some(id.kind));
-        !may_idle || !hash((self.seed, id)).is_multiple_of(4)
+        !may_idle || self.is_connected() || !hash((self.seed, id)).is_multiple_of(4)
     }
 
     /// `read` is the wrapping sum of the contents of the task's inputs.
@@ -139,6 +168,9 @@ impl Model {
         if let Some(those) = self.graph.correspondents(id.kind) {
             keys = self.may_write_to(id.index, those).into_iter().filter(|_| dice.below(4) > 0).collect();
         }
+        if self.is_connected() && self.graph.is_mail(id.kind) {
+            keys = (0..readers as u32).collect();
+        }
         keys.sort_unstable();
         keys.dedup();
         let share = self.spec.input_bytes()
@@ -149,9 +181,49 @@ impl Model {
             Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
             Class::Input => share,
+            _ if self.parts > 1 => (share as f64 * self.parted_size(id.kind)) as u64,
             _ => share / 4,
         };
         self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
+    }
+
+    /// The even seeds of jobs with many parts are connected data: every region writes to every other.
+    fn is_connected(&self) -> bool {
+        self.parts >= 8 && self.seed.is_multiple_of(2)
+    }
+
+    /// The bytes of all files of a kind, as a share of the input.
+    fn parted_size(&self, kind: Kind) -> f64 {
+        let producer = self.graph.producer(kind).unwrap();
+        let is_first = producer.outputs.iter().find(|other| other.class() == kind.class()) == Some(&kind);
+        let mail = self
+            .graph
+            .kinds()
+            .filter(|&kind| kind.class() == Class::Exchange && !self.is_for_scores_only(kind))
+            .count()
+            - 1;
+        match (kind.class(), producer.round, producer.width) {
+            (Class::Exchange, 1, Width::Shards) if is_first => 0.85,
+            (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / mail as f64,
+            (Class::State, 1, Width::Regions) if is_first => 1.0,
+            (Class::State, 1, Width::Parts) if is_first => 0.77,
+            (Class::Result, _, Width::Regions) if kind.scores().is_some() => 1.2,
+            (Class::State, 2.., _) => 0.15,
+            _ => 0.01,
+        }
+    }
+
+    /// The share of a region's work that a task of this stage is.
+    fn parted_share(&self, stage: Stage) -> f64 {
+        let spec = self.graph.spec(stage);
+        let light =
+            self.graph.stages().iter().filter(|spec| spec.width == Width::Regions && spec.round > 2).count();
+        match (spec.round, spec.width) {
+            (1, Width::Parts) => 0.35 / f64::from(self.parts),
+            (_, Width::Parts) => 0.4 / f64::from(self.parts),
+            (1 | 2, _) => 0.05,
+            _ => 0.15 / light as f64,
+        }
     }
 
     fn may_write_to(&self, writer: u32, those: Correspondents) -> Vec<u32> {
@@ -183,6 +255,12 @@ impl Model {
     pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
         let spec = self.graph.spec(task.stage);
         let usual = match (spec.round, spec.width) {
+            _ if self.parts > 1 && spec.is_regional() => {
+                let region = self.graph.region(task).unwrap();
+                self.region_seconds(region)
+                    * self.parted_share(task.stage)
+                    * self.surprises.get(&region).unwrap_or(&1.0)
+            }
             (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
                 self.region_seconds(task.index)
             }
@@ -213,20 +291,26 @@ impl Model {
     }
 
     fn plan(&self) -> PlanSummary {
-        let seconds = Vec::from_iter((0..self.regions).map(|index| self.region_seconds(index) as f32));
+        let (early, later) = if self.parts > 1 { (0.4, 0.6) } else { (1.0, 1.0) };
+        let seconds = |share| {
+            Vec::from_iter(
+                (0..self.regions)
+                    .map(|index| (self.region_seconds(index) * share * self.forecast_scale) as f32),
+            )
+        };
         PlanSummary {
             chosen: Forecast {
                 exchange: kestrel_task::Exchange::Sketch,
                 regions: self.regions,
-                parts: 1,
-                replication: 1.0,
+                parts: self.parts,
+                replication: if self.parts > 1 { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,
-                task_memory_bytes: 1 << 28,
+                task_memory_bytes: if self.is_memory_tight { 3 << 30 } else { 1 << 28 },
                 disk_bytes: 0,
             },
             alternatives: Vec::new(),
-            region_seconds: seconds.clone(),
-            region_later_seconds: seconds,
+            region_seconds: seconds(early),
+            region_later_seconds: seconds(later),
             intrinsic_dimension: 5.0,
             repeat_share: 0.0,
             warning: None,

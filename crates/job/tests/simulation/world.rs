@@ -18,6 +18,7 @@ const REPAIR_SECONDS: f64 = 2.0;
 const STALL_SECONDS: f64 = 60.0;
 /// No job here has half a minute of work. One that is neither committed nor failed by then hangs.
 const SECONDS_MAX: f64 = 5000.0;
+const SENT_BYTES_PER_SECOND: f64 = 800e6;
 const FOLDER: &str = "job";
 
 pub struct World<'a> {
@@ -41,6 +42,10 @@ pub struct World<'a> {
     /// Faults wait for this round, and count their times from its start.
     pub fault_round: u8,
     pub peak_bytes: u64,
+    /// When the first copy of state was ordered.
+    pub first_theft_at: f64,
+    /// Now and then, the time and what the schedule said was left.
+    pub seconds_left: Vec<(f64, f64)>,
 }
 
 impl<'a> World<'a> {
@@ -63,6 +68,8 @@ impl<'a> World<'a> {
             lost_unseen: Vec::new(),
             fault_round: 0,
             peak_bytes: 0,
+            first_theft_at: f64::INFINITY,
+            seconds_left: Vec::new(),
         };
         for index in 0..model.spec.shards {
             let (id, node) = (FileId { kind: Kind::Shard, index }, index as usize % count);
@@ -90,6 +97,8 @@ impl<'a> World<'a> {
             if self.now >= repair_at {
                 repair_at += REPAIR_SECONDS;
                 self.repair_shards();
+                let left = self.schedule.as_ref().and_then(|schedule| schedule.progress().seconds_left);
+                self.seconds_left.extend(left.map(|left| (self.now, left)));
                 self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
             }
             if let Some(ending) = self.coordinate() {
@@ -143,7 +152,19 @@ impl<'a> World<'a> {
                     self.events
                         .push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
                 }
-                _ => self.machines.start(number(&node), *assignment, self.model, self.now),
+                machine => {
+                    let rival = machine
+                        .running
+                        .iter()
+                        .find(|task| task.assignment.stage.is_regional() && task.read.is_ok());
+                    let is_crowded = assignment.stage.is_regional() && rival.is_some();
+                    assert!(
+                        !is_crowded || !self.model.is_memory_tight,
+                        "{} does not fit on {node}",
+                        assignment.task
+                    );
+                    self.machines.start(number(&node), *assignment, self.model, self.now);
+                }
             },
             Action::Cancel { node, attempt } => {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
@@ -162,11 +183,23 @@ impl<'a> World<'a> {
             }
             Action::Copy { ref node, .. } | Action::Confirm { ref node, .. } => {
                 let is_slow = self.machines.all[number(node)].has_slow_disk;
-                let seconds = self.dice.between(0.02, 0.2) * if is_slow { 1000.0 } else { 1.0 };
+                let seconds = self.dice.between(0.02, 0.2) * if is_slow { 1000.0 } else { 1.0 }
+                    + self.sending_seconds(&action);
                 self.chores.push((self.turn, self.now + seconds, action));
             }
             Action::Commit { .. } | Action::Fail { .. } => unreachable!(),
         }
+    }
+
+    /// The time for a copy of state to cross the network. Its source sends one after another.
+    fn sending_seconds(&mut self, action: &Action) -> f64 {
+        let Action::Copy { source, path, is_durable: false, .. } = action else { return 0.0 };
+        let source = &mut self.machines.all[number(source)];
+        let slowdown = if source.is_slow { 10.0 } else { 1.0 };
+        let seconds = self.model.truth[&self.ids[path]].bytes as f64 / SENT_BYTES_PER_SECOND * slowdown;
+        source.sends_until = source.sends_until.max(self.now) + seconds;
+        self.first_theft_at = self.first_theft_at.min(self.now);
+        source.sends_until - self.now
     }
 
     fn stored_bytes(&self) -> u64 {
@@ -182,7 +215,7 @@ impl<'a> World<'a> {
         let due: Vec<_> = self.chores.extract_if(.., |(_, end, _)| *end <= self.now).collect();
         for (turn, end, action) in due {
             let (chore, node, source, files) = match action.clone() {
-                Action::Copy { chore, node, source, path, checksum } => {
+                Action::Copy { chore, node, source, path, checksum, .. } => {
                     (chore, node, source, vec![(path, checksum)])
                 }
                 Action::Confirm { chore, node, files } => (chore, node.clone(), node, files),
@@ -209,7 +242,7 @@ impl<'a> World<'a> {
         let id = self.ids[path];
         let found =
             self.machines.all[source].disk.get(&id).filter(|stored| stored.content.to_string() == checksum);
-        let stored = found.map(|stored| Stored { is_synced: true, ..*stored });
+        let stored = found.map(|stored| Stored { is_synced: id.kind.is_durable(), ..*stored });
         self.machines.all[node].disk.extend(stored.map(|stored| (id, stored)));
         stored.is_some()
     }
@@ -221,6 +254,7 @@ impl<'a> World<'a> {
                     node: name(node),
                     cpu_seconds: machine.cpu_seconds,
                     computing_seconds: machine.computing_seconds,
+                    is_waiting: machine.running.iter().any(|task| task.waits_until > self.now),
                 });
             }
         }
@@ -271,6 +305,7 @@ impl<'a> World<'a> {
             shards: self.catalog.iter().zip(0..).map(shard).collect(),
             first_attempt: self.turn << 32,
             stall_seconds: STALL_SECONDS,
+            poll_seconds: POLL_SECONDS,
             plan_only: false,
         };
         let (mut receipts, mut files) = (Vec::new(), Vec::new());

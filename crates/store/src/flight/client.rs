@@ -198,16 +198,17 @@ impl Client {
         self.command(peer, Command::Confirm(files), stop)
     }
 
-    /// Has `peer` fetch a durable copy from the first of `sources` that can supply one.
+    /// Has `peer` fetch a copy from the first of `sources` that can supply one.
     pub fn copy(
         &self,
         peer: &Peer,
         name: Name,
         checksum: Checksum,
         sources: Vec<Peer>,
+        durability: Durability,
         stop: Stop,
     ) -> Result<Stat> {
-        self.command(peer, Command::Copy { name, checksum, sources }, stop)
+        self.command(peer, Command::Copy { name, checksum, sources, durability }, stop)
     }
 
     /// See [`Folder::find_row`].
@@ -243,9 +244,10 @@ impl Client {
         name: &Name,
         checksum: Checksum,
         folder: &Folder,
+        durability: Durability,
     ) -> Result<Stat> {
         let fetch = self.call_any(sources, |connection| download::copy(connection, name, checksum, folder));
-        self.block(&AtomicBool::new(false), fetch)?.publish(Durability::Now)
+        self.block(&AtomicBool::new(false), fetch)?.publish(durability)
     }
 
     fn command<T: DeserializeOwned>(&self, peer: &Peer, command: Command, stop: Stop) -> Result<T> {

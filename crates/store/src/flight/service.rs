@@ -231,9 +231,11 @@ fn perform(command: Command, node: &Node) -> Bytes {
         Command::FindRow { files, id } => wire::encode(&folder.find_row(&files, id)),
         Command::ReadRows { file, positions } => wire::encode(&folder.read_rows(&file, &positions)),
         Command::Confirm(files) => wire::encode(&folder.confirm(&files)),
-        Command::Copy { name, checksum, sources } => {
+        Command::Copy { name, checksum, sources, durability } => {
             let client = node.client.get_or_init(|| Client::new(node.config.credentials.clone())).clone();
-            wire::encode(&client.and_then(|client| client.pull(&sources, &name, checksum, folder)))
+            wire::encode(
+                &client.and_then(|client| client.pull(&sources, &name, checksum, folder, durability)),
+            )
         }
         Command::Delete(names) => wire::encode(&names.iter().try_for_each(|name| folder.delete(name))),
     }

@@ -64,7 +64,7 @@ pub enum Command {
     FindRow { files: Vec<(Name, Checksum)>, id: u64 },
     ReadRows { file: (Name, Checksum), positions: Vec<usize> },
     Confirm(Vec<(Name, Checksum)>),
-    Copy { name: Name, checksum: Checksum, sources: Vec<Peer> },
+    Copy { name: Name, checksum: Checksum, sources: Vec<Peer>, durability: Durability },
     Delete(Vec<Name>),
 }
 

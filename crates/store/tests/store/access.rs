@@ -17,7 +17,14 @@ fn only_the_write_token_changes_anything_and_only_a_token_reads() {
         let client = Client::new(credentials(token)).unwrap();
         let writes = [
             failure(client.put_blob(peer, &name("new"), &blob(9), Durability::Now, &GO)),
-            failure(client.copy(peer, name("new"), checksum, vec![source.peer.clone()], &GO)),
+            failure(client.copy(
+                peer,
+                name("new"),
+                checksum,
+                vec![source.peer.clone()],
+                Durability::Now,
+                &GO,
+            )),
             failure(client.delete(peer, vec![name("kept")], &GO)),
             failure(client.confirm(peer, vec![], &GO)),
         ];

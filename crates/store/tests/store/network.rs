@@ -26,7 +26,10 @@ fn a_blob_has_one_checksum_however_it_travels() {
         let (file, data) = (name(&format!("batch/{length}")), blob(length));
         let stat = client.put_blob(&a.peer, &file, &data, Durability::Now, &GO).unwrap();
         assert_eq!(Disk::new().folder.write_blob(&file, &data, Durability::Scratch), Ok(stat));
-        assert_eq!(client.copy(&b.peer, file.clone(), stat.checksum, vec![a.peer.clone()], &GO), Ok(stat));
+        assert_eq!(
+            client.copy(&b.peer, file.clone(), stat.checksum, vec![a.peer.clone()], Durability::Now, &GO),
+            Ok(stat)
+        );
         assert_eq!(client.verify(&b.peer, file.clone(), &GO), Ok(stat));
         let copy = client.get_blob(std::slice::from_ref(&b.peer), &file, Some(stat.checksum), &GO);
         assert!(copy.unwrap() == data);
@@ -124,7 +127,7 @@ fn a_peer_that_is_slow_but_alive_is_waited_for() {
     let checksum = Disk::new().folder.write_blob(&name("f"), b"", Durability::Scratch).unwrap().checksum;
     // The node spends 4 s on its silent source, which is longer than this client bears silence.
     let hasty = client.impatient(Duration::from_secs(3), None);
-    let error = hasty.copy(&node.peer, name("f"), checksum, vec![silent], &GO).unwrap_err();
+    let error = hasty.copy(&node.peer, name("f"), checksum, vec![silent], Durability::Now, &GO).unwrap_err();
     assert!(error.message.contains("node silent"), "{error}");
     assert!(!client.suspects(&node.peer));
 }
@@ -155,7 +158,7 @@ fn a_node_that_has_not_reconciled_can_be_repaired_but_vouches_for_nothing() {
     let (node, source, client) = (Node::start("a"), Node::start("b"), client());
     let checksum = source.disk.folder.write_blob(&name("f"), b"x", Durability::Now).unwrap().checksum;
     node.server.set_serving(false);
-    client.copy(&node.peer, name("f"), checksum, vec![source.peer.clone()], &GO).unwrap();
+    client.copy(&node.peer, name("f"), checksum, vec![source.peer.clone()], Durability::Now, &GO).unwrap();
     let peers = [node.peer.clone(), source.peer.clone(), dead_peer()];
     assert_eq!(client.ping(&peers, &GO), Ok(vec![false, true, false]));
     for kind in [

@@ -1,0 +1,178 @@
+//! Every number that steers the schedule. None of them can make an answer wrong: they trade time, bytes
+//! and the risk of a false alarm against each other.
+//!
+//! Each says where it came from. *Measured* means on real clusters, in the journal that it names.
+//! *Simulated* means in `tests/simulation`. *Chosen* means by reasoning alone.
+
+// Placement.
+
+/// Attempts that a node may have at once: one computes while the other moves its files. Chosen.
+pub const SLOTS: u32 = 2;
+/// How many times its input a shard's task holds in memory: the points, their packed copy, and tables
+/// for cells, repeats and ids. Counted from the code.
+pub const SHARD_COPIES_IN_MEMORY: u64 = 4;
+/// How long a redo holds out for an idle node. Late in a job one turns up in milliseconds, whereas a
+/// second slot may be behind the longest task of the stage. Chosen; see `journal/recovery.md`.
+pub const REDO_PATIENCE_SECONDS: f64 = 0.1;
+/// How long a redo waits for a node that has its shard, as the network is busiest just after a loss. Chosen.
+pub const SHARD_PATIENCE_SECONDS: f64 = 0.6;
+/// A task that is quicker than this waits for a node that has its shard: fetching one would take longer.
+/// Chosen.
+pub const WORTH_MOVING_SECONDS: f64 = 0.15;
+/// How much later work counts for, against the same time in round one, in the order in which regions start.
+/// Later tasks are pinned, and every round waits for the node that has most of them. Chosen.
+pub const LATER_WORK_URGENCY: f64 = 3.0;
+/// The quantile of a stage's times after which a node is sent its next task. Chosen.
+pub const NEARLY_DONE_QUANTILE: f64 = 0.8;
+/// A region's last parts, this many for each node that works on it, wait for an idle node and not in a
+/// node's second slot. Simulated: a thief's copy otherwise arrived to find them taken.
+pub const PARTS_KEPT_BACK: usize = 2;
+/// Nodes that an attempt may offer its second copies to. Chosen.
+pub const MIRRORS: usize = 3;
+/// Holders of a file that an attempt is told of. Chosen.
+pub const SOURCES_MAX: usize = 4;
+/// Below this, a holder serves a file to every node in less time than a round of copies takes. Chosen.
+pub const BROADCAST_BYTES_PER_HOLDER_MAX: u64 = 16 << 20;
+/// Readers wait no longer than this for a broadcast's copies. Chosen.
+pub const BROADCAST_PATIENCE_SECONDS: f64 = 0.5;
+
+// Estimates of time.
+
+/// What even a task with nothing to do may take. Chosen.
+pub const DISPATCH_SECONDS: f64 = 0.01;
+/// Until a stage has been timed, the plan's forecast is shared among the stages, and one that is cut into
+/// parts gets this many times another's share. From the design's figure that the searches are three
+/// quarters of the work.
+pub const SEARCH_STAGE_WEIGHT: f64 = 10.0;
+/// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
+pub const OVERRUN_SHARE: f64 = 0.25;
+/// How fast one store is taken to send a file to another, until copies have been timed. Chosen, as a
+/// quarter of a 10 Gbit/s link.
+pub const COPY_BYTES_PER_SECOND: f64 = 300e6;
+/// The bytes of timed copies that weigh as much as that guess. Chosen, as half of one region's index.
+pub const COPY_GUESS_BYTES: f64 = 150e6;
+
+// Work stealing.
+
+/// How often stealing is planned, and used state is deleted. Chosen, to be short beside a part.
+pub const BALANCE_INTERVAL_SECONDS: f64 = 0.1;
+/// Adding 1.0 to the replication must shorten the job by this share of its time, even where the limit
+/// leaves room. Simulated; see `journal/stealing.md`.
+pub const TIME_SHARE_PER_REPLICATION: f64 = 0.25;
+/// For each byte that thieves copy in one stage of parts, this much room is kept for the files that they will
+/// lack in the next. Simulated: the first stage otherwise took all the room.
+pub const SEQUEL_SHARE: f64 = 0.3;
+/// A thief is ready after this many times the copy's own time, as it must also decode the file. Chosen.
+pub const SETUP_PER_COPY: f64 = 1.5;
+/// A copy that takes this many times its estimate, and [`CHORE_PATIENCE_SECONDS`] more, is not waited for.
+/// Chosen.
+pub const COPY_OVERDUE_FACTOR: f64 = 4.0;
+/// By this share, a job may exceed its forecast of replication without stealing pushing it over the limit.
+/// Chosen, as about the forecast's usual error in `journal/forecast.md`.
+pub const FORECAST_MARGIN: f64 = 0.03;
+/// The copies of each lost region's state that are reserved for the loss of one host. Simulated.
+pub const RESERVED_COPIES_PER_REGION: f64 = 6.0;
+/// The most replication that is reserved for the loss of one host. It is what such a loss is meant to cost.
+pub const RESERVE_REPLICATION_MAX: f64 = 0.1;
+/// A node is not made a thief for this long after it was last thought slow. Chosen.
+pub const PROBATION_SECONDS: f64 = 60.0;
+/// How many times slower than usual a slow node is taken to be at the least. It is the least that gets a
+/// node called slow.
+pub const SLOWDOWN_MIN: f64 = 3.0;
+/// A slow node gives up a region only if that saves this many seconds and this share of the job so far.
+/// Chosen.
+pub const RELIEF_SECONDS_MIN: f64 = 1.0;
+pub const RELIEF_SHARE_MIN: f64 = 0.03;
+
+// Late and hung attempts.
+
+/// Attempts at one task at once. Chosen.
+pub const RIVALS_MAX: usize = 3;
+/// There are this many nodes for each speculative attempt in flight. Chosen.
+pub const NODES_PER_RACE: usize = 8;
+/// With too few finished tasks to compare with, a task is late after this many seconds plus this many
+/// times its forecast. Chosen.
+pub const BLIND_SECONDS: f64 = 4.0;
+pub const BLIND_FACTOR: f64 = 3.0;
+/// A task whose size is known is late after this many times its stage's usual time. Measured; see
+/// `journal/scheduling.md`.
+pub const LATE_FACTOR: f64 = 1.5;
+/// Any other is late after this many times the longest of its stage. Measured likewise.
+pub const LATE_FACTOR_UNPREDICTABLE: f64 = 2.0;
+/// A region's task is given this many times longer while its worker has the usual share of a core. Simulated:
+/// without it, a region of thrice its forecast was taken for a stuck node.
+pub const HEALTHY_PATIENCE_FACTOR: f64 = 3.0;
+/// No task is late sooner than this, for a second attempt has its own fixed costs. Chosen.
+pub const SLACK_SECONDS: f64 = 0.25;
+/// Each race that the first attempt wins raises its stage's limit by this factor. Chosen.
+pub const FALSE_ALARM_FACTOR: f64 = 1.25;
+/// A node that is this many times later than its limit is stuck, and its pinned tasks leave it. Chosen.
+pub const STUCK_LATENESS: f64 = 2.0;
+/// From this lateness on, its regions leave it even if that breaks the limit on replication. Chosen.
+pub const HOPELESS_LATENESS: f64 = 10.0;
+/// A worker is stuck once it has neither computed nor waited for a peer for this long, and for two readings
+/// of its meters more. Chosen, to outlast the writing of a region's files.
+pub const STALLED_SECONDS: f64 = 3.0;
+/// A worker computes if it gets this share of the CPU that busy workers usually get. Chosen, to lie between
+/// an idle worker's 1% and a node at a tenth of its speed.
+pub const COMPUTING_SHARE_MIN: f64 = 0.05;
+/// After a gap this long between its own steps, the coordinator blames nobody for silence. Chosen.
+pub const OWN_PAUSE_SECONDS: f64 = 1.0;
+/// A worker that has not obeyed a cancellation after this long is not to be waited for. Chosen.
+pub const CANCEL_SECONDS: f64 = 1.0;
+/// An attempt this old and this late is stopped, even if no node is free to race it. Chosen.
+pub const HUNG_SECONDS: f64 = 600.0;
+pub const HUNG_LATENESS: f64 = 50.0;
+/// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
+pub const FAILURES_MAX: u32 = 16;
+
+// Slow, sick and unreachable nodes.
+
+/// At most one node in this many, and one more, is called slow: beyond that the cause is shared. Chosen.
+pub const NODES_PER_SLOW_NODE: usize = 5;
+/// A worker is starved if it gets less than this share of the usual CPU. Measured; see
+/// `journal/scheduling.md`.
+pub const STARVED_SHARE: f64 = 0.35;
+/// The weight of each reading in the usual share of a core. Chosen.
+pub const USUAL_SHARE_SMOOTHING: f64 = 0.1;
+/// Slow tasks, or starved readings, in a row that make a node slow. Measured: one condemned healthy nodes.
+pub const SLOW_EVIDENCE_COUNT: u32 = 3;
+/// A node is slow only once it has lost this share of the job's time so far. Busy machines stutter.
+/// Measured; see `journal/many-nodes.md`.
+pub const LOST_SHARE_MIN: f64 = 0.04;
+/// The first spell of distrust for each kind of fault. Each doubles when the fault recurs. Chosen.
+pub const SLOW_SPELL_SECONDS: f64 = 15.0;
+pub const SICK_SPELL_SECONDS: f64 = 2.0;
+pub const LOST_FILE_SPELL_SECONDS: f64 = 0.5;
+pub const CRASH_SPELL_SECONDS: f64 = 1.0;
+pub const COMPLAINT_SPELL_SECONDS: f64 = 2.0;
+pub const SHUNNED_SPELL_SECONDS: f64 = 10.0;
+/// A shunned node stays slow for this long, so that its files are tried again before it gets new ones. Chosen.
+pub const AFTER_SHUNNING_SECONDS: f64 = 60.0;
+/// How often a spell, or a stage's limit on lateness, can be raised. Chosen.
+pub const DOUBLINGS_MAX: i32 = 8;
+/// How long a complaint counts against the holder after its reader is trusted again. Simulated; see
+/// `journal/scheduling.md`.
+pub const EVIDENCE_SECONDS: f64 = 7.0;
+/// A node is slow if two hosts have to do without it within this long. Chosen.
+pub const GRUMBLE_SECONDS: f64 = 5.0;
+/// At most one host in this many, and one more, is shunned: beyond that the network is overloaded. Chosen.
+pub const HOSTS_PER_SHUNNED_HOST: usize = 8;
+
+// Copies and disks.
+
+/// Copies of durable files that a node fetches at once. Chosen.
+pub const COPIES_PER_NODE_MAX: u32 = 2;
+/// No copy or confirmation is overdue sooner than this. Chosen.
+pub const CHORE_PATIENCE_SECONDS: f64 = 2.0;
+/// However little the forecast says is left to write, a node wants room for this many times its share of
+/// the input. Chosen, as what one region writes in a round: an index, its lists and its mail.
+pub const FREE_PER_INPUT_MIN: u64 = 3;
+/// Spare copies of scratch stop at this share of the input, and need this much replication to be free under
+/// the limit. Measured; see `journal/recovery.md`.
+pub const SPARE_SHARE_MAX: f64 = 0.05;
+pub const SPARE_SLACK: f64 = 0.5;
+/// A file gets a spare copy if it is at most this share of its task's input. Round one's files are the
+/// large ones, and must leave most of the room to the replies. Chosen.
+pub const SPARE_FILE_SHARE_EARLY: f64 = 0.02;
+pub const SPARE_FILE_SHARE_LATE: f64 = 0.25;

@@ -1,0 +1,234 @@
+//! Jobs whose regions are cut into parts: stealing, rebuilding and moving, and faults during them.
+
+use kestrel_job::tally::{Ending, Report};
+use kestrel_task::{Class, Width};
+use rayon::prelude::*;
+
+use crate::faults::{self, Fault, Trouble};
+use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::world::World;
+use crate::{check_seeds, forever};
+
+/// Connected data, with a region of 3M points and about a minute of work for each node.
+fn connected(nodes: u32, limit: Option<f64>) -> Model {
+    let mut model = Model::with_parts(0, nodes, 6 * nodes, nodes, 16);
+    (model.hardness, model.spec.max_replication) = (40.0, limit);
+    model
+}
+
+fn run(model: &Model, round: u8, faults: &[Fault]) -> Report {
+    let mut world = World::new(model, 1, 0);
+    world.fault_round = round;
+    let report = world.run(faults).unwrap();
+    print(model, &format!("{faults:?}"), &report);
+    report
+}
+
+/// For tuning. With `KESTREL_STAGES` set, it also shows which tasks ended each stage.
+fn print(model: &Model, title: &str, report: &Report) {
+    let (seconds, replication) = (report.seconds, report.replication);
+    println!(
+        "{title}: {seconds:.1} s, {:.0}% busy, replication {replication:.3}",
+        100.0 * busy(model, report)
+    );
+    if std::env::var_os("KESTREL_STAGES").is_none() {
+        return;
+    }
+    for spec in model.graph.stages().iter().filter(|spec| spec.is_regional()) {
+        let mut spans: Vec<_> = report.timeline.iter().filter(|span| span.task.stage == spec.stage).collect();
+        spans.sort_by(|a, b| a.end.total_cmp(&b.end));
+        let last = spans
+            .iter()
+            .rev()
+            .take(7)
+            .map(|span| format!("{}@{} {:.1}-{:.1}", span.task.index, span.node, span.start, span.end));
+        println!(
+            "  {:?} x{}, median end {:.1}: {}",
+            spec.stage,
+            spans.len(),
+            spans[spans.len() / 2].end,
+            Vec::from_iter(last).join(", ")
+        );
+    }
+}
+
+fn busy(model: &Model, report: &Report) -> f64 {
+    report.cpu_seconds / f64::from(model.spec.workers) / report.seconds
+}
+
+fn moved_bytes(report: &Report) -> u64 {
+    report
+        .kinds
+        .iter()
+        .filter(|(kind, _)| kind.class() == Class::State)
+        .map(|(_, bytes)| bytes.network_bytes)
+        .sum()
+}
+
+/// Some regions are far harder than forecast, so that there are thefts for the faults to disturb.
+fn simulate(seed: u64) -> bool {
+    let mut dice = Dice(seed ^ 0x5eed);
+    let (per_host, hosts) = (1 + dice.below(3), 3 + dice.below(8));
+    let nodes = hosts * per_host;
+    let (shards, regions) = (1 + dice.below(2 * nodes) as u32, 2 + dice.below(2 * nodes) as u32);
+    let mut model = Model::with_parts(seed / 2, nodes as u32, shards, regions, [2, 5, 8, 16][dice.below(4)]);
+    model.hardness = 3.0;
+    model.spec.max_replication = [None, Some(1.7), Some(3.0)][dice.below(3)];
+    model.surprises.extend((0..2).map(|_| (dice.below(regions as usize) as u32, 4.0)));
+    let is_one_at_a_time = seed.is_multiple_of(2);
+    let mut faults = faults::draw(&mut dice, nodes, is_one_at_a_time);
+    // Every other pair of seeds has its first fault as the first theft begins.
+    let mut calm = World::new(&model, per_host, seed);
+    calm.run(&[]).unwrap();
+    if seed % 4 < 2 && calm.first_theft_at.is_finite() {
+        let shift = calm.first_theft_at + dice.between(0.0, 0.5) - faults[0].start;
+        faults
+            .iter_mut()
+            .for_each(|fault| (fault.start, fault.end) = (fault.start + shift, fault.end + shift));
+    }
+    let ending = World::new(&model, per_host, seed).run(&faults);
+    assert!(
+        ending.is_ok() || !is_one_at_a_time,
+        "{:?} on {hosts} hosts of {per_host} after {faults:?}",
+        ending.err()
+    );
+    ending.is_ok()
+}
+
+#[test]
+fn random_faults_during_thefts_and_rebuilding_break_no_promise() {
+    check_seeds(simulate);
+}
+
+#[test]
+fn an_even_job_keeps_its_nodes_busy_and_its_disks_small_and_steals_little() {
+    let model = connected(24, Some(2.0));
+    let mut world = World::new(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    let input_bytes = model.spec.input_bytes();
+    println!(
+        "{:.2} busy, replication {:.3}, disk {:.2}",
+        busy(&model, &report),
+        report.replication,
+        world.peak_bytes as f64 / input_bytes as f64
+    );
+    assert_eq!(report.tasks_redone, 0);
+    assert!(busy(&model, &report) > 0.75 && report.replication < PARTED_REPLICATION + 0.15);
+    assert!(world.peak_bytes <= 8 * input_bytes);
+}
+
+#[test]
+fn idle_nodes_take_over_the_parts_of_a_late_region_only_as_far_as_the_limit_allows() {
+    let limits = [Some(PARTED_REPLICATION + 0.01), Some(1.9), None];
+    let reports: Vec<_> = limits
+        .into_par_iter()
+        .map(|limit| {
+            let mut model = connected(24, limit);
+            model.surprises.insert(7, 3.0);
+            run(&model, 0, &[])
+        })
+        .collect();
+    let [tight, some, free] = &reports[..] else { unreachable!() };
+    assert_eq!(moved_bytes(tight), 0);
+    assert!(some.replication < 1.9 && some.seconds < 0.8 * tight.seconds);
+    assert!(free.seconds < 0.7 * tight.seconds);
+    assert!(reports.iter().all(|report| report.digest == tight.digest && report.tasks_redone == 0));
+}
+
+#[test]
+fn many_nodes_rebuild_a_lost_region_and_repeat_nothing_that_the_living_have_done() {
+    for limit in [None, Some(2.0)] {
+        let model = connected(24, limit);
+        let (calm, report) =
+            rayon::join(|| run(&model, 0, &[]), || run(&model, 3, &[forever(Trouble::Destroy, 5)]));
+        let lost_at = report.faults[0].time;
+        let done = || report.timeline.iter().filter(|span| span.ending == Ending::Done);
+        let kept: Vec<_> =
+            done().filter(|span| span.end < lost_at && span.node != "n5").map(|span| span.task).collect();
+        let late = || done().filter(|span| span.start >= lost_at);
+        let repeated: Vec<_> = late().map(|span| span.task).filter(|task| kept.contains(task)).collect();
+        assert_eq!(repeated, []);
+        let parts = late().filter(|span| model.graph.spec(span.task.stage).width == Width::Parts);
+        let builders: std::collections::BTreeSet<_> = parts.map(|span| &span.node).collect();
+        assert!(builders.len() >= 4, "{builders:?}");
+        assert!(report.seconds < 1.45 * calm.seconds && limit.is_none_or(|limit| report.replication < limit));
+        assert_eq!(report.digest, calm.digest);
+    }
+}
+
+#[test]
+fn the_region_of_a_slow_hung_or_sick_node_moves() {
+    let model = connected(24, None);
+    let calm = run(&model, 0, &[]);
+    let troubles = [Trouble::Slow, Trouble::WorkerHangs, Trouble::FullDisk, Trouble::SlowDisk];
+    let cases: Vec<_> =
+        troubles.into_iter().flat_map(|trouble| [0.1, 0.3, 0.6, 0.9].map(|at| (trouble, at))).collect();
+    cases.into_par_iter().for_each(|(trouble, at)| {
+        let report = run(&model, 0, &[Fault { start: at * calm.seconds, ..forever(trouble, 9) }]);
+        assert!(report.seconds < 1.4 * calm.seconds, "{trouble:?} at {at}: {:?}", report.faults);
+    });
+}
+
+#[test]
+fn a_hung_task_is_raced_in_seconds_however_long_it_should_have_taken() {
+    let mut model = Model::new(0, 12, 24, 8);
+    model.hardness = 50.0;
+    let calm = run(&model, 0, &[]);
+    let long = calm.timeline.iter().find(|span| span.end - span.start > 60.0).unwrap();
+    let (start, node) = (long.start + 10.0, long.node[1..].parse().unwrap());
+    let report = run(&model, 0, &[Fault { start, ..forever(Trouble::WorkerHangs, node) }]);
+    let second = report.timeline.iter().find(|span| span.task == long.task && span.node != long.node);
+    assert!(second.unwrap().start < start + 6.0);
+}
+
+#[test]
+fn the_time_left_is_honest_from_a_fifth_of_the_way_however_wrong_the_scale_of_the_forecast() {
+    [0.1, 1.0, 10.0].into_par_iter().for_each(|scale| {
+        let mut model = connected(24, Some(2.0));
+        model.forecast_scale = scale;
+        model.surprises.insert(3, 1.5);
+        let mut world = World::new(&model, 1, 0);
+        let seconds = world.run(&[]).unwrap().seconds;
+        for (now, left) in world.seconds_left.iter().filter(|(now, _)| (0.2..0.97).contains(&(now / seconds)))
+        {
+            let ratio = left / (seconds - now);
+            assert!(
+                (1.0 / 1.5..1.5).contains(&ratio),
+                "{left} s left at {now} s of {seconds} s, scale {scale}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_node_never_has_two_tasks_that_together_exceed_its_memory() {
+    let mut model = Model::with_parts(0, 6, 12, 15, 8);
+    (model.hardness, model.is_memory_tight, model.spec.worker_memory_bytes) = (5.0, true, 4 << 30);
+    run(&model, 3, &[forever(Trouble::Destroy, 2)]);
+}
+
+/// The full load is 400 nodes on 80 hosts. `KESTREL_NODES=80` keeps those proportions, and is far quicker.
+#[test]
+#[ignore = "only prints, and takes minutes"]
+fn print_the_cost_of_a_lost_host_at_the_full_load() {
+    let nodes: u32 = std::env::var("KESTREL_NODES").map_or(400, |nodes| nodes.parse().unwrap());
+    let per_host = nodes / 80;
+    [(nodes, 1.75), (nodes, 2.0), (nodes - per_host, 1.75), (nodes - per_host, 2.0)]
+        .into_par_iter()
+        .for_each(|(regions, limit)| {
+            let mut model = Model::with_parts(0, nodes, 6 * nodes, regions, 16);
+            (model.hardness, model.spec.max_replication) = (200.0, Some(limit));
+            let surprise = |region| Dice(u64::from(region) + 1000).between(0.9, 1.12).powi(2);
+            model.surprises.extend((0..regions).map(|region| (region, surprise(region))));
+            [vec![], vec![forever(Trouble::Destroy, 50)]].into_par_iter().for_each(|faults| {
+                let mut world = World::new(&model, per_host as usize, 0);
+                world.fault_round = 3;
+                let report = world.run(&faults).unwrap();
+                print(
+                    &model,
+                    &format!("{regions} regions, limit {limit}, {} hosts lost", faults.len()),
+                    &report,
+                );
+            });
+        });
+}

@@ -1,0 +1,86 @@
+"""Idle nodes share the parts of other nodes' regions, and the answer stays that of `kestrel knn`."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+NODES = 5
+REGIONS = 2
+SEARCHES = ("search", "match")
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster, module_failpoints, points):
+    cluster = start_module_cluster(NODES, env=module_failpoints.env, repair_after_seconds=1)
+    cluster.kestrel("ingest", "cards", *points.files)
+    return cluster
+
+
+@pytest.fixture
+def run(shared_cluster, failpoints, points, tmp_path):
+    """Runs a job of few regions whose parts are slow, and so worth stealing. Returns its report."""
+    shared_cluster.up()
+    shared_cluster.wait_for(lambda status: status["short_of_copies"] == 0)
+    for stage in SEARCHES:
+        failpoints.arm(f"task.{stage}.start", "always sleep 600")
+
+    def run(job: str, meanwhile=lambda: None) -> dict:
+        client = shared_cluster.popen("run", "cards", "--job", job, f"--regions={REGIONS}", "--parts=16")
+        meanwhile()
+        _, errors = client.communicate(timeout=240)
+        assert client.returncode == 0, errors
+        shared_cluster.kestrel("export", job, tmp_path / job)
+        report = json.loads((tmp_path / job / "_report.json").read_text())
+        assert report["digest"] == points.digest
+        return report
+
+    return run
+
+
+def nodes_that_ran(report: dict, stage: str) -> set[str]:
+    return {s["node"] for s in report["timeline"] if s["task"]["stage"] == stage and s["ending"] == "done"}
+
+
+def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
+    report = run("calm")
+    thieves = nodes_that_ran(report, "search") - nodes_that_ran(report, "index")
+    index = report["kinds"]["index"]
+    assert thieves
+    assert index["replicated_bytes"] == index["copied_bytes"] > 0
+
+
+@pytest.mark.parametrize("stage", ["sketch", "match", "measure", "finish"])
+def test_a_node_that_dies_after_thefts_costs_only_time(run, failpoints, stage):
+    failpoints.arm(f"task.{stage}.end", "crash")
+    assert run(f"dies-{stage}")["faults"]
+
+
+def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster):
+    def kill_a_thief() -> None:
+        nodes = shared_cluster.status()["nodes"]
+
+        def thieves(_) -> list[dict]:
+            holding = [node for node in nodes if has(node, "index-*")]
+            return [node for node in holding if not has(node, "profiles-*")]
+
+        shared_cluster.wait_for(thieves)
+        os.killpg(thieves(None)[0]["pid"], signal.SIGKILL)
+
+    old = {
+        path for node in shared_cluster.status()["nodes"] for path in Path(node["dir"]).glob("files/job-*")
+    }
+
+    def has(node: dict, pattern: str) -> bool:
+        return any(path.parent not in old for path in Path(node["dir"]).glob(f"files/job-*/{pattern}"))
+
+    assert run("thief", kill_a_thief)["faults"]
+
+
+def test_the_region_of_a_hung_task_moves(run, failpoints):
+    failpoints.arm("task.refine.start")
+    report = run("hung")
+    assert failpoints.wait("task.refine.start")
+    assert report["tasks_redone"] >= 1
