@@ -46,16 +46,24 @@ def job(dataset: str, job_id: str, *options: str) -> None:
         start, end = min(span["start"] for span in spans), max(span["end"] for span in spans)
         longest = max(span["end"] - span["start"] for span in spans)
         cpu = sum(span["cpu_seconds"] for span in spans)
+        wall = sum(span["end"] - span["start"] for span in spans)
         print(
-            f"{stage:10} {len(spans):5} tasks {start:6.1f} to {end:6.1f} s, longest {longest:5.1f}, {cpu:.0f} CPU s"
+            f"{stage:10} {len(spans):5} tasks {start:6.1f} to {end:6.1f} s, longest {longest:5.1f},",
+            f"{cpu:.0f} CPU s in {wall:.0f}",
         )
     for fault in report["faults"][:8]:
         print(f"{fault['time']:.1f} s: {fault['node']} {fault['what']}")
     scalars = {name: value for name, value in report.items() if isinstance(value, int | float | str)}
     print(json.dumps({name: round(v, 3) if isinstance(v, float) else v for name, v in scalars.items()}))
+    sizes = {kind: size["replicated_bytes"] / report["points"] for kind, size in report["kinds"].items()}
+    print("bytes a point:", ", ".join(f"{kind} {size:.1f}" for kind, size in sizes.items() if size >= 0.1))
+    nodes = len({span["node"] for span in report["timeline"]})
+    print(
+        f"{nodes} nodes, busy {report['cpu_seconds'] / nodes / report['seconds']:.0%}; {report['plan']['chosen']}"
+    )
     print(f"submit to commit: {seconds:.2f} s", flush=True)
     Path(f"{job_id}.json").write_text(json.dumps(report))
-    print(f"verified in {timed('verify', job_id):.1f} s")
+    print(f"verified in {timed('verify', job_id, '--quick', '--top', '200'):.1f} s")
 
 
 def read_out(job_id: str, part: str, parts: str) -> None:

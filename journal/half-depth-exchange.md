@@ -1,0 +1,73 @@
+# The exchange at half depth
+
+**Question.** How can regions complete each other's lists on connected data, in about half the bytes?
+**Answer.** Send one end of each pair, a few bits at a time, and search in both directions. This replaces the exchange of
+[exchange.md](exchange.md) and [direct-exchange.md](direct-exchange.md). The method and its proof are in `crates/rounds/src/exchange`.
+
+## The problem
+
+The limit is 208 bytes for each point of 24 dimensions, and moving it home took 96 with the id check. On `ledger` at 20M points and
+64 regions the earlier exchange (`7134446`) added 208 more: 7.3 sketches of 15 bytes, and 1.3 whole points of 74. Both ends of most crossing pairs
+travelled, each was sketched to 3% of its radius although four in five sketches found nothing, and the receiver of a whole point searched a third time.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| **Half depth with a rule for each pair of regions** | Built. 7.3 sketches a point became 3.3. |
+| The midpoint method of molecular dynamics: send each point to every region within half its radius | About 3.0 sketches (an estimate). But a region must then join strangers with strangers, both blurred, and a pair has three parties. Not built. |
+| One way only: for each pair of regions, one sends everything | The rule can choose this, and does where no plane parts the two. It replaces the special case for blobs of noise. |
+| Rules from the plan's sample | 230 sampled points a region cannot fit 80,000 pairs. Regions exchange small profiles instead, for 0.4 bytes a point. |
+| One sketch at 5%, with no refinement | 117 bytes against 101, by arithmetic. Not built. |
+| A greedy cover of the crossing pairs | Needs both regions to know each other's candidates, and so another pass. A fixed rank needs nothing. See below for what it costs. |
+
+## Tuning
+
+`ledger`, 1.5M points on 16 regions, bytes a point. Every row has one digest. `match` is CPU µs a point on a busy machine, with the first
+version of the join, beside about 7 for the home search. These runs are before the better coder of [codec.md](codec.md) and before rounded answers.
+
+| Change from the first version | Replication | Sketches | Refinements | Details | Answers | `match` |
+|---|---|---|---|---|---|---|
+| None: error up to 0.177 radii, support radius up to the 0.9 quantile, rank by depth | 1.997 | 26.9 | 9.6 | 43.9 | 26.6 | 17 |
+| Error up to 0.12 | 1.993 | 29.9 | 8.7 | 42.1 | 26.0 | 16 |
+| Error up to 0.28 | 2.026 | 22.8 | 11.5 | 47.8 | 27.8 | 22 |
+| No shrinking of radii by rough distances | 2.180 | 26.9 | 9.6 | 46.0 | 43.5 | 19 |
+| Quantile 0.7 | 2.130 | 33.9 | 10.6 | 44.8 | 31.0 | 16 |
+| Quantile 0.97 | 1.965 | 24.7 | 9.3 | 45.3 | 24.7 | 24 |
+| Profiles from one point in 8, not 32 | 1.996 | 26.9 | 9.5 | 43.8 | 26.7 | 18 |
+| Rank by depth less the radius | 1.970 | 26.9 | 9.0 | 40.3 | 27.9 | 19 |
+| ... less twice the radius | 1.980 | 26.9 | 9.1 | 40.2 | 28.9 | 16 |
+| ... over the radius | 1.978 | 26.9 | 9.1 | 41.0 | 28.1 | 16 |
+| Depth less the radius, and reverse search to 1.3 support radii | 1.932 | 26.9 | 8.2 | 38.9 | 26.4 | 26 |
+| **Depth less the radius, and quantile 0.97** | 1.923 | 24.7 | 8.4 | 39.7 | 26.6 | 24 |
+| The same, quantile 0.995 | 1.917 | 22.6 | 8.9 | 41.2 | 26.2 | 32 |
+
+Keeping at most 2k + 16 candidates for a sketch, or 20k + 16, changed no bytes; the first took `measure` from 2.0 to 3.4 µs.
+
+**How far from the best?** In one of those runs we compared what travelled with the final graph, for each point:
+
+| | Whole points | Answers |
+|---|---|---|
+| Both ends of every crossing pair | 0.90 | |
+| Sent | 0.66 | 2.65 |
+| Of those, the ones that reached a final list | 0.53 | 2.10 |
+| Were the true degrees known, and the end of higher degree sent | 0.43 | 1.67 |
+
+So a fifth is the slack of radii and sketches, and another fifth is the fixed rank. Each would take a further pass to win, for about 0.05.
+
+## Rounded answers
+
+An answer took 7.7 bytes, of which 6.2 were the exact squared distance. The output needs only a float32; the rest was there to break ties.
+Now `answer` tells the float32, `merge` finds the values that are equal and come from different sources, and only those are asked for again.
+Answers fell from 26.6 to 16.7 bytes a point, and the ties cost under 0.02. The price is two more stages, and 0.9 µs a point. The direct exchange still tells all 64 bits
+(the sketch exchange did so at `5cbdd88`).
+
+## Wrong guesses
+
+- **That half the visits would be half the time.** A point that goes as support must be searched for as far as the longest radius of any point
+  that might list it, and a search's cost grows with a high power of its reach. With the first join, `ledger` 20M took 1,364 CPU seconds against
+  1,066 before. [The join](join.md) has what was done about it.
+- **That a longer reverse search would always send fewer whole points.** With ranks by depth alone it sent more. Points with long radii
+  ranked first by accident, and that was the better order.
+- **That rough distances could be dropped once only one end travels.** Shrinking radii by them hardly changes the
+  whole points, as expected. But it cuts the answers by two fifths.
