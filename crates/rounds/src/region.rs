@@ -1,6 +1,6 @@
 //! What a region keeps from its first round for the later ones: its index, its lists and its radii.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use kestrel_search::{Index, Points};
 use kestrel_task::Result;
@@ -23,12 +23,27 @@ pub fn save_index(context: Context, index: Index) -> Result<()> {
         skeleton: std::mem::take(&mut skeleton),
     };
     INDEX.write(context.files, (0..).zip(slices.map(slice)))?;
-    context.files.cached_as(INDEX.kind, || Ok(index)).map(drop)
+    cached(context, || Ok(index)).map(drop)
 }
 
 /// The region's index, which is empty if the region has no points.
 pub fn load_index(context: Context) -> Result<Arc<Index>> {
-    context.files.cached_as(INDEX.kind, || read_index(context))
+    Ok(Arc::clone(&cached(context, || read_index(context))?.lock().expect("no user panics")))
+}
+
+/// The same, for a task that will not search it and needs memory of its own. Searching leaves tables in an index that
+/// are nearly as large as its points, and those are freed unless another task is using it.
+pub fn load_unsearched_index(context: Context) -> Result<Arc<Index>> {
+    let cached = cached(context, || read_index(context))?;
+    let mut index = cached.lock().expect("no user panics");
+    if let Some(index) = Arc::get_mut(&mut index) {
+        index.free_tables();
+    }
+    Ok(Arc::clone(&index))
+}
+
+fn cached(context: Context, load: impl FnOnce() -> Result<Index>) -> Result<Arc<Mutex<Arc<Index>>>> {
+    context.files.cached_as(INDEX.kind, || load().map(|index| Mutex::new(Arc::new(index))))
 }
 
 fn read_index(context: Context) -> Result<Index> {
@@ -58,13 +73,11 @@ pub fn load_radii(context: Context, points: &Points) -> Result<Vec<u32>> {
 pub struct OpenLists(HomeLists);
 
 impl OpenLists {
-    /// Those of every part that has any, in order of position.
-    pub fn load(context: Context, parts: u32) -> Result<Vec<Self>> {
-        (0..parts)
-            .filter_map(|part| {
-                HOME_LISTS.read_one(context.files, part).map(|lists| lists.map(Self)).transpose()
-            })
-            .collect()
+    /// Those of each part that has any, in order of position. Each is read when it is reached.
+    pub fn each(context: Context<'_>) -> Result<impl Iterator<Item = Result<Self>>> {
+        let read =
+            move |part| HOME_LISTS.read_one(context.files, part).map(|lists| lists.map(Self)).transpose();
+        Ok((0..context.parts()?).filter_map(read))
     }
 
     /// The open points' positions, ascending.

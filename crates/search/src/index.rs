@@ -54,6 +54,11 @@ impl Index {
         &self.points
     }
 
+    /// Frees what searches have built. The next search builds it again.
+    pub fn free_tables(&mut self) {
+        self.cells = postcard::from_bytes(&self.skeleton()).expect("the skeleton was just written");
+    }
+
     pub fn into_points(self) -> Points {
         self.points
     }

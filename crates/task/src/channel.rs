@@ -49,6 +49,19 @@ impl<T: Serialize + DeserializeOwned> Channel<T> {
         if blocks.is_empty() { Ok(block) } else { Err(self.malformed()) }
     }
 
+    /// All the blocks of files whose keys number them from 0, decoding one key at a time.
+    pub fn read_numbered(&self, files: &dyn Files) -> Result<Vec<T>> {
+        let mut messages = Vec::new();
+        for key in 0.. {
+            let blocks = self.read(files, key)?;
+            if blocks.is_empty() {
+                break;
+            }
+            messages.extend(blocks.into_iter().map(|(_, message)| message));
+        }
+        Ok(messages)
+    }
+
     /// The error for a block that its producer cannot have written.
     pub fn malformed(&self) -> crate::TaskError {
         malformed(&format!("block of {:?}", self.kind))

@@ -259,11 +259,11 @@ pub const TOLD: Channel<ExactDistances> = Channel::new(Kind::Told);
 #[derive(Serialize, Deserialize)]
 pub struct ExactDistances(#[serde(with = "raw")] pub Vec<f64>);
 
-/// From `answer` or `join` to the region's own `merge` or `finish`, under key 0.
-pub const REVERSE_MATCHES: Channel<Vec<RemoteNeighbours>> = Channel::new(Kind::ReverseMatches);
+/// From `answer` or `join` to the region's own `merge` or `finish`. The keys number the blocks from 0.
+pub const REVERSE_MATCHES: Channel<RemoteNeighbours> = Channel::new(Kind::ReverseMatches);
 
-/// Those and the decoded answers, from `merge` to the region's `finish`, under key 0.
-pub const GATHERED: Channel<Vec<RemoteNeighbours>> = Channel::new(Kind::Gathered);
+/// Those and the decoded answers, from `merge` to the region's `finish`, keyed likewise.
+pub const GATHERED: Channel<RemoteNeighbours> = Channel::new(Kind::Gathered);
 
 /// One region's points that came within the radii of this region's.
 #[derive(Default, Serialize, Deserialize)]

@@ -113,7 +113,7 @@ pub fn gather(context: Context, precision: Precision) -> Result<[Vec<RemoteNeigh
             .ok_or_else(|| ANSWERS.malformed())
     };
     let told = ANSWERS.read(files, context.index)?.into_par_iter().map(decode).collect::<Result<_>>()?;
-    Ok([told, REVERSE_MATCHES.read(files, 0)?.into_iter().flat_map(|(_, matches)| matches).collect()])
+    Ok([told, REVERSE_MATCHES.read_numbered(files)?])
 }
 
 fn read_answers(

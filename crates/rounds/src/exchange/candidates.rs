@@ -3,10 +3,11 @@
 //! The index is searched once, for the coarse sketch. Each later pass only tests the candidates that are left, unless
 //! there were too many to keep, as beside a bot. Then the point is searched for again, as it has become more precise.
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use kestrel_codec::Grid;
-use kestrel_search::{Ball, Index, ROUND_UP};
+use kestrel_search::{Ball, Index, Matches, ROUND_UP};
 use kestrel_task::Result;
 use kestrel_task::messages::{Incoming, Outgoing, RemotePoint, SENT};
 use rayon::prelude::*;
@@ -15,6 +16,9 @@ use super::rule::{NOT_SENT, Rule};
 use super::tuning;
 use crate::Context;
 use crate::radius::{FINAL, length};
+
+/// The points that each thread searches for in one go. Their matches take about 500 bytes each until they are filtered.
+const SEARCHES_AT_ONCE: usize = 32_768;
 
 /// How much the receiver knows of the remote points.
 #[derive(Clone, Copy, PartialEq)]
@@ -120,16 +124,22 @@ impl<'a> Receiver<'a> {
         blocks: &[Block],
         each: impl Fn(&mut T, &Block, Finding) + Sync,
     ) -> Result<Vec<T>> {
-        let searched = self.search(blocks)?;
-        let find = |(block, searched): (&Block, Searched)| {
-            let mut out = T::default();
-            let needs_ranks = block.rule.has_support() && !searched.matches.is_empty();
-            self.with_ranks(Some(&block.sent).filter(|_| needs_ranks), |ranks| {
-                self.filter(block, &searched, ranks, |finding| each(&mut out, block, finding));
+        let mut found = Vec::from_iter(blocks.iter().map(|block| (Slice::empty(block), T::default())));
+        loop {
+            let unfinished = found.iter().filter(|(slice, _)| !slice.is_last()).count();
+            if unfinished == 0 {
+                return Ok(found.into_iter().map(|(_, out)| out).collect());
+            }
+            let searches = (SEARCHES_AT_ONCE * rayon::current_num_threads()).div_ceil(unfinished);
+            found.iter_mut().for_each(|(slice, _)| slice.advance(searches.max(SEARCHES_AT_ONCE / 4)));
+            let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| &*slice)))?;
+            found.par_iter_mut().zip(searched).for_each(|((slice, out), searched)| {
+                let needs_ranks = slice.block.rule.has_support() && !searched.matches.is_empty();
+                self.with_ranks(Some(&slice.block.sent).filter(|_| needs_ranks), |ranks| {
+                    self.filter(slice, &searched, ranks, |finding| each(out, slice.block, finding));
+                });
             });
-            out
-        };
-        Ok(blocks.par_iter().zip(searched).map(find).collect())
+        }
     }
 
     /// Lends `visit` the rank of each position in `sent`. Without `sent` the table is empty.
@@ -145,19 +155,19 @@ impl<'a> Receiver<'a> {
 
     /// Searches the index for all the points that have no stored candidates. They go together, since a search is
     /// faster for each query the more of them lie near each other.
-    fn search(&self, blocks: &[Block]) -> Result<Vec<Searched>> {
+    fn search(&self, slices: &[&Slice]) -> Result<Vec<Searched>> {
         let (context, index, dim) = (self.context, self.index, self.context.spec.dim);
         let (k, mut queries, mut balls) = (context.spec.list_length(), Vec::new(), Vec::new());
-        let unsearched = |block| vectors(dim, block).filter(|(point, _)| point.candidates.is_none());
-        for block in blocks {
-            for (point, vector) in unsearched(block) {
+        for slice in slices {
+            for (_, point, vector) in slice.unsearched(dim) {
                 queries.extend_from_slice(vector);
-                balls.push(ball(point, block.rule, dim));
+                balls.push(ball(&point, slice.block.rule, dim));
             }
         }
         let matches_max = tuning::candidates_max(k);
-        let join = |queries: &[f32], balls: &[Ball], matches_max| {
-            context.search(|stop| index.join(queries, balls, &self.lengths, matches_max, stop))
+        let join = |queries: &[f32], balls: &[Ball], matches_max| match balls {
+            [] => Ok(Matches::default()),
+            _ => context.search(|stop| index.join(queries, balls, &self.lengths, matches_max, stop)),
         };
         let joined = join(&queries, &balls, matches_max)?;
 
@@ -177,9 +187,9 @@ impl<'a> Receiver<'a> {
             Vec::from_iter(positions.iter().copied().zip(squared.iter().copied()))
         };
         let (mut numbers, mut crowded) = (0.., 0..);
-        let collect = |block| {
+        let collect = |slice: &&Slice| {
             let mut searched = Searched::default();
-            for (_, at) in unsearched(block).zip(&mut numbers) {
+            for (_, at) in slice.unsearched(dim).zip(&mut numbers) {
                 let start = searched.matches.len();
                 let extent = match joined.row(at) {
                     Some((positions, squared)) => {
@@ -201,16 +211,16 @@ impl<'a> Receiver<'a> {
             }
             searched
         };
-        Ok(blocks.iter().map(collect).collect())
+        Ok(slices.iter().map(collect).collect())
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, block: &Block, searched: &Searched, ranks: &[u32], mut each: impl FnMut(Finding)) {
-        let dim = self.context.spec.dim;
+    fn filter(&self, slice: &Slice, searched: &Searched, ranks: &[u32], mut each: impl FnMut(Finding)) {
+        let (block, dim) = (slice.block, self.context.spec.dim);
         let (mut stored, mut found, mut rows) =
-            (&block.incoming.candidates[..], &searched.matches[..], searched.rows.iter());
+            (&block.incoming.candidates[slice.stored.clone()], &searched.matches[..], searched.rows.iter());
         let (mut candidates, mut squared) = (Vec::new(), Vec::new());
-        for (at, (&point, vector)) in vectors(dim, block).enumerate() {
+        for (at, point, vector) in slice.points(dim) {
             let Ball { radius, error, .. } = ball(&point, block.rule, dim);
             let reverse_radius_max = if point.is_wanted { block.rule.support_radius } else { 0.0 };
             let test = |(position, squared): (u32, f64)| {
@@ -245,9 +255,44 @@ impl<'a> Receiver<'a> {
     }
 }
 
-/// A block's points, each with the vector that stands for it so far.
-fn vectors(dim: usize, block: &Block) -> impl Iterator<Item = (&RemotePoint, &[f32])> {
-    block.incoming.points.iter().zip(block.incoming.coords.chunks_exact(dim))
+/// The points of a block that are in hand.
+struct Slice<'a> {
+    block: &'a Block,
+    points: Range<usize>,
+    /// Where their stored candidates are among the block's.
+    stored: Range<usize>,
+}
+
+impl<'a> Slice<'a> {
+    fn empty(block: &'a Block) -> Self {
+        Self { block, points: 0..0, stored: 0..0 }
+    }
+
+    fn is_last(&self) -> bool {
+        self.points.end == self.block.incoming.points.len()
+    }
+
+    /// Moves on to the next points, up to so many that must be searched for.
+    fn advance(&mut self, mut searches: usize) {
+        (self.points.start, self.stored.start) = (self.points.end, self.stored.end);
+        while searches > 0 && !self.is_last() {
+            match self.block.incoming.points[self.points.end].candidates {
+                Some(count) => self.stored.end += count as usize,
+                None => searches -= 1,
+            }
+            self.points.end += 1;
+        }
+    }
+
+    /// Each point's place in its block, the point, and the vector that stands for it so far.
+    fn points(&self, dim: usize) -> impl Iterator<Item = (usize, RemotePoint, &'a [f32])> + use<'a> {
+        let Incoming { points, coords, .. } = &self.block.incoming;
+        self.points.clone().map(move |at| (at, points[at], &coords[at * dim..][..dim]))
+    }
+
+    fn unsearched(&self, dim: usize) -> impl Iterator<Item = (usize, RemotePoint, &'a [f32])> + use<'a> {
+        self.points(dim).filter(|(_, point, _)| point.candidates.is_none())
+    }
 }
 
 /// What the index must search for a point. The search compares float32 radii, so its bound on them is a little generous.

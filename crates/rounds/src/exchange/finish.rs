@@ -11,13 +11,13 @@ use super::answers::{Precision, gather};
 use super::by_position::ByPosition;
 use super::ties;
 use crate::Context;
-use crate::region::{OpenLists, load_index};
+use crate::region::{OpenLists, load_unsearched_index};
 use crate::rows::{Group, group_rows, write_groups};
 use crate::scores::Wants;
 
 /// The `Finish` stage.
 pub fn finish(context: Context) -> Result<Facts> {
-    let (index, k) = (load_index(context)?, context.spec.list_length());
+    let (index, k) = (load_unsearched_index(context)?, context.spec.list_length());
     let points = index.points();
     let mut found = match read_exchange(context.files)?.0 {
         Exchange::Direct => gather(context, Precision::Exact)?.into_iter().flatten().collect(),
@@ -38,7 +38,7 @@ pub fn finish(context: Context) -> Result<Facts> {
         ByPosition::new(points.len(), pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
     drop(found);
 
-    let lists = OpenLists::load(context, context.parts()?)?;
+    let lists = OpenLists::each(context)?.collect::<Result<Vec<_>>>()?;
     let groups = lists
         .iter()
         .flat_map(|lists| (0..lists.rows().len()).step_by(group_rows(k)).map(move |first| (lists, first)));

@@ -19,7 +19,7 @@ use crate::Context;
 use crate::radius::length;
 use crate::region::{load_index, load_radii};
 
-/// Blocks are opened until they hold this many coordinates for each thread, and then searched together.
+/// Blocks are opened until they hold this many coordinates, and then searched together.
 const WAVE_COORDS: usize = 3 << 20;
 
 /// The `Match` stage: searches for coarse sketches.
@@ -254,6 +254,6 @@ fn answer_whole<M: Sync>(
         TOLD.write(context.files, told)?;
     }
     ANSWERS.write(context.files, replies)?;
-    REVERSE_MATCHES.write(context.files, (!kept.is_empty()).then_some((0, kept)))?;
+    REVERSE_MATCHES.write(context.files, (0..).zip(kept))?;
     Ok(Facts::default())
 }

@@ -15,7 +15,7 @@ use super::by_position::ByPosition;
 use super::levels::Levels;
 use crate::Context;
 use crate::radius::{code_above, length};
-use crate::region::{OpenLists, load_index, load_radii};
+use crate::region::{OpenLists, load_index, load_radii, load_unsearched_index};
 
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
 pub fn refine(context: Context) -> Result<Facts> {
@@ -42,7 +42,7 @@ pub fn refine(context: Context) -> Result<Facts> {
 ///
 /// A point in a corner of its region has few of its neighbours at home, so its home radius is far too long.
 pub fn complete(context: Context) -> Result<Facts> {
-    let (files, index) = (context.files, load_index(context)?);
+    let (files, index) = (context.files, load_unsearched_index(context)?);
     let read = |(region, estimates): (u32, Estimates)| {
         let sent = REFINED.read_one(files, region)?;
         sent.and_then(|sent| Heard::read(region, index.points(), &sent, &estimates))
@@ -127,7 +127,8 @@ impl Heard {
 fn shrunken_radii(context: Context, index: &Index, heard: &[Heard]) -> Result<Vec<u32>> {
     let (k, mut radii) = (context.spec.list_length(), load_radii(context, index.points())?);
     let heard = ByPosition::new(radii.len(), heard.iter().flat_map(|heard| heard.distances.iter().copied()));
-    for lists in OpenLists::load(context, context.parts()?)? {
+    for lists in OpenLists::each(context)? {
+        let lists = lists?;
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
             let heard = Some(heard.of(position)).filter(|heard| !heard.is_empty())?;
             lists.list(at, index, squared);

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use super::answers::{Precision, gather};
 use super::by_position::ByPosition;
 use crate::Context;
-use crate::region::{OpenLists, load_index};
+use crate::region::{OpenLists, load_unsearched_index};
 
 /// The source of every distance that is known exactly.
 const EXACT: u32 = u32::MAX;
@@ -35,7 +35,7 @@ impl Entry {
 
 /// The `Merge` stage.
 pub fn merge(context: Context) -> Result<Facts> {
-    let (index, [mut told, found]) = (load_index(context)?, gather(context, Precision::Rounded)?);
+    let (index, [mut told, found]) = (load_unsearched_index(context)?, gather(context, Precision::Rounded)?);
     let sources = told.iter().zip(0..).chain(found.iter().map(|found| (found, EXACT)));
     let entries = sources.flat_map(|(from, source)| {
         let pairs = from.pairs.iter().zip(&from.squared).enumerate();
@@ -43,7 +43,8 @@ pub fn merge(context: Context) -> Result<Facts> {
     });
     let remote = ByPosition::new(index.points().len(), entries);
 
-    for lists in OpenLists::load(context, context.parts()?)? {
+    for lists in OpenLists::each(context)? {
+        let lists = lists?;
         let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
             entries.clear();
             if remote.of(position).iter().any(|entry| entry.source != EXACT) {
@@ -72,7 +73,7 @@ pub fn merge(context: Context) -> Result<Facts> {
     });
     TIES.write(context.files, requests)?;
     told.extend(found);
-    GATHERED.write(context.files, [(0, told)])?;
+    GATHERED.write(context.files, (0..).zip(told))?;
     Ok(Facts::default())
 }
 
@@ -95,7 +96,7 @@ pub fn resolve(context: Context) -> Result<Facts> {
 
 /// What `merge` gathered, with exact distances in place of the tied ones.
 pub fn load_resolved(context: Context) -> Result<Vec<RemoteNeighbours>> {
-    let mut found = GATHERED.read_one(context.files, 0)?.ok_or_else(|| GATHERED.malformed())?;
+    let mut found = GATHERED.read_numbered(context.files)?;
     let mut replies = TIE_BREAKS.read(context.files, context.index)?.into_iter();
     for from in found.iter_mut().filter(|from| !from.tied.is_empty()) {
         let reply = replies
