@@ -2,6 +2,8 @@
 
 import importlib
 
+from kestrel import errors as errors
+
 # Each public name and its module. They load on first use, so that the command starts without NumPy.
 _HOMES = {
     "Client": "kestrel._client",

@@ -1,10 +1,11 @@
 """`kestrel.knn`: neighbours of points that Python already holds."""
 
+import contextlib
 import operator
 import tempfile
 import warnings
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
@@ -12,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel import inputs, local, units
+from kestrel.errors import InputError
 from kestrel.options import JobOptions
 from kestrel.parallel import in_parallel
 
@@ -21,16 +23,17 @@ _LOOKUP_THREADS = 4
 
 @dataclass(frozen=True, eq=False)
 class Neighbors:
-    """Every point's nearest others, nearest first, with ties in the order of their ids.
+    """Every point's nearest others, or every query's nearest points, nearest first, with ties in the order of their ids.
 
     Attributes
     ----------
     ids : ndarray of shape (n,)
-        In the order of the input's rows, and of the integer type that they came in. Row numbers are uint64.
+        In the order of the input's or the queries' rows, and of the integer type that they came in. Row numbers are uint64.
     neighbors : ndarray of shape (n, min(k, n - 1)), of the same type
-        Ids, which for a matrix are row numbers. No point is its own neighbour.
+        Ids, which for a matrix are row numbers. No point is its own neighbour, unless `include_self` was set.
+        Then, and for queries, there are min(k, n) columns.
     distances : ndarray of the same shape, float32
-        Euclidean.
+        In the metric that the report names.
     report : dict
         What `_report.json` would hold.
     lof : ndarray of shape (n,), float32, or None
@@ -42,6 +45,10 @@ class Neighbors:
     distances: np.ndarray
     report: dict = field(repr=False)
     lof: np.ndarray | None = None
+    #: With queries, the ids of the points that were searched.
+    point_ids: np.ndarray | None = field(default=None, repr=False, kw_only=True)
+    #: Whether the first column is each point itself.
+    includes_self: bool = field(default=False, kw_only=True)
 
     def to_arrow(self) -> pa.Table:
         """The columns `id`, `neighbors` and `distances`, as `kestrel knn` writes them, without a copy."""
@@ -63,16 +70,19 @@ class Neighbors:
 
         As scikit-learn expects of a precomputed graph, each row stores the point itself, at distance zero,
         and then its neighbours, nearest first. That makes `k + 1` entries, and serves `n_neighbors` up to `k`.
+        With queries, row `i` is the query `ids[i]`, column `j` is the point `point_ids[j]`, and nothing is added.
         """
         from scipy.sparse import csr_array
 
-        count, width = len(self.ids), self.neighbors.shape[1] + 1
-        index_type = np.int32 if count * width < 2**31 else np.int64
+        point_ids = self.ids if self.point_ids is None else self.point_ids
+        added = int(self.point_ids is None and not self.includes_self)
+        count, width = len(self.ids), self.neighbors.shape[1] + added
+        index_type = np.int32 if max(count * width, len(point_ids)) < 2**31 else np.int64
         columns, distances = np.empty((count, width), index_type), np.zeros((count, width), np.float32)
-        columns[:, 0], distances[:, 1:] = np.arange(count), self.distances
-        _find_rows(self.ids, self.neighbors, columns[:, 1:])
+        columns[:, 0], distances[:, added:] = np.arange(count), self.distances
+        _find_rows(point_ids, self.neighbors, columns[:, added:])
         starts = np.arange(count + 1, dtype=index_type) * width
-        return csr_array((distances.reshape(-1), columns.reshape(-1), starts), shape=(count, count))
+        return csr_array((distances.reshape(-1), columns.reshape(-1), starts), shape=(count, len(point_ids)))
 
 
 def _find_rows(ids: np.ndarray, wanted: np.ndarray, rows: np.ndarray) -> None:
@@ -95,28 +105,40 @@ def knn(
     points,
     k: int = 20,
     *,
+    queries=None,
+    metric: str = "euclidean",
+    include_self: bool = False,
     ids=None,
+    query_ids=None,
     id_column: str = "id",
-    vector_column: str = "vector",
+    vector_column: str | Sequence[str] = "vector",
     round_float64: bool = False,
     scores: bool | str = False,
     regions: int | None = None,
     threads: int | None = None,
     memory: int | str | None = None,
 ) -> Neighbors:
-    """Finds the exact `k` nearest neighbours of every point.
+    """Finds the exact `k` nearest neighbours of every point, or of every query.
 
     Parameters
     ----------
     points : array of shape (n, dim), Arrow table, path, or list of paths
-        A table, which may be a pandas or Polars frame, has a column of ids and a column of lists.
-        Paths name Parquet or .npy files, or folders of them.
+        Of 1 to 4,096 dimensions, in any type of float or integer. A table is anything that offers an Arrow
+        stream, such as a pandas or Polars frame. It has a column of lists, or else a column for each feature,
+        and may have a column of ids. Paths name Parquet, .npy, .fvecs or .fbin files, or folders of them.
     k : int
         From 1 to 1,000.
-    ids : array of shape (n,), optional
+    queries : as `points`, optional
+        Each gets its `min(k, n)` nearest points. Nothing is left out, and their ids may overlap the points'.
+    metric : "euclidean" or "cosine"
+        The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
+    include_self : bool
+        Make each point its own first neighbour, at distance zero, as UMAP and scanpy expect. It counts
+        towards `k`, so the lists and any scores are those of `k - 1`.
+    ids, query_ids : array of shape (n,), optional
         Distinct and not negative. A matrix's rows are numbered from 0 without them.
     id_column, vector_column : str
-        The names of a table's columns.
+        The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
     round_float64 : bool
         Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
     scores : bool, "robust" or "scikit-learn"
@@ -138,19 +160,69 @@ def knn(
     >>> found = kestrel.knn([[0, 0], [3, 4], [3, 5], [9, 9]], k=2)
     >>> found.neighbors[0], found.distances[1]
     (array([1, 2], dtype=uint64), array([1., 5.], dtype=float32))
+    >>> kestrel.knn([[1, 0], [0, 2], [-3, 0]], k=2, queries=[[0, 5]], metric="cosine").distances
+    array([[0., 1.]], dtype=float32)
     """
-    regions = None if regions is None else operator.index(regions)
-    options = JobOptions(operator.index(k), regions, scores=scores)
-    memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
-    opening = inputs.opened(
-        points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
+    k, regions = operator.index(k), None if regions is None else operator.index(regions)
+    if include_self and queries is not None:
+        raise InputError(
+            "a query is not among the points, so there is no self to include; leave out include_self"
+        )
+    if query_ids is not None and queries is None:
+        raise InputError("there are query_ids, but no queries; give both or neither")
+    # The engine searches for at least one other point, even if none is wanted.
+    options = JobOptions(k - 1 if include_self and k > 1 else k, regions, scores=scores)
+    resources = {
+        "threads": threads,
+        "memory": units.parse_bytes(memory) if isinstance(memory, str) else memory,
+    }
+    reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
+    with contextlib.ExitStack() as stack:
+        source = stack.enter_context(inputs.opened(points, ids, metric=metric, **reading))
+        if queries is not None:
+            queries = stack.enter_context(inputs.opened(queries, query_ids, metric=metric, **reading))
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        if options.scores:
+            # Scores are computed from the stored rows.
+            report = local.run_job(source, folder, options, queries=queries, **resources)
+            found = gather(_batches(folder), _typed(_ids(source), source.id_type), report)
+            if include_self:
+                room = lambda matrix: np.pad(matrix, [(0, 0), (1, 0)])
+                found = replace(found, neighbors=room(found.neighbors), distances=room(found.distances))
+        else:
+            found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
+    if warning := found.report["plan"]["warning"]:
+        warnings.warn(warning, stacklevel=2)
+    if not include_self:
+        return found
+    found.neighbors[:, 0], found.distances[:, 0] = found.ids, 0
+    neighbors, distances = (
+        np.ascontiguousarray(matrix[:, :k]) for matrix in (found.neighbors, found.distances)
     )
-    with opening as source, tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-        report = local.run_job(source, Path(folder), options, threads=threads, memory=memory)
-        if warning := report["plan"]["warning"]:
-            warnings.warn(warning, stacklevel=2)
-        ids = np.frombuffer(source.ids(), np.uint64).astype(source.id_type, copy=False)
-        return gather(_batches(Path(folder)), ids, report)
+    return replace(found, neighbors=neighbors, distances=distances, includes_self=True)
+
+
+def _search_into_arrays(
+    points, queries, folder: Path, options: JobOptions, spare_columns: int, resources: dict
+) -> Neighbors:
+    """Has the engine write each list straight to its row, after the columns that are left for the caller."""
+    ids = _ids(points if queries is None else queries)
+    shape = len(ids), spare_columns + min(options.k, points.rows - (queries is None))
+    neighbors, distances = np.empty(shape, np.uint64), np.empty(shape, np.float32)
+    arrays = ids, neighbors.reshape(-1), distances.reshape(-1)
+    report = local.run_job(points, folder, options, queries=queries, arrays=arrays, **resources)
+    point_ids = None if queries is None else _typed(_ids(points), report["id_type"])
+    ids, neighbors = _typed(ids, report["id_type"]), _typed(neighbors, report["id_type"])
+    return Neighbors(ids, neighbors, distances, report, point_ids=point_ids)
+
+
+def _ids(source) -> np.ndarray:
+    return np.frombuffer(source.ids(), np.uint64)
+
+
+def _typed(ids: np.ndarray, id_type: str) -> np.ndarray:
+    """Ids are never negative, so a type of the same size needs no copy."""
+    return ids.view(id_type) if np.dtype(id_type).itemsize == ids.itemsize else ids.astype(id_type)
 
 
 def _batches(folder: Path) -> Iterator[pa.RecordBatch]:

@@ -44,6 +44,21 @@ class FolderResult:
             ) from None
         self._name, self._files = str(folder), sorted(Path(folder).glob("*.parquet"))
 
+    def neighbors(self, point: int):
+        """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
+        from kestrel.data.results import NeighborList
+
+        def find(path) -> np.ndarray:
+            with pq.ParquetFile(path) as file:
+                return np.flatnonzero(file.read(["id"], use_threads=False)["id"].to_numpy() == point)
+
+        for path, positions in zip(self._files, in_parallel(find, self._files), strict=True):
+            if len(positions):
+                (row,) = _rows_in(path, positions).to_pylist()
+                score = _scores_in(path)[positions[0]].as_py() if self.report["scores"] else None
+                return NeighborList(point, row["neighbors"], row["distances"], score)
+        raise NotFoundError(f"{self._name} has no point with id {point}")
+
     def outliers(self, top: int) -> pa.Table:
         require_scores(self.report, self._name)
         return highest(self._files, _scores_in, _rows_in, top, row_schema(self.report))

@@ -13,30 +13,38 @@ from kestrel.errors import InputError
 
 @contextlib.contextmanager
 def opened(
-    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False
+    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
 ) -> Iterator[Input]:
     """`points` is a path or s3:// URL, a list of them, a matrix, or a table that speaks Arrow."""
+    vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
         with s3.downloaded(paths) as local_paths:
-            yield Input.open(local_paths, id_column, vector_column, round_float64)
+            yield Input.open(local_paths, id_column, vector_column, round_float64, metric=metric)
     else:
         yield from_memory(
-            points, ids, id_column=id_column, vector_column=vector_column, round_float64=round_float64
+            points,
+            ids,
+            id_column=id_column,
+            vector_column=vector_column,
+            round_float64=round_float64,
+            metric=metric,
         )
 
 
-def from_memory(points, ids=None, *, id_column="id", vector_column="vector", round_float64=False) -> Input:
-    """Copies a matrix or a table. Without `ids`, a matrix's rows are numbered from 0."""
+def from_memory(
+    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
+) -> Input:
+    """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
     if hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__"):
         points, ids = _from_arrow(points, ids, id_column, vector_column)
     matrix = _float_matrix(points)
     if ids is not None:
         ids = _typed_ids(ids, len(matrix))
     values = matrix.reshape(-1).view(np.uint8)
-    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64)
+    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
 
 
 def _float_matrix(points) -> np.ndarray:
@@ -44,6 +52,18 @@ def _float_matrix(points) -> np.ndarray:
         matrix = np.asarray(points)
     except ValueError:
         raise InputError("the input has rows of different lengths; give all the same dimension") from None
+    except (TypeError, RuntimeError) as error:
+        raise InputError(
+            f"NumPy cannot read a {_name(points)} ({error}); give float32 in main memory"
+        ) from None
+    if hasattr(points, "toarray"):
+        raise InputError(
+            f"the input is a sparse {_name(points)}; make it dense with .toarray(), or reduce it first"
+        )
+    if matrix.ndim == 0:
+        raise InputError(f"the input is a {_name(points)}; give a matrix, an Arrow table or stream, or paths")
+    if matrix.dtype.name == "bfloat16":
+        matrix = matrix.astype(np.float32)
     if matrix.ndim != 2:
         raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
     if not len(matrix):
@@ -54,6 +74,10 @@ def _float_matrix(points) -> np.ndarray:
     if not is_exact or matrix.dtype.itemsize > 8:
         raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
+
+
+def _name(value) -> str:
+    return f"{type(value).__module__.partition('.')[0]}.{type(value).__name__}".removeprefix("builtins.")
 
 
 def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
@@ -70,7 +94,17 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
 def _from_arrow(source, ids, id_column: str, vector_column: str):
     import pyarrow as pa
 
-    table = pa.table(source)
+    try:
+        table = pa.table(source)
+    except pa.ArrowInvalid:
+        # A stream of anything but records is one column, such as a Polars series of arrays.
+        table = pa.table(
+            {
+                vector_column: pa.chunked_array(
+                    source if hasattr(source, "__arrow_c_stream__") else [pa.array(source)]
+                )
+            }
+        )
 
     def column(name: str, role: str):
         if name not in table.column_names:
@@ -79,12 +113,38 @@ def _from_arrow(source, ids, id_column: str, vector_column: str):
             )
         return table[name]
 
-    vectors = column(vector_column, "vector")
-    if ids is None:
+    # Only a name that the caller chose must exist. Without the usual ones, rows are numbered and every column is a feature.
+    if ids is None and (id_column in table.column_names or id_column != "id"):
         ids = column(id_column, "id")
         if ids.null_count:
             raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
-    return _matrix_of_lists(vectors, vector_column), ids
+    if vector_column in table.column_names or (vector_column != "vector" and "," not in vector_column):
+        return _matrix_of_lists(column(vector_column, "vector"), vector_column), ids
+    names = vector_column.split(",")
+    if vector_column == "vector":
+        # pandas stores a frame's index as further columns.
+        index = (table.schema.pandas_metadata or {}).get("index_columns", [])
+        names = [name for name in table.column_names if name != id_column and name not in index]
+    return _matrix_of_features({name: column(name, "vector") for name in names}), ids
+
+
+def _matrix_of_features(columns: dict) -> np.ndarray:
+    import pyarrow as pa
+
+    kinds = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
+    for name, values in columns.items():
+        if not any(is_kind(values.type) for is_kind in kinds):
+            raise InputError(
+                f"the input has no column 'vector', and {name!r} is {values.type}, not a number; "
+                "set vector_column to the column of vectors, or to a list of the features' columns"
+            )
+        if values.null_count:
+            raise InputError(
+                f"row {_first(values.is_null())} has a null {name!r}; drop the row or fill it in"
+            )
+    if not columns:
+        raise InputError("the input has no column but its ids; add the vectors")
+    return np.hstack([_float_matrix(values.to_numpy()[:, None]) for values in columns.values()])
 
 
 def _matrix_of_lists(vectors, name: str) -> np.ndarray:

@@ -24,6 +24,8 @@ def run_job(
     folder: Path,
     options: JobOptions,
     *,
+    queries: _native.Input | None = None,
+    arrays: tuple | None = None,
     threads: int | None = None,
     memory: int | None = None,
     shard_rows: int | None = None,
@@ -31,6 +33,8 @@ def run_job(
 ) -> dict:
     """Writes the result and its report into the empty `folder`, and returns the report.
 
+    With `queries`, the rows are theirs. `arrays` are the rows' ids as uint64, and matrices of uint64 and float32
+    whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
     """
     threads = _native.usable_cores() if threads is None else threads
@@ -41,19 +45,34 @@ def run_job(
         raise InputError(
             f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
         )
+    id_type = points.id_type if queries is None else joint_id_type(points, queries, options)
     settings = dataclasses.asdict(options) | {
         "threads": threads,
         "memory_bytes": memory,
         "disk_bytes": shutil.disk_usage(folder).free,
         "shard_rows": shard_rows,
     }
-    report = _native.run_local(points, json.dumps(settings), folder, lambda event: observe(json.loads(event)))
-    report = json.loads(report) | {"id_type": points.id_type}
-    if points.id_type != ENGINE_ID_TYPE:
+    tell = lambda event: observe(json.loads(event))
+    report = _native.run_local(points, json.dumps(settings), folder, tell, queries, arrays)
+    report = json.loads(report) | {"id_type": id_type}
+    if arrays is not None:
+        return report
+    if id_type != ENGINE_ID_TYPE:
         files = list(folder.glob("*.parquet"))
-        list(in_parallel(lambda file: _native.cast_ids_in_place(file, points.id_type), files, threads))
+        list(in_parallel(lambda file: _native.cast_ids_in_place(file, id_type), files, threads))
     (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
     return report
+
+
+def joint_id_type(points, queries, options: JobOptions) -> str:
+    """The type of the ids in the result of a job with queries. Raises `InputError` if there can be no such job."""
+    if queries.dim != points.dim:
+        raise InputError(
+            f"the queries have {queries.dim} dimensions, and the points {points.dim}; give both the same"
+        )
+    if options.scores:
+        raise InputError("outlier scores compare points with each other; leave out the scores or the queries")
+    return _native.common_id_type([points.id_type, queries.id_type])
 
 
 def id_type_of(report: dict) -> str:

@@ -8,6 +8,7 @@ from kestrel.errors import InputError
 K_MAX = 1000
 REGIONS_MAX = 100_000
 PARTS_MAX = 64
+METRICS = ("euclidean", "cosine")
 SCORINGS = ("robust", "scikit-learn")
 
 

@@ -21,7 +21,7 @@ from kestrel.parallel import in_parallel
 
 SCHEME = "s3://"
 #: Of the files in a folder that count as input.
-SUFFIXES = (".parquet", ".parq", ".pq", ".npy")
+SUFFIXES = (".parquet", ".parq", ".pq", ".npy", ".fvecs", ".bvecs", ".fbin", ".f16bin", ".u8bin", ".i8bin")
 #: Starts the name of a writer's claim on a prefix, which goes on `<contents>-<writer>`. Readers skip it.
 _CLAIM = "_unfinished-"
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from kestrel import errors
+from kestrel import brute_force, errors
 from kestrel.data import catalog, keys
 
 
@@ -168,3 +168,18 @@ def test_a_full_disk_is_passed_over_and_all_full_is_an_error(rig):
     finally:
         armed.unlink()
     assert [batch.points for batch in rig.client.batches("tight")] == [9000]
+
+
+def test_a_dataset_keeps_its_metric_for_its_jobs_and_refuses_another(rig):
+    rig.kestrel("ingest", "angles", rig.parquet(2000), "--metric", "cosine")
+    rig.client.ingest("angles", rig.points(1000, 2000), metric="cosine")
+    with pytest.raises(errors.InputError, match="has the metric cosine, not euclidean"):
+        rig.client.ingest("angles", rig.points(10, 3000))
+    found = rig.client.run("angles", "angles", k=5, regions=4).to_numpy()
+    vectors = np.vstack(
+        [np.vstack(rig.points(*rows)["vector"].to_numpy()) for rows in ((2000, 0), (1000, 2000))]
+    )
+    neighbors, distances = brute_force.neighbors(found.ids, vectors, 5, range(3000), metric="cosine")
+    assert np.array_equal(found.neighbors, neighbors) and np.array_equal(found.distances, distances)
+    rig.kestrel("verify", "angles")
+    rig.client.delete("angles")

@@ -1,12 +1,18 @@
 """`kestrel.knn`."""
 
 import doctest
+import subprocess
+import sys
 
 import kestrel
+import ml_dtypes
 import numpy as np
+import pandas
 import polars
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+import scipy.sparse
 from kestrel import _knn, _transformer, brute_force, inputs, local
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
@@ -27,7 +33,9 @@ def assert_exact(found, ids, k):
 @pytest.mark.parametrize(
     "matrix",
     [VECTORS, np.asfortranarray(VECTORS), VECTORS.repeat(2, 1)[:, ::2], VECTORS.tolist()]
-    + [VECTORS.astype(dtype) for dtype in ("f2", ">f4", "f8", "u1", "i8")],
+    + [VECTORS.astype(dtype) for dtype in ("f2", ">f4", "f8", "u1", "i1", "i8", ml_dtypes.bfloat16)]
+    + [TABLE.select(["vector"]), TABLE["vector"], TABLE["vector"].chunk(0), polars.Series(VECTORS)]
+    + [polars.DataFrame(VECTORS), pandas.DataFrame(VECTORS, IDS, list("abcd")), pandas.DataFrame(VECTORS)],
 )
 def test_a_matrix_has_row_numbers_for_ids(matrix):
     assert_exact(kestrel.knn(matrix), np.arange(500, dtype=np.uint64), 20)
@@ -41,6 +49,8 @@ def test_a_matrix_has_row_numbers_for_ids(matrix):
         pa.concat_tables([TABLE[:7], TABLE[7:]]),
         TABLE.to_pandas(),
         polars.from_arrow(TABLE),
+        TABLE.to_reader(100),
+        polars.DataFrame(VECTORS).with_columns(id=IDS),
     ],
 )
 def test_a_table_keeps_its_order_and_its_ids(table):
@@ -51,6 +61,47 @@ def test_ids_may_be_given_and_files_named(tmp_path):
     assert_exact(kestrel.knn(VECTORS, 5, ids=IDS), IDS, 5)
     polars.from_arrow(TABLE.rename_columns(["a", "b"])).write_parquet(tmp_path / "x.parquet")
     assert_exact(kestrel.knn(tmp_path, 5, id_column="a", vector_column="b"), IDS, 5)
+
+
+@pytest.mark.parametrize("k", [1, 2, 9, 600])
+@pytest.mark.parametrize("scores", [False, True])
+def test_a_point_comes_before_its_own_duplicates_when_it_is_included(k, scores):
+    vectors = VECTORS // 25
+    found = kestrel.knn(vectors, k, ids=IDS, include_self=True, scores=scores)
+    neighbors, distances = brute_force.neighbors(IDS, vectors, k, range(500))
+    np.testing.assert_array_equal(found.neighbors, np.column_stack([IDS, neighbors])[:, :k], strict=True)
+    np.testing.assert_array_equal(found.distances, np.pad(distances, [(0, 0), (1, 0)])[:, :k], strict=True)
+    assert found.to_sparse().nnz == found.neighbors.size
+
+
+@pytest.mark.parametrize("regions", [1, 7])
+def test_arrays_and_files_hold_the_same_rows(regions, tmp_path):
+    vectors = np.random.default_rng(4).integers(1, 9, (40_000, 3)).astype(np.float32) ** 3
+    ids = np.random.default_rng(5).permutation(10**5)[:40_000].astype(np.int32)
+    found = kestrel.knn(vectors, 30, ids=ids, regions=regions, metric="cosine")
+    report = local.run_job(inputs.from_memory(vectors, ids, metric="cosine"), tmp_path, JobOptions(30))
+    assert found.report["digest"] == report["digest"]
+    assert found.to_arrow().sort_by("id").to_pydict() == pq.read_table(tmp_path).sort_by("id").to_pydict()
+
+
+def test_queries_are_answered_in_their_order_as_scikit_learn_answers_them():
+    points, queries = np.random.default_rng(3).normal(size=(2, 500, 6)).astype(np.float32)
+    found = kestrel.knn(
+        points, 4, queries=queries[:90], ids=IDS, query_ids=IDS[::-1][:90], metric="cosine", regions=3
+    )
+    graph = (
+        NearestNeighbors(n_neighbors=4, metric="cosine")
+        .fit(points)
+        .kneighbors_graph(queries[:90], mode="distance")
+    )
+    assert np.array_equal(found.ids, IDS[::-1][:90]) and np.array_equal(
+        found.neighbors.ravel(), IDS[graph.indices]
+    )
+    np.testing.assert_allclose(found.to_sparse().toarray(), graph.toarray(), atol=1e-6)
+
+
+def test_the_errors_come_with_the_package():
+    subprocess.run([sys.executable, "-c", "import kestrel; kestrel.errors.InputError"], check=True)
 
 
 def test_results_convert_to_arrow():
@@ -92,6 +143,17 @@ def lists(vectors, ids=(1, 2)):
         ([[0], [1]], {"ids": [1]}, "give 2 integers"),
         ([[0], [1]], {"ids": [1, -1]}, "row 1 has the negative id -1"),
         ([[0], [1]], {"ids": [4, 4]}, "row 1 repeats id 4, from row 0"),
+        ([[1], [0]], {"metric": "cosine"}, r"row 1 \(id 1\) is a zero vector"),
+        ([[0], [1]], {"metric": "manhattan"}, "metric is 'manhattan': choose euclidean or cosine"),
+        ([[0], [1]], {"queries": [[1, 2]]}, "the queries have 2 dimensions, and the points 1"),
+        ([[0], [1]], {"queries": [[1], [2]], "query_ids": [5, 5]}, "row 1 repeats id 5"),
+        ([[0], [1]], {"queries": [[1]], "scores": True}, "leave out the scores or the queries"),
+        ([[0], [1]], {"queries": [[1]], "include_self": True}, "leave out include_self"),
+        ({"a": [1]}, {}, "the input is a dict; give a matrix"),
+        (scipy.sparse.eye_array(3, format="csr"), {}, "is a sparse scipy.csr_array"),
+        (pa.table({"x": [1.0], "shop": ["a"]}), {}, "'shop' is string, not a number"),
+        (pa.table({"x": [1.0, None], "y": [1, 2]}), {}, "row 1 has a null 'x'"),
+        (TABLE, {"id_column": "x"}, "no column 'x'"),
         ([[0], [1]], {"k": 0}, "k is 0"),
         (TABLE, {"vector_column": "x"}, "no column 'x'"),
         (TABLE[:0], {}, "no rows"),

@@ -125,42 +125,105 @@ def distinct_ids(random, n):
     return random.permutation(ids - np.uint64(n // 2))
 
 
-def assert_exact(ids, vectors, k, regions=None, limit=2.0, parts=None, **resources) -> dict:
+def assert_exact(
+    ids, vectors, k, regions=None, limit=2.0, parts=None, *, queries=None, metric="euclidean", **resources
+) -> dict:
+    """`queries` are ids and vectors."""
+    row_ids, query_vectors = queries or (ids, None)
     with tempfile.TemporaryDirectory() as folder:
-        points = inputs.from_memory(vectors, ids)
-        report = local.run_job(points, Path(folder), JobOptions(k, regions, limit, parts=parts), **resources)
+        points = inputs.from_memory(vectors, ids, metric=metric)
+        asked = queries and inputs.from_memory(query_vectors, row_ids, metric=metric)
+        options = JobOptions(k, regions, limit, parts=parts)
+        report = local.run_job(points, Path(folder), options, queries=asked, **resources)
         result = pq.read_table(folder).sort_by("id")
-    assert np.array_equal(result["id"], np.sort(ids))
-    truth = brute_force.neighbors(ids, vectors, k, np.argsort(ids))
+    assert np.array_equal(result["id"], np.sort(row_ids))
+    truth = brute_force.neighbors(ids, vectors, k, np.argsort(row_ids), queries=query_vectors, metric=metric)
     for column, expected in zip(("neighbors", "distances"), truth, strict=True):
         found = result[column].combine_chunks().flatten().to_numpy().reshape(expected.shape)
         np.testing.assert_array_equal(found, expected, strict=True)
     return report
 
 
-@pytest.mark.parametrize("shape", SHAPES, ids=lambda shape: shape.__name__)
-@settings(
-    max_examples=int(EXAMPLES or (10 if "KESTREL_KERNEL" in os.environ else 25)),
-    derandomize=not EXAMPLES,
-    deadline=None,
-    suppress_health_check=list(HealthCheck),
-)
-@given(
-    seed=st.integers(0, 2**32),
-    n=st.integers(1, 30) | st.integers(200, 1500) | st.integers(200, 1500),
-    dim=st.sampled_from([1, 2, 3, 24]) | st.integers(1, 40) | st.sampled_from([24, 63, 64, 65, 129, 1024]),
-    k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
-    regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
-    limit=st.sampled_from(list(LIMITS.values())),
-    parts=st.sampled_from([None, None, 2, 5]),
-    shards=st.integers(1, 7),
-    threads=st.integers(1, 4),
-)
+def over_all_jobs(test):
+    """Runs a test on every shape of data, with many sizes and many ways to divide the work."""
+    jobs = given(
+        seed=st.integers(0, 2**32),
+        n=st.integers(1, 30) | st.integers(200, 1500) | st.integers(200, 1500),
+        dim=st.sampled_from([1, 2, 3, 24])
+        | st.integers(1, 40)
+        | st.sampled_from([24, 63, 64, 65, 129, 1024, 4096]),
+        k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
+        regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
+        limit=st.sampled_from(list(LIMITS.values())),
+        parts=st.sampled_from([None, None, 2, 5]),
+        shards=st.integers(1, 7),
+        threads=st.integers(1, 4),
+    )
+    searching = settings(
+        max_examples=int(EXAMPLES or (10 if "KESTREL_KERNEL" in os.environ else 25)),
+        derandomize=not EXAMPLES,
+        deadline=None,
+        suppress_health_check=list(HealthCheck),
+    )
+    return pytest.mark.parametrize("shape", SHAPES, ids=lambda shape: shape.__name__)(searching(jobs(test)))
+
+
+@over_all_jobs
 def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
     random, n = np.random.default_rng(seed), min(n, int(1500 * (24 / dim) ** 0.5))
     vectors = random.permutation(shape(random, n, dim).astype(np.float32))
     ids = distinct_ids(random, n)
     assert_exact(ids, vectors, k, regions, limit, parts, threads=threads, shard_rows=-(-n // shards))
+
+
+def without_zero_vectors(vectors):
+    vectors[~vectors.any(axis=1), 0] = 1
+    return vectors
+
+
+@over_all_jobs
+def test_so_does_each_by_cosine(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
+    random, n = np.random.default_rng(seed), min(n, int(1000 * (24 / dim) ** 0.5))
+    vectors = without_zero_vectors(random.permutation(shape(random, n, dim).astype(np.float32)))
+    resources = {"threads": threads, "shard_rows": -(-n // shards)}
+    assert_exact(distinct_ids(random, n), vectors, k, regions, limit, parts, metric="cosine", **resources)
+
+
+@over_all_jobs
+def test_so_does_each_query(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
+    """Some queries are like the points, some equal to points, and some of another shape. Ids overlap."""
+    random, n = np.random.default_rng(seed), min(n, int(1000 * (24 / dim) ** 0.5))
+    count, metric = random.choice([1, 40, 150]), random.choice(["euclidean", "euclidean", "cosine"])
+    drawn = random.permutation(shape(random, n + count, dim))
+    pool = [drawn[n:], random.choice(drawn[:n], count), random.choice(SHAPES)(random, count, dim)]
+    vectors, queries = drawn[:n].astype(np.float32), random.choice(np.vstack(pool), count).astype(np.float32)
+    if metric == "cosine":
+        vectors, queries = without_zero_vectors(vectors), without_zero_vectors(queries)
+    settings = {"queries": (distinct_ids(random, count), queries), "metric": metric, "threads": threads}
+    assert_exact(
+        distinct_ids(random, n), vectors, k, regions, limit, parts, shard_rows=-(-n // shards), **settings
+    )
+
+
+def test_many_queries_are_dealt_to_parts_that_fit_in_memory():
+    random = np.random.default_rng(3)
+    vectors, queries = (sheet(np.random.default_rng(3), n, 3).astype(np.float32) for n in (300, 6000))
+    report = assert_exact(
+        distinct_ids(random, 300),
+        vectors,
+        200,
+        queries=(distinct_ids(random, 6000), queries),
+        memory=64 << 20,
+    )
+    assert report["plan"]["chosen"]["parts"] > 1
+
+
+@pytest.mark.parametrize("shape", [sheet, clusters, slanted_line, near_maximum, subnormals])
+@pytest.mark.parametrize("exchange", LIMITS)
+def test_the_most_dimensions_are_exact_across_regions(shape, exchange):
+    random = np.random.default_rng(6)
+    vectors = random.permutation(shape(random, 200, 4096).astype(np.float32))
+    assert_exact(distinct_ids(random, 200), vectors, 5, 4, LIMITS[exchange], threads=2)
 
 
 @pytest.mark.parametrize("kernel", _native.kernels()[1:])

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use kestrel_task::{Class, Facts, Graph, JobSpec, Kind, PileFinding, PlanSummary, Scoring, Stage, TaskId};
+use kestrel_task::{
+    Class, Facts, Graph, JobSpec, Kind, Metric, PileFinding, PlanSummary, Scoring, Stage, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::protocol::{Read, Receipt, Waits};
@@ -73,8 +75,13 @@ pub struct Round {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub points: u64,
+    /// How many queries there were, if the rows are theirs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queries: Option<u64>,
     pub dim: usize,
     pub k: usize,
+    #[serde(default)]
+    pub metric: Metric,
     pub regions: u32,
     pub replication: f64,
     pub forecast_replication: f64,
@@ -316,8 +323,10 @@ impl Tally {
         let forecast = self.plan.as_ref().map(|plan| &plan.chosen);
         Report {
             points: self.spec.points,
+            queries: self.spec.queries.map(|queries| queries.rows),
             dim: self.spec.dim,
             k: self.spec.k,
+            metric: self.spec.metric,
             regions: forecast.map_or(0, |forecast| forecast.regions),
             replication: self.share_of_input(kinds.values()),
             forecast_replication: forecast.map_or(0.0, |forecast| forecast.replication),

@@ -117,7 +117,7 @@ pub fn slack(dim: usize) -> f32 {
     (dim + 16) as f32 * f32::EPSILON
 }
 
-/// At least the length of `vector`. Squares lost to underflow total under 2⁻¹³⁹, which `TINY` covers.
+/// At least the length of `vector`. Squares lost to underflow total under 2⁻¹³⁷, which `TINY` covers.
 #[inline(always)]
 pub fn length_above(vector: &[f32]) -> f32 {
     dot(vector, vector).sqrt() * (1.0 + slack(vector.len())) + TINY

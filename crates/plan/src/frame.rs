@@ -7,7 +7,7 @@ use kestrel_search::{Points, squared_distance};
 use crate::lanes::{Columns, widely};
 use crate::stats::median;
 
-/// Local coordinates are clamped here, so that no sum of 1,024 products of two can overflow.
+/// Local coordinates are clamped here, so that no sum of 4,096 products of two can overflow.
 pub const COORDINATE_MAX: f64 = (1u64 << 40) as f64;
 
 /// The map `x ↦ (x − centre) × scale`.

@@ -31,7 +31,7 @@ impl Sphere {
     }
 
     /// Whether float32 suffices to tell that a ball is well inside, as nearly all are for a fence. Its error is
-    /// under 10⁻⁴ of the distance; what underflow loses is under 10⁻²⁰; and an overflow only says no.
+    /// under 2 × 10⁻⁴ of the distance; what underflow loses is under 10⁻²⁰; and an overflow only says no.
     #[inline(always)]
     fn surely_holds(&self, centre: &[f32], radius: f64) -> bool {
         f64::from(square(centre, &self.centre).sqrt()) + radius + 1e-20 < 0.999 * self.radius

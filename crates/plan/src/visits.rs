@@ -19,7 +19,7 @@ pub struct Visit {
     pub bound: f32,
 }
 
-/// Covers the gap between the contract's distance and the true one (under 2⁻⁴²), and square roots.
+/// Covers the gap between the contract's distance and the true one (under 2⁻⁴⁰), and square roots.
 const CONTRACT_SLACK: f64 = 1e-9;
 
 impl Plan {

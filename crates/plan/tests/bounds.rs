@@ -30,7 +30,7 @@ struct Data {
 fn any_data() -> impl Strategy<Value = Data> {
     use Shape::*;
     let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, Knot, Lattice, AnyBits, MixedScales]);
-    let dims = prop::sample::select(vec![1, 1, 2, 2, 3, 5, 17, 24, 24, 100, 1024]);
+    let dims = prop::sample::select(vec![1, 1, 2, 2, 3, 5, 17, 24, 24, 100, 1024, 4096]);
     let offsets = prop::sample::select(vec![0.0, 0.0, 0.0, 3.0, 1e5, -4e6]);
     let scales = prop::sample::select(vec![1.0, 1.0, 0.1, 1e-44, 1e-39, 1e-22, 1e19, 1e31, 3e38]);
     (shapes, dims, 1..300usize, offsets, scales, any::<u64>()).prop_map(
@@ -52,7 +52,7 @@ fn generate(data: &Data) -> Points {
         let mut cluster = Dice::new(data.seed ^ (id % 7 + 1));
         let size = 10f64.powf(30.0 * cluster.signed());
         let mut value = |axis: usize| match data.shape {
-            // Few axes matter, so that even in 1,024 dimensions there is something to prune.
+            // Few axes matter, so that even in 4,096 dimensions there is something to prune.
             Shape::Cloud => dice.signed() * if axis < 4 { 1.0 } else { 0.001 },
             Shape::Clusters => cluster.signed() + 0.02 * dice.signed(),
             Shape::Knot => dice.signed() * if id % 3 == 0 { 0.001 } else { 1.0 },

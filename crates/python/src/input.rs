@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
-use kestrel_tables::{Float, InputOptions, Problem, TableError};
-use kestrel_task::TaskError;
+use kestrel_tables::{Element, InputOptions, Problem, TableError};
+use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
 use pyo3::types::PyByteArray;
 
+use crate::buffers::borrowed;
 use crate::call::{Failure, interruptible};
 use crate::results::parse_id_type;
 use crate::store::Blob;
@@ -23,6 +24,13 @@ impl From<TableError> for Failure {
     }
 }
 
+const METRICS: [(&str, Metric); 2] = [("euclidean", Metric::Euclidean), ("cosine", Metric::Cosine)];
+
+fn parse_metric(name: &str) -> Result<Metric, Failure> {
+    let found = METRICS.iter().find(|metric| metric.0 == name).map(|metric| metric.1);
+    found.ok_or_else(|| Failure::new("InputError", format!("metric is '{name}': choose euclidean or cosine")))
+}
+
 /// The rows of some Parquet or .npy files, or of an array. See `kestrel.inputs`.
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Input(pub kestrel_tables::Input);
@@ -30,7 +38,7 @@ pub struct Input(pub kestrel_tables::Input);
 #[pymethods]
 impl Input {
     #[staticmethod]
-    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0))]
+    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0, metric="euclidean"))]
     fn open(
         py: Python<'_>,
         paths: Vec<PathBuf>,
@@ -38,12 +46,14 @@ impl Input {
         vector_column: String,
         round_float64: bool,
         first_id: u64,
+        metric: &str,
     ) -> PyResult<Self> {
-        let options = InputOptions { id_column, vector_column, round_float64, first_id };
+        let options =
+            InputOptions { id_column, vector_column, round_float64, first_id, metric: parse_metric(metric)? };
         interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
     }
 
-    /// Copies `values`, the bytes of a row-major matrix, and `ids`, which come with the name of their first type.
+    /// Borrows `values`, the bytes of a row-major matrix, and copies `ids`, which come with the name of their first type.
     #[staticmethod]
     fn from_memory(
         py: Python<'_>,
@@ -52,12 +62,14 @@ impl Input {
         is_float64: bool,
         ids: Option<(PyBuffer<u64>, String)>,
         round_float64: bool,
+        metric: &str,
     ) -> PyResult<Self> {
         let ids =
             ids.map(|(ids, name)| PyResult::Ok((ids.to_vec(py)?, parse_id_type(&name)?))).transpose()?;
-        let values = values.to_vec(py)?;
-        let float = if is_float64 { Float::F64 } else { Float::F32 };
-        let options = InputOptions { round_float64, ..InputOptions::default() };
+        let values = borrowed(values)?;
+        let float = if is_float64 { Element::F64 } else { Element::F32 };
+        let options =
+            InputOptions { round_float64, metric: parse_metric(metric)?, ..InputOptions::default() };
         Ok(Self(
             kestrel_tables::Input::from_memory(dim, float, values, ids, &options).map_err(Failure::from)?,
         ))
@@ -71,6 +83,11 @@ impl Input {
     #[getter]
     fn dim(&self) -> usize {
         self.0.dim()
+    }
+
+    #[getter]
+    fn metric(&self) -> &'static str {
+        METRICS.iter().find(|(_, metric)| *metric == self.0.metric()).expect("each has a name").0
     }
 
     /// The type that results give the ids, such as "int64".
@@ -96,15 +113,8 @@ impl Input {
 
     /// Every row's id, as little-endian uint64.
     fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
-        let ids = interruptible(py, |cancelled| {
-            let mut ids = Vec::with_capacity(8 * self.0.rows() as usize);
-            let shards = self.0.cut(self.0.rows().div_ceil(self.0.shard_rows_max()));
-            for rows in shards.into_iter().take_while(|_| !cancelled.load(Ordering::Relaxed)) {
-                ids.extend(self.0.read(rows)?.ids.iter().flat_map(|id| id.to_le_bytes()));
-            }
-            Ok(ids)
-        })?;
-        Ok(PyByteArray::new(py, &ids))
+        let ids = interruptible(py, |_| Ok(self.0.ids()?))?;
+        Ok(PyByteArray::new(py, bytemuck::cast_slice(&ids)))
     }
 
     /// The rows from `start` up to `stop`, in the form and order in which a cluster stores them.

@@ -1,5 +1,6 @@
 //! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
 
+mod buffers;
 mod call;
 mod certificates;
 mod etcd;

@@ -4,25 +4,37 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
-use kestrel_job::local::{Event, Options, run};
+use kestrel_job::local::{Event, Matrices, Options, run};
+use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::buffers::writable;
 use crate::call::interruptible;
 use crate::input::Input;
 
 /// Fills `folder` and returns the report. Options, events and the report are all JSON.
 /// `observe` is called from several threads; if it raises, the job stops and so does this call.
+/// `arrays` are the rows' ids, and matrices of neighbours and of distances, which are then filled in place of `folder`.
 #[pyfunction]
+#[pyo3(signature = (input, options, folder, observe, queries=None, arrays=None))]
 fn run_local(
     py: Python<'_>,
     input: &Input,
     options: &str,
     folder: PathBuf,
     observe: Py<PyAny>,
+    queries: Option<&Input>,
+    mut arrays: Option<(PyBuffer<u64>, PyBuffer<u64>, PyBuffer<f32>)>,
 ) -> PyResult<String> {
     let options: Options =
         serde_json::from_str(options).map_err(|error| PyValueError::new_err(error.to_string()))?;
+    let arrays = match &mut arrays {
+        Some((ids, neighbours, distances)) => {
+            Some((writable(ids)?, writable(neighbours)?, writable(distances)?))
+        }
+        None => None,
+    };
     let raised = OnceLock::new();
     let report = interruptible(py, |cancelled| {
         let tell = |event: Event| {
@@ -32,7 +44,19 @@ fn run_local(
                 cancelled.store(true, Ordering::Relaxed);
             }
         };
-        Ok(serde_json::to_string(&run(&input.0, &options, &folder, &tell, cancelled)?).expect("plain data"))
+        let matrices = arrays
+            .map(|(ids, neighbours, distances)| Matrices::new(ids, neighbours, distances))
+            .transpose()?;
+        let report = run(
+            &input.0,
+            queries.map(|queries| &queries.0),
+            &options,
+            &folder,
+            matrices.as_ref(),
+            &tell,
+            cancelled,
+        )?;
+        Ok(serde_json::to_string(&report).expect("plain data"))
     });
     raised.into_inner().map_or(report, Err)
 }

@@ -29,7 +29,7 @@ pub fn home(context: Context) -> Result<Facts> {
         context.search(|stop| index.self_neighbours(context.spec.list_length(), wanted.as_deref(), stop))?;
     let rows = 0..points.len() as u32;
     if plan.regions() == 1 {
-        return store_rows(context, points, &lists, &Vec::from_iter(rows));
+        return store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &Vec::from_iter(rows));
     }
 
     let mut radii = radii(&lists);
@@ -41,7 +41,7 @@ pub fn home(context: Context) -> Result<Facts> {
     if !settled.is_empty() {
         SETTLED.write(context.files, [(0, Settled { bits: kestrel_codec::write_flags(&is_open) })])?;
     }
-    let facts = store_rows(context, points, &lists, &settled)?;
+    let facts = store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &settled)?;
     drop(lists);
     save_index(context, index)?;
     Ok(facts)
@@ -79,7 +79,7 @@ pub fn search(context: Context) -> Result<Facts> {
 }
 
 /// Indexes the region's points, and answers the shards that kept duplicates back. `None` if it has no points.
-fn build_index(context: Context) -> Result<Option<Index>> {
+pub fn build_index(context: Context) -> Result<Option<Index>> {
     let sections = context.files.read(Kind::Points, context.index)?;
     let (points, piles) = (read_points(context.spec.dim, &sections)?, read_leaders(&sections)?);
     drop(sections);
@@ -139,18 +139,21 @@ fn save_lists(
     PART_RADII.write(context.files, [(0, Radii(radii))])
 }
 
-/// Stores the lists of `rows`, which no other region can change.
-fn store_rows(context: Context, points: &Points, lists: &Lists, rows: &[u32]) -> Result<Facts> {
+/// Stores the lists of `rows`, which no other region can change. Each row of `lists` belongs to one of `ids`.
+pub fn store_rows(
+    context: Context,
+    kind: Kind,
+    ids: &[u64],
+    points: &Points,
+    lists: &Lists,
+    rows: &[u32],
+) -> Result<Facts> {
     let groups = Vec::from_iter(rows.chunks(group_rows(lists.k)));
-    write_groups(context, Kind::HomeRows, &points.ids, &groups, |rows| {
-        let mut group = Group::with_capacity(rows.len(), lists.k);
+    write_groups(context, kind, &points.ids, &groups, |rows| {
+        let mut group = Group::with_capacity(rows.len(), lists.k, context.spec.metric);
         for &row in *rows {
             let (positions, squared) = lists.row(row as usize);
-            group.push(
-                points.ids[row as usize],
-                lists.k,
-                squared.iter().copied().zip(positions.iter().copied()),
-            );
+            group.push(ids[row as usize], lists.k, squared.iter().copied().zip(positions.iter().copied()));
         }
         group
     })

@@ -18,17 +18,20 @@ pub fn send(context: Context, ids: &[u64]) -> Result<()> {
 
 pub fn check(context: Context) -> Result<Facts> {
     let sections = context.files.read(Kind::Ids, context.index)?;
-    let columns =
-        sections.iter().map(|section| column::<U64>(&section.batch, "ids")).collect::<Result<Vec<_>>>()?;
-    let mut ids = columns.concat();
+    let list =
+        |section: &kestrel_task::Section| Ok((section.from, column::<U64>(&section.batch, "ids")?.to_vec()));
+    require_distinct(&sections.iter().map(list).collect::<Result<Vec<_>>>()?)
+}
+
+/// Fails if an id appears twice in these lists, each of which comes with its shard.
+pub fn require_distinct(lists: &[(u32, Vec<u64>)]) -> Result<Facts> {
+    let mut ids: Vec<u64> = lists.iter().flat_map(|(_, ids)| ids).copied().collect();
     ids.par_sort_unstable();
     let Some(id) = ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]) else {
         return Ok(Facts::default());
     };
-    let holders = sections
-        .iter()
-        .zip(columns)
-        .flat_map(|(section, ids)| ids.iter().filter(move |&&other| other == id).map(|_| section.from));
+    let holders =
+        lists.iter().flat_map(|(shard, ids)| ids.iter().filter(|&&other| other == id).map(|_| *shard));
     let holders: Vec<u32> = holders.take(2).collect();
     Err(TaskError::RepeatedId { id, shards: [holders[0], holders[1]] })
 }

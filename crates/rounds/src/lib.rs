@@ -7,12 +7,15 @@
 //! 4  each stores its last lists, and if asked for, scores them          exchange/finish.rs, scores/
 //! ```
 //!
+//! A job with queries has other tasks after `route`, which are in `queries.rs`.
+//!
 //! The messages between them are in [`kestrel_task::messages`].
 
 mod exchange;
 mod home;
 mod ids;
 mod messages;
+mod queries;
 mod radius;
 mod region;
 mod repeats;
@@ -26,6 +29,12 @@ use kestrel_task::{Exchange, Facts, Files, JobSpec, Result, Stage, TaskError, Ta
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
     let context = Context { index: task.index, spec, files };
     match task.stage {
+        Stage::Route if spec.holds_queries(task.index) => queries::route(context),
+        Stage::CheckQueryIds => queries::check_ids(context),
+        Stage::QueryIndex => queries::index(context),
+        Stage::QueryHome => queries::home(context),
+        Stage::QueryRemote => queries::remote(context),
+        Stage::QueryMerge => queries::merge(context),
         Stage::Route => route::route(context),
         Stage::CheckIds => ids::check(context),
         Stage::Home => home::home(context),
@@ -46,7 +55,10 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Radii => scores::radii(context),
         Stage::Spreads => scores::spreads(context),
         Stage::Scores => scores::scores(context),
-        Stage::Sample | Stage::Survey | Stage::Probe | Stage::Plan => kestrel_plan::run(task, spec, files),
+        Stage::Sample | Stage::Survey | Stage::Probe | Stage::Plan => match spec.queries {
+            Some(set) => queries::plan(task, context, set),
+            None => kestrel_plan::run(task, spec, files),
+        },
     }
 }
 

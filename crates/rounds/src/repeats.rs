@@ -115,6 +115,7 @@ pub fn answer(context: Context) -> Result<Facts> {
         ids: surplus.iter().map(|point| point.0).collect(),
         slots: surplus.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
         distances: vec![0.0; surplus.len() * k],
+        metric: context.spec.metric,
     })?;
     if context.spec.scores.is_some() {
         // All of a surplus point's neighbours are its equals.

@@ -15,7 +15,6 @@ pub fn route(context: Context) -> Result<Facts> {
 
     let cells = plan.assign(&points);
     let piles = repeats::find_piles(&points, spec.list_length());
-    repeats::keep_surplus(context, &points, &piles)?;
 
     let mut travels = vec![true; points.len()];
     let mut leaders = vec![Vec::new(); plan.regions() as usize];
@@ -23,6 +22,11 @@ pub fn route(context: Context) -> Result<Facts> {
         pile.surplus.iter().for_each(|&row| travels[row as usize] = false);
         let leader = pile.leader as usize;
         leaders[plan.region_of(cells[leader]) as usize].push(points.ids[leader]);
+    }
+    match spec.queries {
+        None => repeats::keep_surplus(context, &points, &piles)?,
+        // Only queries have rows, so the copies that stay behind need no answer.
+        Some(_) => leaders.iter_mut().for_each(Vec::clear),
     }
     let mut rows = vec![Vec::new(); plan.regions() as usize];
     for row in in_cell_order(&cells).into_iter().filter(|&row| travels[row as usize]) {

@@ -25,8 +25,12 @@ pub enum Problem {
     Unreadable(std::io::Error),
     #[error("cannot hold the ids while they are checked ({0}); free some space, or set TMPDIR")]
     NoRoomForIds(std::io::Error),
-    #[error("holds no .parquet or .npy files; name the files themselves, or another folder")]
+    #[error(
+        "holds no .parquet or .npy files, nor any .fvecs, .fbin or the like; name the files themselves, or another folder"
+    )]
     NoFiles,
+    #[error("is {0}, which is not read; convert it to Parquet, .npy, .fvecs or .fbin")]
+    Format(&'static str),
     #[error("has no rows; give at least one point")]
     NoRows,
     #[error("is truncated, damaged, or neither Parquet nor .npy ({0}); write or copy it again")]
@@ -35,8 +39,12 @@ pub enum Problem {
     NoColumn { role: &'static str, name: String, found: String },
     #[error("column \"{0}\" does not hold integers; ids must be uint64, or int64 and not negative")]
     IdType(String),
-    #[error("column \"{0}\" is not a list of float32 or float64; cast it to list<float32>")]
+    #[error(
+        "column \"{0}\" is not a list of float32, or of other floats or 8-bit integers; cast it to list<float32>"
+    )]
     VectorType(String),
+    #[error("column \"{0}\" does not hold floats or integers; cast it to float32, or leave it out")]
+    FeatureType(String),
     #[error("holds {0}; save a two-dimensional array of float32, one row for each point")]
     ArrayType(String),
     #[error("has vectors of {0} dimensions; from 1 to {DIM_MAX} are supported")]
@@ -58,6 +66,8 @@ pub enum Problem {
          cast to float32, or allow rounding with --round-float64 (in Python, round_float64=True)"
     )]
     Inexact { row: u64, id: u64, value: f64 },
+    #[error("row {row} (id {id}) is a zero vector, which has no cosine distance; drop the row")]
+    ZeroVector { row: u64, id: u64 },
     #[error("row {row} repeats id {id}, from row {first_row} of {first_file}; give each point its own id")]
     RepeatedId { row: u64, id: u64, first_row: u64, first_file: String },
 }

@@ -1,4 +1,4 @@
-//! Parquet and .npy in, Parquet out.
+//! Parquet and matrix files in, Parquet out.
 //!
 //! The `parquet` crate handles footers, page headers, codecs and uncommon encodings. The levels of
 //! list columns are checked and written here instead, a run at a time: every list has the same
@@ -11,7 +11,7 @@ mod write;
 
 pub use error::{Problem, TableError};
 pub use id_type::IdType;
-pub use read::{DIM_MAX, Float, Input, InputOptions, decode_shard, decode_shard_head};
+pub use read::{DIM_MAX, Element, Input, InputOptions, decode_shard, decode_shard_head};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
 pub use write::{
     StoredNeighbours, StoredRows, attach_scores, cast_ids, cast_ids_in_place, fill_scores, write_scores,

@@ -32,6 +32,12 @@ pub enum RowsFile {
 /// What a task made of one of its input files, kept for later tasks. See [`Files::cached`].
 pub type Cached = Arc<dyn Any + Send + Sync>;
 
+/// Memory that takes result rows in place of a file.
+pub trait RowSink: Sync {
+    /// Takes the lists of `ids`, all of one length. A neighbour's id is `dictionary[slot]`.
+    fn put(&self, kind: Kind, ids: &[u64], slots: &[u32], dictionary: &[u64], distances: &[f32]);
+}
+
 /// The inputs and outputs of one attempt at one task. The executor counts every byte that passes.
 pub trait Files: Sync {
     /// The validated points of this task's shard, always in the same order.
@@ -73,6 +79,11 @@ pub trait Files: Sync {
     /// Opens a [`crate::Class::Result`] file, which the task fills with Parquet. It counts as written
     /// once the task has dropped the writer and returned success.
     fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>>;
+
+    /// Where result rows go instead of [`Files::create`], if the caller wants them in memory.
+    fn row_sink(&self) -> Option<&dyn RowSink> {
+        None
+    }
 
     /// Long loops poll this, and return [`crate::TaskError::Cancelled`].
     fn cancelled(&self) -> bool;

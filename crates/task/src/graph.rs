@@ -25,6 +25,16 @@ pub enum Stage {
     Route,
     /// Fails the job if an id appears twice.
     CheckIds,
+    /// With queries only: fails the job if one of their ids appears twice.
+    CheckQueryIds,
+    /// Indexes a region for them.
+    QueryIndex,
+    /// Searches a region for the queries that fall in it, and sends on those whose balls touch other regions.
+    QueryHome,
+    /// Searches a region for those, and replies with ids and distances.
+    QueryRemote,
+    /// Merges the replies, and stores the queries' lists.
+    QueryMerge,
     /// Indexes and searches a region of one part, and stores the lists that no other region can change.
     Home,
     /// Indexes a region of several parts.
@@ -78,6 +88,11 @@ pub enum Kind {
     Points,
     Ids,
     Surplus,
+    Queries,
+    QueryIds,
+    QueryLists,
+    RemoteQueries,
+    QueryAnswers,
     Index,
     Settled,
     Piles,
@@ -242,6 +257,28 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
         stage(S::Route,    1, Shards,    &[Own(K::Shard), Every(K::Plan)], &[K::Points, K::Ids, K::Surplus]),
         stage(S::CheckIds, 1, IdBuckets, &[Every(K::Ids)],                 &[]),
     ]);
+    if spec.queries.is_some() {
+        let route = stages.iter_mut().find(|spec| spec.stage == S::Route).expect("it was just added");
+        route.outputs.extend([K::Queries, K::QueryIds]);
+        stages.push(stage(S::CheckQueryIds, 1, Fixed(spec.query_id_buckets()), &[Every(K::QueryIds)], &[]));
+        let home = |points, outputs| {
+            stage(S::QueryHome, 2, Width::Parts, &[points, Mail(K::Queries), Every(K::Plan)], outputs).idle_without(K::Queries)
+        };
+        let index = stage(S::QueryIndex, 1, Regions, &[Every(K::Points)], &[K::Index]);
+        match (plan.regions, plan.parts) {
+            (1, 1) => stages.push(home(Every(K::Points), &[K::FinishRows])),
+            (1, _) => stages.extend([index, home(Region(K::Index), &[K::FinishRows])]),
+            _ => stages.extend([
+                index,
+                home(Region(K::Index), &[K::QueryLists, K::RemoteQueries]),
+                stage(S::QueryRemote, 3, Width::Parts, &[Region(K::Index), Mail(K::RemoteQueries)],
+                      &[K::QueryAnswers]).idle_without(K::RemoteQueries),
+                stage(S::QueryMerge,  4, Width::Parts, &[Own(K::QueryLists), Mail(K::QueryAnswers)],
+                      &[K::FinishRows]).idle_without(K::QueryLists),
+            ]),
+        }
+        return stages;
+    }
     if plan.parts == 1 {
         stages.push(
             stage(S::Home, 1, Regions, &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
@@ -491,6 +528,8 @@ impl Kind {
             | K::Ties
             | K::TieBreaks => Class::Exchange,
             K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
+            K::Queries | K::QueryIds | K::RemoteQueries | K::QueryAnswers => Class::Exchange,
+            K::QueryLists => Class::State,
             K::Surplus
             | K::Index
             | K::OwnProfiles

@@ -11,13 +11,15 @@ mod files;
 mod glimpse;
 mod graph;
 pub mod messages;
+mod metric;
 mod scoring;
 mod spec;
 
 pub use channel::Channel;
 pub use error::{Result, TaskError};
-pub use files::{BATCH_BYTES_MAX, Cached, Files, RowsFile, Section};
+pub use files::{BATCH_BYTES_MAX, Cached, Files, RowSink, RowsFile, Section};
 pub use glimpse::{GLIMPSE_STRIDE, glimpse_of, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Graph, Input, Kind, Stage, StageSpec, TaskId, Width};
+pub use metric::Metric;
 pub use scoring::{PileFinding, Scoring};
-pub use spec::{Exchange, Facts, Forecast, JobSpec, PlanSummary};
+pub use spec::{Exchange, Facts, Forecast, JobSpec, PlanSummary, QuerySet};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PileFinding, Scoring};
+use crate::{Metric, PileFinding, Scoring};
 
 /// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -10,8 +10,14 @@ pub struct JobSpec {
     pub k: usize,
     pub dim: usize,
     pub points: u64,
+    /// For cosine, the shards already hold unit vectors.
+    #[serde(default)]
+    pub metric: Metric,
     /// The input is cut into this many shards, each small enough for one task.
     pub shards: u32,
+    /// With these, the result has a row for each query instead of each point.
+    #[serde(default)]
+    pub queries: Option<QuerySet>,
     /// Fixes the number of regions, and overrides the limit on replication.
     pub regions: Option<u32>,
     /// Fixes [`Forecast::parts`].
@@ -35,15 +41,40 @@ pub struct JobSpec {
     pub explain: bool,
 }
 
+/// A second input, whose rows look for neighbours among the job's points.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuerySet {
+    /// How many queries there are.
+    pub rows: u64,
+    /// The job's shards from this one on hold queries, and those before it hold points.
+    pub first_shard: u32,
+}
+
 impl JobSpec {
     /// The length of every neighbour list.
     pub fn list_length(&self) -> usize {
-        self.k.min(usize::try_from(self.points.saturating_sub(1)).unwrap_or(usize::MAX))
+        let candidates = self.points.saturating_sub(self.queries.is_none().into());
+        self.k.min(usize::try_from(candidates).unwrap_or(usize::MAX))
+    }
+
+    /// How many rows the result has.
+    pub fn result_rows(&self) -> u64 {
+        self.queries.map_or(self.points, |queries| queries.rows)
+    }
+
+    /// The queries' ids are checked for repeats in this many buckets, of about two million each.
+    pub fn query_id_buckets(&self) -> u32 {
+        self.result_rows().div_ceil(2 << 20).max(1) as u32
+    }
+
+    /// Whether this shard holds queries.
+    pub fn holds_queries(&self, shard: u32) -> bool {
+        self.queries.is_some_and(|queries| shard >= queries.first_shard)
     }
 
     /// The denominator of replication.
     pub fn input_bytes(&self) -> u64 {
-        self.points * (8 + 4 * self.dim as u64)
+        (self.points + self.queries.map_or(0, |queries| queries.rows)) * (8 + 4 * self.dim as u64)
     }
 
     /// With one worker and one region no point crosses a network, so none is worth packing.
@@ -60,7 +91,7 @@ impl JobSpec {
 /// What a task reports beside its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Facts {
-    /// Result rows written. They add up to the job's points. Zero if the result file was not wanted.
+    /// Result rows written. They add up to [`JobSpec::result_rows`]. Zero if the result file was not wanted.
     pub rows: u64,
     /// The wrapping sum, lane by lane, of those rows' hashes.
     pub digest: [u64; 2],

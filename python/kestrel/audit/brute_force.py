@@ -12,12 +12,15 @@ _VALUES_AT_ONCE = 1 << 21
 
 
 class Queries(NamedTuple):
-    """Sampled points, and the last neighbour that the result claims for each."""
+    """Sampled points, with the highest id and the last distance in the list that the result claims for each."""
 
     ids: np.ndarray
     vectors: np.ndarray
-    last_neighbor: np.ndarray
+    highest_neighbor: np.ndarray
     last_distance: np.ndarray
+    metric: str = "euclidean"
+    #: False for queries from another input, whose ids mean nothing among the points.
+    are_points: bool = True
 
 
 class Pairs(NamedTuple):
@@ -36,6 +39,12 @@ def squared_distances(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     return total
 
 
+def reported(squared: np.ndarray, metric: str) -> np.ndarray:
+    """The distances that a result gives for these squared ones."""
+    with np.errstate(over="ignore"):
+        return (squared / 2 if metric == "cosine" else np.sqrt(squared)).astype(np.float32)
+
+
 def nearest(parts: list[Pairs], k: int) -> Pairs:
     """The first `k` of each query by (squared distance, id), sorted by query."""
     nothing = Pairs(np.zeros(0, np.intp), np.zeros(0), np.zeros(0, np.uint64))
@@ -52,11 +61,14 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
     Trusting the claim that far hides no error. A right list lies within it and is found whole.
     A wrong one either lists a point that is not found there, or omits one that is.
     """
-    # In a pile of equal points every distance ties at zero, and only ids decide.
-    id_limit = np.where(queries.last_distance == 0, queries.last_neighbor, np.iinfo(np.uint64).max)
+    # In a pile of equal points every distance ties at zero, and only ids decide. A cosine distance also rounds to
+    # zero between unit vectors within 2⁻⁷⁴ of each other, and among those a higher id that was left out goes unseen.
+    id_limit = np.where(queries.last_distance == 0, queries.highest_neighbor, np.iinfo(np.uint64).max)
     best = nearest([], k)
     for query, point in _within_claims(queries, vectors):
-        wanted = (ids[point] != queries.ids[query]) & (ids[point] <= id_limit[query])
+        wanted = ids[point] <= id_limit[query]
+        if queries.are_points:
+            wanted &= ids[point] != queries.ids[query]
         query, point = query[wanted], point[wanted]
         squared = squared_distances(queries.vectors[query], vectors[point])
         best = nearest([best, Pairs(query, squared, ids[point])], k)
@@ -71,7 +83,7 @@ def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.n
     with np.errstate(over="ignore"):
         radius = np.nextafter(queries.last_distance, np.float32(np.inf)).astype(np.float64)
     q, x = queries.vectors.astype(np.float64), vectors.astype(np.float64)
-    limit = radius**2 - shrink * (q**2).sum(axis=1)
+    limit = (2 * radius if queries.metric == "cosine" else radius**2) - shrink * (q**2).sum(axis=1)
     columns = np.column_stack([-2 * q, np.ones(len(q))]).T.copy()
     rows = np.column_stack([x, shrink * (x**2).sum(axis=1)])
 

@@ -59,15 +59,28 @@ def spread_on_threads(function: Callable, pieces: Sequence[Piece], *arguments) -
 
 
 def check(
-    inputs: Sequence[Piece], results: Sequence[Piece], claims: Claims, effort: Effort, spread: Spread
+    inputs: Sequence[Piece],
+    results: Sequence[Piece],
+    claims: Claims,
+    effort: Effort,
+    spread: Spread,
+    queries: Sequence[Piece] = (),
 ) -> Verdict:
     """Raises `WrongResultError` unless every input id has one well-formed row, the rows that `effort` asks
-    for equal brute force to the bit, and all rows together have the digest that is claimed."""
-    inputs, results = ([piece for piece in pieces if piece.rows] for pieces in (inputs, results))
-    points, rows = (sum(piece.rows for piece in pieces) for pieces in (inputs, results))
+    for equal brute force to the bit, and all rows together have the digest that is claimed.
+
+    With `queries`, the rows must be theirs. For cosine, all pieces must hold unit vectors."""
+    searched, inputs, results = (
+        [piece for piece in pieces if piece.rows] for pieces in (inputs, queries or inputs, results)
+    )
+    candidates, points, rows = (sum(piece.rows for piece in pieces) for pieces in (searched, inputs, results))
     if rows != points or not points:
         raise WrongResultError(f"the input has {points:,} points, and the result {rows:,} rows")
-    k, sample, top = min(claims.k, points - 1), effort.sample, effort.top if claims.scoring else 0
+    k, sample, top = (
+        min(claims.k, candidates - (not queries)),
+        effort.sample,
+        effort.top if claims.scoring else 0,
+    )
     claims = dataclasses.replace(claims, k=k)
     # Draws enough beyond `sample` that falling short of it is all but impossible.
     share = (sample + 8 * sample**0.5 + 30) / points
@@ -84,10 +97,10 @@ def check(
     _check_ids(Census.join(input_censuses), survey.census)
     if k:
         vectors = np.concatenate(vectors)[np.argsort(np.concatenate(ids))]
-        queries = brute_force.Queries(
-            claimed.ids, vectors, claimed.neighbors[:, -1], claimed.distances[:, -1]
-        )
-        _check_lists(claimed, brute_force.nearest(list(spread(scans.search_input, inputs, queries, k)), k))
+        limits = claimed.neighbors.max(axis=1), claimed.distances[:, -1]
+        asked = brute_force.Queries(claimed.ids, vectors, *limits, claims.metric, not queries)
+        true = brute_force.nearest(list(spread(scans.search_input, searched, asked, k)), k)
+        _check_lists(claimed, true, claims.metric)
     # This comes last, because it cannot say which row is wrong.
     if claims.digest and (digest := "{:016x}{:016x}".format(*survey.digest.tolist())) != claims.digest:
         raise WrongResultError(f"the rows have the digest {digest}, but the report says {claims.digest}")
@@ -107,10 +120,9 @@ def _check_ids(given: Census, answered: Census) -> None:
         raise WrongResultError("the ids of the result are not those of the input")
 
 
-def _check_lists(claimed: Rows, true: brute_force.Pairs) -> None:
+def _check_lists(claimed: Rows, true: brute_force.Pairs, metric: str) -> None:
     bounds = np.searchsorted(true.query, np.arange(len(claimed.ids) + 1))
-    with np.errstate(over="ignore"):
-        distances = np.sqrt(true.squared).astype(np.float32)
+    distances = brute_force.reported(true.squared, metric)
     for row, point in enumerate(claimed.ids):
         mine = slice(bounds[row], bounds[row + 1])
         want = list(zip(true.neighbor[mine].tolist(), distances[mine].tolist(), strict=True))

@@ -12,12 +12,24 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.audit.check import Effort, Verdict, check, spread_on_threads
-from kestrel.audit.links import check_links
-from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece
+from kestrel.audit.links import check_links, check_neighbors_exist
+from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece, vectors_of
+from kestrel.brute_force import unit_vectors
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.s3 import SUFFIXES
 
 _PIECE_ROWS = 1 << 18
+#: A batch has about this many values at most, however long its vectors are.
+_BATCH_VALUES = 1 << 23
+#: The type of the numbers in each format that only its extension tells.
+_RAW_TYPES = {
+    ".fvecs": "<f4",
+    ".bvecs": "u1",
+    ".fbin": "<f4",
+    ".f16bin": "<f2",
+    ".u8bin": "u1",
+    ".i8bin": "i1",
+}
 
 
 @dataclass(frozen=True)
@@ -31,7 +43,10 @@ class _RowGroups:
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         with pq.ParquetFile(self.path) as file:
-            for batch in file.iter_batches(row_groups=self.groups, columns=self.columns, use_threads=False):
+            group = file.metadata.row_group(self.groups[0])
+            values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
+            size = min(1 << 16, 1 + _BATCH_VALUES * (group.num_rows + 1) // (values + 1))
+            for batch in file.iter_batches(size, self.groups, self.columns, use_threads=False):
                 yield batch.select(self.columns)
 
 
@@ -47,10 +62,35 @@ class _MatrixRows:
         return len(self.matrix)
 
     def batches(self) -> Iterator[pa.RecordBatch]:
-        values = np.ascontiguousarray(self.matrix, np.float32).reshape(-1)
-        vectors = pa.FixedSizeListArray.from_arrays(values, self.matrix.shape[1])
-        ids = np.arange(self.first_id, self.first_id + self.rows, dtype=np.uint64)
-        yield pa.record_batch({"id": ids, "vector": vectors})
+        yield _batch(np.arange(self.first_id, self.first_id + self.rows, dtype=np.uint64), self.matrix)
+
+
+@dataclass(frozen=True)
+class _Prepared:
+    """A piece of the input as the search sees it: with its features' columns joined, and for cosine, as unit vectors."""
+
+    piece: _RowGroups | _MatrixRows
+    metric: str
+
+    @property
+    def rows(self) -> int:
+        return self.piece.rows
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        for batch in self.piece.batches():
+            if batch.num_columns > 2:
+                features = [
+                    column.to_numpy(zero_copy_only=False).astype(np.float32) for column in batch.columns[1:]
+                ]
+                batch = _batch(batch.column(0), np.column_stack(features))
+            if self.metric == "cosine":
+                batch = _batch(batch.column(0), unit_vectors(vectors_of(batch)))
+            yield batch
+
+
+def _batch(ids, matrix: np.ndarray) -> pa.RecordBatch:
+    values = np.ascontiguousarray(matrix, np.float32).reshape(-1)
+    return pa.record_batch({"id": ids, "vector": pa.FixedSizeListArray.from_arrays(values, matrix.shape[1])})
 
 
 def check_folder(
@@ -60,10 +100,12 @@ def check_folder(
     effort: Effort,
     columns: Sequence[str] = ("id", "vector"),
     quick: bool = False,
+    queries: Sequence[str | os.PathLike] = (),
 ) -> Verdict:
     """Without `k`, the lists' own length is taken for it, unless `out` has a report.
 
-    Only a report says what the digest is and how scores were computed, so without one neither is checked.
+    Only a report says what the digest is and how scores were computed, so without one neither is checked,
+    and distances are taken to be Euclidean.
     `quick` leaves out `check_links`.
     """
     results, report = _pieces([out], RESULT_COLUMNS, SCORE_COLUMN), Path(out, "_report.json")
@@ -74,10 +116,18 @@ def check_folder(
             next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
         )
     claims = claims if k is None else dataclasses.replace(claims, k=k)
-    points = _pieces(inputs, list(columns))
-    _check_id_types(points, results)
-    verdict = check(points, results, claims, effort, spread_on_threads)
-    if not quick:
+    if report.exists() and claims.has_queries != bool(queries):
+        raise InputError(
+            f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
+        )
+    claims = dataclasses.replace(claims, has_queries=bool(queries))
+    points, asked = _pieces(inputs, list(columns)), _pieces(queries, list(columns))
+    _check_id_types(points + asked, results)
+    points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
+    verdict = check(points, results, claims, effort, spread_on_threads, asked)
+    if not quick and asked:
+        check_neighbors_exist(results, points, verdict.k)
+    elif not quick:
         check_links(results, verdict.k, verdict.scoring)
     return verdict
 
@@ -93,8 +143,11 @@ def _pieces(paths: Sequence[str | os.PathLike], columns: list[str], *optional: s
     for path in (file for given in paths for file in _files(Path(given))):
         with open(path, "rb") as file:
             is_npy = file.read(6) == b"\x93NUMPY"
+        is_matrix = is_npy or path.suffix.lower() in _RAW_TYPES
         try:
-            found = list(_matrix_pieces(path, rows) if is_npy else _parquet_pieces(path, columns, optional))
+            found = list(
+                _matrix_pieces(path, rows) if is_matrix else _parquet_pieces(path, columns, optional)
+            )
         except (pa.ArrowException, ValueError) as error:
             raise InputError(f"cannot read {path}: {error}") from None
         pieces += found
@@ -114,13 +167,22 @@ def _files(path: Path) -> Iterator[Path]:
 
 
 def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
-    matrix = np.load(path, mmap_mode="r")
-    for start in range(0, len(matrix), _PIECE_ROWS):
-        yield _MatrixRows(matrix[start : start + _PIECE_ROWS], first_id + start)
+    if (dtype := _RAW_TYPES.get(path.suffix.lower())) is None:
+        matrix = np.load(path, mmap_mode="r")
+    elif path.suffix.lower().endswith("vecs"):
+        (dim,) = np.fromfile(path, "<u4", 1).tolist()
+        matrix = np.memmap(path, [("dim", "<u4"), ("vector", dtype, (dim,))], "r")["vector"]
+    else:
+        matrix = np.memmap(path, dtype, "r", 8, tuple(np.fromfile(path, "<u4", 2).tolist()))
+    step = min(_PIECE_ROWS, 1 + _BATCH_VALUES // max(matrix.shape[-1], 1))
+    for start in range(0, len(matrix), step):
+        yield _MatrixRows(matrix[start : start + step], first_id + start)
 
 
 def _parquet_pieces(path: Path, columns: list[str], optional: Sequence[str]) -> Iterator[Piece]:
     with pq.ParquetFile(path) as file:
+        if columns[-1] not in file.schema_arrow.names:
+            columns = [*columns[:-1], *columns[-1].split(",")]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")
         columns = columns + [name for name in optional if name in file.schema_arrow.names]

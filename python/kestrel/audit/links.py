@@ -72,6 +72,21 @@ def check_links(results: Sequence[Piece], k: int, scoring: str | None) -> None:
     list(each_batch(lambda rows: _check_scores(rows, _locate(rows, ids), mean_reaches, scoring)))
 
 
+def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: int) -> None:
+    """What `check_links` is to a result of queries, whose lists name `points` that have no rows."""
+    ids, start = _scratch(sum(piece.rows for piece in points), np.uint64), 0
+    for batch in (batch for piece in points for batch in piece.batches()):
+        ids[start : start + len(batch)] = batch.column(0).cast(pa.uint64()).to_numpy()
+        start += len(batch)
+    ids.sort()
+
+    def read(piece: Piece) -> None:
+        for rows in result_rows(piece, k, False):
+            _locate(rows, ids)
+
+    list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
+
+
 def _check_scores(rows: Rows, places: _Places, mean_reaches: np.ndarray, scoring: str) -> None:
     """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
     own, others = mean_reaches[places.own].astype(np.float64), places.of_neighbors(mean_reaches)

@@ -50,10 +50,19 @@ class Claims:
     digest: str | None = None
     #: "robust" or "scikit-learn", if it has scores.
     scoring: str | None = None
+    metric: str = "euclidean"
+    #: Whether the rows are those of queries from another input.
+    has_queries: bool = False
 
     @staticmethod
     def of(report: dict) -> "Claims":
-        return Claims(report["k"], report.get("digest"), report.get("scores"))
+        return Claims(
+            report["k"],
+            report.get("digest"),
+            report.get("scores"),
+            report.get("metric", "euclidean"),
+            "queries" in report,
+        )
 
 
 @dataclass(frozen=True)
@@ -162,7 +171,7 @@ def survey_result(piece: Piece, claims: Claims, draw: Draw) -> Survey:
     """Checks the form of every row, hashes it, and chooses the rows to compare."""
     surveys = []
     for rows in result_rows(piece, claims.k, bool(claims.scoring)):
-        _check_form(rows)
+        _check_form(rows, claims.has_queries)
         drawn = rows.take(draw.below(draw.hashes(rows.ids), draw.sample_share))
         digest = _digest(rows) if claims.digest else np.zeros(2, np.uint64)
         far, leaders = (
@@ -214,8 +223,10 @@ def _digest(rows: Rows) -> np.ndarray:
     return np.frombuffer(hashes, ">u8").reshape(-1, 2).sum(axis=0, dtype=np.uint64)
 
 
-def _check_form(rows: Rows) -> None:
-    with_self = np.sort(np.column_stack([rows.ids, rows.neighbors]), axis=1)
+def _check_form(rows: Rows, has_queries: bool) -> None:
+    with_self = np.sort(
+        rows.neighbors if has_queries else np.column_stack([rows.ids, rows.neighbors]), axis=1
+    )
     faults = {
         "lists itself, or a neighbour twice": with_self[:, 1:] == with_self[:, :-1],
         "has a distance that is negative or not a number": ~(rows.distances >= 0),
@@ -231,8 +242,12 @@ def _check_form(rows: Rows) -> None:
 
 def _points(piece: Piece) -> Iterator[tuple[np.ndarray, np.ndarray]]:
     for batch in piece.batches():
-        vectors = _matrix(batch, 1, len(batch.column(1)[0]))
-        yield _ids(batch), vectors.astype(np.float32, copy=False)
+        yield _ids(batch), vectors_of(batch)
+
+
+def vectors_of(batch: pa.RecordBatch) -> np.ndarray:
+    """The float32 matrix of a batch of the input."""
+    return _matrix(batch, 1, len(batch.column(1)[0])).astype(np.float32, copy=False)
 
 
 def _ids(batch: pa.RecordBatch) -> np.ndarray:

@@ -5,7 +5,7 @@ import os
 
 from kestrel import units
 from kestrel.errors import InputError
-from kestrel.options import SCORINGS, JobOptions
+from kestrel.options import METRICS, SCORINGS, JobOptions
 
 
 def _argument_type(parse):
@@ -52,8 +52,19 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
     """Leaves `id_column`, `vector_column` and `round_float64` in the arguments."""
     add = parser.add_argument_group("input options").add_argument
     add("--id-column", default="id", metavar="NAME", help="Parquet column of ids (default: %(default)s)")
-    add("--vector-column", default="vector", metavar="NAME", help="and of vectors (default: %(default)s)")
+    add(
+        "--vector-column",
+        default="vector",
+        metavar="NAME",
+        help="and of vectors, or A,B,... with a column for each feature (default: %(default)s)",
+    )
     add("--round-float64", action="store_true", help="round float64 input to float32 even if it loses bits")
+
+
+def add_metric_option(parser: argparse.ArgumentParser, help: str) -> None:
+    parser.add_argument(
+        "--metric", choices=METRICS, default=METRICS[0], help=f"{help} (default: %(default)s)"
+    )
 
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:

@@ -29,6 +29,7 @@ def register(commands) -> None:
         "--first-id", type=int, default=0, metavar="ID", help="of the first row of .npy input (default: 0)"
     )
     parser.add_argument("--json", action="store_true")
+    shared.add_metric_option(parser, "of all the dataset's jobs; the same for each of its batches")
     shared.add_input_options(parser)
 
     parser = shared.add_cluster_command(commands, "datasets", list_datasets, "list the datasets")
@@ -73,7 +74,7 @@ def ingest(arguments) -> None:
     config, etcd = shared.connect(arguments)
     options = arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.first_id
     with s3.downloaded(arguments.paths) as paths:
-        points = _native.Input.open(paths, *options)
+        points = _native.Input.open(paths, *options, arguments.metric)
         try:
             show = lambda rows: _status(f"stored {rows:,} of {points.rows:,} points")
             batch, is_new = ingest(config, etcd, arguments.dataset, points, arguments.batch, show)
@@ -96,7 +97,16 @@ def list_datasets(arguments) -> None:
         print("no datasets; `kestrel ingest DATASET PATH` makes one")
     else:
         print_table(
-            [{"dataset": d.name, "dim": str(d.dim), "batches": f"{d.batches:,}", **_amount(d)} for d in found]
+            [
+                {
+                    "dataset": d.name,
+                    "dim": str(d.dim),
+                    "metric": d.metric,
+                    "batches": f"{d.batches:,}",
+                    **_amount(d),
+                }
+                for d in found
+            ]
         )
 
 

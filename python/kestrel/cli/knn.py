@@ -12,9 +12,19 @@ def register(commands) -> None:
         description="Writes the exact k nearest neighbours of every point of INPUT to the new folder OUT.",
     )
     parser.add_argument(
-        "input", nargs="+", metavar="INPUT", help="Parquet or .npy files, folders of them, or s3:// URLs"
+        "input",
+        nargs="+",
+        metavar="INPUT",
+        help="Parquet, .npy, .fvecs or .fbin files, folders of them, or s3:// URLs",
     )
     parser.add_argument("out", metavar="OUT", help="the folder to make; it appears whole or not at all")
+    parser.add_argument(
+        "--queries",
+        action="append",
+        metavar="INPUT",
+        help="find neighbours in INPUT for these rows instead; may be repeated",
+    )
+    shared.add_metric_option(parser, "the distance")
     shared.add_job_options(parser)
     shared.add_input_options(parser)
     parser.add_argument("--threads", type=int, metavar="T", help="default: one for each core")
@@ -48,14 +58,21 @@ def run(arguments) -> None:
     options = shared.job_options(arguments)
     with (
         s3.downloaded(arguments.input) as paths,
+        s3.downloaded(arguments.queries or []) as query_paths,
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
-        points = _native.Input.open(
-            paths, arguments.id_column, arguments.vector_column, arguments.round_float64
-        )
+        reading = arguments.id_column, arguments.vector_column, arguments.round_float64, 0, arguments.metric
+        points = _native.Input.open(paths, *reading)
+        queries = _native.Input.open(query_paths, *reading) if query_paths else None
         report = local.run_job(
-            points, folder, options, threads=arguments.threads, memory=arguments.memory, observe=observe
+            points,
+            folder,
+            options,
+            queries=queries,
+            threads=arguments.threads,
+            memory=arguments.memory,
+            observe=observe,
         )
     if not arguments.quiet:
         print(f"wrote {arguments.out}\n{summary(report)}")

@@ -93,8 +93,10 @@ class Progress:
 def summary(report: dict) -> str:
     """The few lines that end a job, from its `_report.json`."""
     redone = f", {format_count(report['tasks_redone'], 'task')} redone" if report["tasks_redone"] else ""
+    cosine = ", cosine" if report.get("metric") == "cosine" else ""
     lines = {
-        "points": f"{report['points']:,} of dimension {report['dim']}, k = {report['k']}",
+        "points": f"{report['points']:,} of dimension {report['dim']}, k = {report['k']}{cosine}",
+        **({"queries": f"{report['queries']:,}"} if "queries" in report else {}),
         "time": f"{report['seconds']:.2f} s, {report['cpu_seconds']:.2f} CPU s{redone}",
         "replication": f"{report['replication']:.2f} over {format_count(report['regions'], 'region')}"
         f" (forecast {report['forecast_replication']:.2f})",

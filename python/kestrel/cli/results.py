@@ -17,7 +17,7 @@ def register(commands) -> None:
     parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
 
     parser = shared.add_cluster_command(commands, "neighbors", neighbors, "show one point's neighbours")
-    parser.add_argument("job", metavar="ID")
+    shared.add_result_argument(parser)
     parser.add_argument("point", type=int, metavar="POINT", help="the point's id")
     parser.add_argument("--json", action="store_true")
 
@@ -46,6 +46,9 @@ def register(commands) -> None:
         "--here", action="store_true", help="fetch a job's files and scan them here, without Ray"
     )
     parser.add_argument("--k", type=int, help="of OUT, if it has no _report.json")
+    parser.add_argument(
+        "--queries", action="append", metavar="INPUT", help="those that `knn` was given, if any"
+    )
     shared.add_input_options(parser)
 
 
@@ -62,7 +65,7 @@ def export(arguments) -> None:
 
 
 def neighbors(arguments) -> None:
-    row = _result(arguments).neighbors(arguments.point)
+    row = shared.open_result(arguments).neighbors(arguments.point)
     if arguments.json:
         print(json.dumps({name: value for name, value in row._asdict().items() if value is not None}))
         return
@@ -92,9 +95,12 @@ def verify(arguments) -> None:
     else:
         from kestrel.audit.folders import check_folder
 
-        with s3.downloaded(arguments.what) as (*inputs, out):
+        with (
+            s3.downloaded(arguments.what) as (*inputs, out),
+            s3.downloaded(arguments.queries or []) as queries,
+        ):
             columns = arguments.id_column, arguments.vector_column
-            verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick)
+            verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick, queries)
     _print_verdict(verdict, arguments.quick)
 
 

@@ -24,6 +24,7 @@ class Dataset:
     points: int
     batches: int
     size: int
+    metric: str
 
 
 def check_name(kind: str, name: str) -> None:
@@ -39,7 +40,14 @@ def list_datasets(etcd: Etcd) -> list[Dataset]:
     for entry in etcd.list(keys.BATCHES):
         grouped[entry.key.split("/")[1]].append(Batch.decode(entry.value))
     return [
-        Dataset(name, group[0].dim, sum(b.points for b in group), len(group), sum(b.size for b in group))
+        Dataset(
+            name,
+            group[0].dim,
+            sum(b.points for b in group),
+            len(group),
+            sum(b.size for b in group),
+            group[0].metric,
+        )
         for name, group in sorted(grouped.items())
     ]
 
@@ -70,15 +78,16 @@ class Vacancy:
         dataset_key, batch_key = keys.dataset(self.dataset), keys.batch(self.dataset, batch.name)
         content_key = keys.content(self.dataset, batch.digest)
         same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
+        record = {"dim": batch.dim, "metric": batch.metric, "slots_dropped": 0}
         return [same_dataset, Absent(batch_key), Absent(content_key)], [
-            *([Put(dataset_key, {"dim": batch.dim, "slots_dropped": 0})] if self.created is None else []),
+            *([Put(dataset_key, record)] if self.created is None else []),
             Put(batch_key, batch.encode()),
             Put(content_key, batch.name),
             *catalog.seal_folder(batch.folder, manifest, [batch_key]),
         ]
 
 
-def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int) -> Batch | Vacancy:
+def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, metric: str) -> Batch | Vacancy:
     """The batch that already holds these points, or else room for them. Raises if they do not fit."""
     wanted = name or default_name(digest)
     gets = [Get(keys.dataset(dataset)), Get(keys.batch(dataset, wanted)), Get(keys.content(dataset, digest))]
@@ -86,6 +95,10 @@ def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int) -> 
     if existing and (known := existing[0].value["dim"]) != dim:
         raise InputError(
             f"dataset {dataset} has {known} dimensions and this input has {dim}; ingest it as another dataset"
+        )
+    if existing and (known := existing[0].value.get("metric", "euclidean")) != metric:
+        raise InputError(
+            f"dataset {dataset} has the metric {known}, not {metric}; give --metric {known}, or ingest another dataset"
         )
     if namesake:
         batch = Batch.decode(namesake[0].value)
@@ -97,7 +110,7 @@ def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int) -> 
     if twin and name:
         raise ConflictError(f"these very points are already batch {twin[0].value} of dataset {dataset}")
     if twin:
-        return admit(etcd, dataset, twin[0].value, digest, dim)
+        return admit(etcd, dataset, twin[0].value, digest, dim, metric)
     return Vacancy(dataset, existing[0].created if existing else None)
 
 

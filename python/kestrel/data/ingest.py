@@ -64,7 +64,9 @@ def ingest(
 def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]) -> Acknowledgement:
     dataset, points, name = offer.dataset, offer.points, offer.name or datasets.default_name(offer.digest)
     is_open, unanswered = True, None
-    while not isinstance(room := datasets.admit(etcd, dataset, offer.name, offer.digest, points.dim), Batch):
+    while not isinstance(
+        room := datasets.admit(etcd, dataset, offer.name, offer.digest, points.dim, points.metric), Batch
+    ):
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
             raise unanswered or FolderLost
@@ -80,6 +82,7 @@ def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], No
             offer.digest,
             now,
             id_type=points.id_type,
+            metric=points.metric,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         _native.failpoint("ingest.before_record")

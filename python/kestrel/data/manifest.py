@@ -96,6 +96,8 @@ class Batch(_Record):
     added: int = 0
     #: The integer type that the ids came in, which results give back. Shards hold them as uint64.
     id_type: str = "uint64"
+    #: For cosine, the shards hold unit vectors.
+    metric: str = "euclidean"
 
 
 @dataclass(frozen=True)
@@ -137,6 +139,10 @@ class Snapshot:
     @property
     def dim(self) -> int:
         return self.batches[0].dim
+
+    @property
+    def metric(self) -> str:
+        return self.batches[0].metric
 
     @property
     def points(self) -> int:

@@ -67,7 +67,7 @@ def adopt(config: Config, etcd: Etcd, orphan: Orphan) -> None:
 def _batch_clauses(etcd: Etcd, records: dict, manifest: Manifest) -> tuple[list[Clause], list[Clause]]:
     ((key, value),) = records.items()
     batch = Batch.decode(value)
-    room = datasets.admit(etcd, key.split("/")[1], batch.name, batch.digest, batch.dim)
+    room = datasets.admit(etcd, key.split("/")[1], batch.name, batch.digest, batch.dim, batch.metric)
     if isinstance(room, Batch):
         raise ConflictError(f"{manifest.owner} is in the catalog again: discard {batch.folder}")
     return room.clauses(batch, manifest)

@@ -94,6 +94,7 @@ class Execution:
         return {
             **options,
             "dim": snapshot.dim,
+            "metric": snapshot.metric,
             "points": snapshot.points,
             "shards": len(snapshot.shards),
             "workers": len(nodes),

@@ -42,6 +42,13 @@ impl Budget {
         Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads }
     }
 
+    /// Allows for the shards of a second input, and returns their number.
+    pub fn add_input(&mut self, input: &Input, options: &Options) -> u64 {
+        let other = Self::new(input, options);
+        self.shard_task_bytes = self.shard_task_bytes.max(other.shard_task_bytes);
+        other.shards
+    }
+
     /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.
     pub fn tasks_at_once(&self, width: Width, plan: Option<&PlanSummary>) -> usize {
         let bytes = match (width, plan) {

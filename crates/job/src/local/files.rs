@@ -10,14 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
 use kestrel_task::{
-    Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowsFile, Section, TaskError, TaskId,
+    Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowSink, RowsFile, Section, TaskError, TaskId,
 };
 
 use super::{Job, last_inputs};
 use crate::protocol::{Read, Written};
 
-pub(super) struct TaskFiles<'a> {
-    job: &'a Job<'a>,
+pub(super) struct TaskFiles<'a, 'm> {
+    job: &'a Job<'a, 'm>,
     graph: &'a Graph,
     task: TaskId,
     written: Tab,
@@ -40,9 +40,9 @@ impl Tab {
     }
 }
 
-impl<'a> TaskFiles<'a> {
+impl<'a, 'm> TaskFiles<'a, 'm> {
     /// A task that is alone in its stage is the last to need the stage's mail, which may be the whole input.
-    pub fn new(job: &'a Job, graph: &'a Graph, task: TaskId) -> Self {
+    pub fn new(job: &'a Job<'a, 'm>, graph: &'a Graph, task: TaskId) -> Self {
         let is_alone = graph.spec(task.stage).is_regional() && graph.tasks(task.stage) == 1;
         let mail =
             last_inputs(graph, task.stage).map(Input::kind).filter(|kind| kind.class() == Class::Exchange);
@@ -66,9 +66,10 @@ impl<'a> TaskFiles<'a> {
     }
 }
 
-impl Files for TaskFiles<'_> {
+impl Files for TaskFiles<'_, '_> {
     fn shard(&self) -> Result<Points> {
-        let points = self.job.input.read(self.job.shards[self.task.index as usize].clone())?;
+        let (input, rows) = &self.job.shards[self.task.index as usize];
+        let points = input.read(rows.clone())?;
         self.read.add(Kind::Shard, (8 * points.ids.len() + 4 * points.coords.len()) as u64);
         Ok(points)
     }
@@ -128,8 +129,19 @@ impl Files for TaskFiles<'_> {
         Ok(Box::new(BufWriter::with_capacity(256 << 10, ResultFile { file, path, kind, tab: &self.written })))
     }
 
+    fn row_sink(&self) -> Option<&dyn RowSink> {
+        self.job.matrices.map(|_| self as _)
+    }
+
     fn cancelled(&self) -> bool {
         self.job.is_stopping()
+    }
+}
+
+impl RowSink for TaskFiles<'_, '_> {
+    fn put(&self, kind: Kind, ids: &[u64], slots: &[u32], dictionary: &[u64], distances: &[f32]) {
+        self.job.matrices.expect("only then is this a sink").put(ids, slots, dictionary, distances);
+        self.written.add(self.output(kind).kind, 12 * slots.len() as u64);
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod budget;
 mod files;
+mod matrices;
 mod shelf;
 
 use std::ops::Range;
@@ -16,7 +17,9 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
-use kestrel_task::{FileId, Graph, Input, JobSpec, PlanSummary, Result, Scoring, Stage, TaskError, TaskId};
+use kestrel_task::{
+    FileId, Graph, Input, JobSpec, PlanSummary, QuerySet, Result, Scoring, Stage, TaskError, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
@@ -24,6 +27,7 @@ use crate::protocol::Receipt;
 use crate::tally::{Report, Tally};
 use budget::Budget;
 use files::TaskFiles;
+pub use matrices::Matrices;
 use shelf::Shelf;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -53,20 +57,35 @@ pub enum Event<'a> {
 }
 
 /// Writes the result's Parquet files into `folder`, where scratch files also lie while it runs.
+/// With `matrices`, the rows go there instead, and there can be no scores, which are computed from the files.
 pub fn run(
     input: &Dataset,
+    queries: Option<&Dataset>,
     options: &Options,
     folder: &Path,
+    matrices: Option<&Matrices>,
     observe: &(dyn Fn(Event) + Sync),
     cancelled: &AtomicBool,
 ) -> Result<Report> {
-    let budget = Budget::new(input, options);
-    let shards = input.cut(budget.shards);
+    assert!(matrices.is_none() || options.scores.is_none(), "scores need the rows in files");
+    let mut budget = Budget::new(input, options);
+    let mut shards = Vec::from_iter(input.cut(budget.shards).into_iter().map(|rows| (input, rows)));
+    let query_set =
+        queries.map(|queries| QuerySet { rows: queries.rows(), first_shard: shards.len() as u32 });
+    if let Some(queries) = queries {
+        assert!(
+            options.scores.is_none() && (queries.dim(), queries.metric()) == (input.dim(), input.metric())
+        );
+        let count = budget.add_input(queries, options);
+        shards.extend(queries.cut(count).into_iter().map(|rows| (queries, rows)));
+    }
     let spec = JobSpec {
         k: options.k,
         dim: input.dim(),
         points: input.rows(),
+        metric: input.metric(),
         shards: shards.len() as u32,
+        queries: query_set,
         regions: options.regions,
         parts: options.parts,
         max_replication: options.max_replication,
@@ -84,8 +103,20 @@ pub fn run(
     let shelf = Shelf::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
     let cache = Cache::default();
-    let job =
-        Job { input, shards, spec, folder, shelf, cache, budget, pool, started, observe, cancelled, failed };
+    let job = Job {
+        shards,
+        spec,
+        folder,
+        matrices,
+        shelf,
+        cache,
+        budget,
+        pool,
+        started,
+        observe,
+        cancelled,
+        failed,
+    };
 
     let mut tally = Tally::new(job.spec.clone());
     let (mut graph, mut stages_run) = (Graph::new(&job.spec, None), 0);
@@ -99,11 +130,11 @@ pub fn run(
             }
         }
     }
-    if tally.rows() != input.rows() {
+    if tally.rows() != job.spec.result_rows() {
         return Err(TaskError::Malformed(format!(
-            "result: {} rows for {} points",
+            "result: {} rows of {}",
             tally.rows(),
-            input.rows()
+            job.spec.result_rows()
         )));
     }
     Ok(tally.report(&graph, started.elapsed().as_secs_f64(), 1))
@@ -112,11 +143,12 @@ pub fn run(
 /// A thread that waits for its task's subtasks may start another task on the same stack.
 const STACK_BYTES: usize = 16 << 20;
 
-struct Job<'a> {
-    input: &'a Dataset,
-    shards: Vec<Range<u64>>,
+struct Job<'a, 'm> {
+    /// Each shard's input, which is the points or the queries, and its rows there.
+    shards: Vec<(&'a Dataset, Range<u64>)>,
     spec: JobSpec,
     folder: &'a Path,
+    matrices: Option<&'a Matrices<'m>>,
     shelf: Shelf,
     cache: Cache,
     budget: Budget,
@@ -127,7 +159,7 @@ struct Job<'a> {
     failed: AtomicBool,
 }
 
-impl Job<'_> {
+impl Job<'_, '_> {
     fn is_stopping(&self) -> bool {
         self.cancelled.load(Relaxed) || self.failed.load(Relaxed)
     }
@@ -246,8 +278,8 @@ impl Job<'_> {
         match errors.find(|error| **error != TaskError::Cancelled) {
             Some(&TaskError::RepeatedId { id, shards }) => {
                 let holders = (0..).zip(&self.shards).filter(|(shard, _)| shards.contains(shard));
-                let ranges: Vec<_> = holders.map(|(_, rows)| rows.clone()).collect();
-                Err(self.input.repeated_id(id, &ranges).into())
+                let ranges: Vec<_> = holders.map(|(_, (_, rows))| rows.clone()).collect();
+                Err(self.shards[shards[0] as usize].0.repeated_id(id, &ranges).into())
             }
             Some(error) => Err(error.clone()),
             None if self.is_stopping() => Err(TaskError::Cancelled),

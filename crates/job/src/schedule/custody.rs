@@ -260,7 +260,7 @@ impl Schedule {
                 .collect(),
         };
         let files: Vec<_> = self.results().map(stored).collect();
-        let (rows, points) = (files.iter().map(|file| file.rows).sum::<u64>(), self.setup.spec.points);
+        let (rows, points) = (files.iter().map(|file| file.rows).sum::<u64>(), self.setup.spec.result_rows());
         if (rows, self.tally.rows()) == (points, points) {
             self.end(Action::Commit { files });
         } else {

@@ -117,6 +117,8 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         max_replication: Some(2.0),
         parts: None,
         deadline_seconds: None,
+        metric: Default::default(),
+        queries: None,
         scores: None,
         workers,
         worker_threads: 1,

@@ -1,10 +1,10 @@
 //! The reply to whole points: ids and distances. Both its writing and its reading are here.
 
 use kestrel_codec::{read_numbers, read_wide_numbers, write_numbers, write_wide_numbers};
-use kestrel_task::Result;
 use kestrel_task::messages::{
     ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, REVERSE_MATCHES, RemoteNeighbours, SENT,
 };
+use kestrel_task::{Metric, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -19,7 +19,7 @@ const BEYOND_FLOAT32: f64 = 1e300;
 #[derive(Clone, Copy, PartialEq)]
 pub enum Precision {
     /// As the float32 of the output, in half the bytes. [`super::ties`] settles the few that then cannot be ranked.
-    Rounded,
+    Rounded(Metric),
     /// With all the bits of their squares.
     Exact,
 }
@@ -29,7 +29,7 @@ impl Precision {
     #[inline]
     pub fn bits(self, squared: f64) -> u64 {
         match self {
-            Self::Rounded => (squared.sqrt() as f32).to_bits().into(),
+            Self::Rounded(metric) => metric.distance(squared).to_bits().into(),
             Self::Exact => squared.to_bits(),
         }
     }
@@ -39,9 +39,9 @@ impl Precision {
     #[inline]
     fn squared(self, bits: u64, rank: u32) -> f64 {
         match self {
-            Self::Rounded => {
-                let distance = f64::from(f32::from_bits(bits as u32));
-                f64::from_bits((distance * distance).min(BEYOND_FLOAT32).to_bits() + u64::from(rank))
+            Self::Rounded(metric) => {
+                let squared = metric.squared(f32::from_bits(bits as u32));
+                f64::from_bits(squared.min(BEYOND_FLOAT32).to_bits() + u64::from(rank))
             }
             Self::Exact => f64::from_bits(bits),
         }

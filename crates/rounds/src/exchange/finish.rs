@@ -47,7 +47,7 @@ pub fn finish(context: Context) -> Result<Facts> {
     let merge = |&(lists, first): &(&OpenLists, usize)| {
         let rows = first..lists.rows().len().min(first + group_rows(k));
         let (mut group, mut near, mut squared) =
-            (Group::with_capacity(rows.len(), k), Vec::new(), Vec::new());
+            (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
         for at in rows {
             let position = lists.rows()[at];
             near.clear();

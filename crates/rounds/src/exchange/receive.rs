@@ -73,9 +73,13 @@ pub fn answer(context: Context) -> Result<Facts> {
             apply_details(context.spec.dim, &measured, message).ok_or_else(|| DETAILS.malformed())?;
         Ok(())
     };
-    answer_whole(context, Precision::Rounded, DETAILS.read(context.files, context.index)?, open, |message| {
-        message.ids
-    })
+    answer_whole(
+        context,
+        Precision::Rounded(context.spec.metric),
+        DETAILS.read(context.files, context.index)?,
+        open,
+        |message| message.ids,
+    )
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.
@@ -244,13 +248,13 @@ fn answer_whole<M: Sync>(
         let (answers, exact, reverse) = ranked.finish();
         if !answers.ids.is_empty() {
             replies.push((region, answers));
-            told.extend((precision == Precision::Rounded).then_some((region, exact)));
+            told.extend((precision != Precision::Exact).then_some((region, exact)));
         }
         if !reverse.pairs.is_empty() {
             kept.push(RemoteNeighbours { region, ids: ids(message), ..reverse });
         }
     })?;
-    if precision == Precision::Rounded {
+    if precision != Precision::Exact {
         TOLD.write(context.files, told)?;
     }
     ANSWERS.write(context.files, replies)?;

@@ -28,18 +28,19 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(squared: f64, source: u32, place: usize) -> Self {
-        Self { bits: Precision::Rounded.bits(squared) as u32, source, place: place as u32 }
+    fn new(precision: Precision, squared: f64, source: u32, place: usize) -> Self {
+        Self { bits: precision.bits(squared) as u32, source, place: place as u32 }
     }
 }
 
 /// The `Merge` stage.
 pub fn merge(context: Context) -> Result<Facts> {
-    let (index, [mut told, found]) = (load_unsearched_index(context)?, gather(context, Precision::Rounded)?);
+    let precision = Precision::Rounded(context.spec.metric);
+    let (index, [mut told, found]) = (load_unsearched_index(context)?, gather(context, precision)?);
     let sources = told.iter().zip(0..).chain(found.iter().map(|found| (found, EXACT)));
     let entries = sources.flat_map(|(from, source)| {
         let pairs = from.pairs.iter().zip(&from.squared).enumerate();
-        pairs.map(move |(place, (pair, &squared))| (pair[0], Entry::new(squared, source, place)))
+        pairs.map(move |(place, (pair, &squared))| (pair[0], Entry::new(precision, squared, source, place)))
     });
     let remote = ByPosition::new(index.points().len(), entries);
 
@@ -50,7 +51,7 @@ pub fn merge(context: Context) -> Result<Facts> {
             if remote.of(position).iter().any(|entry| entry.source != EXACT) {
                 entries.extend_from_slice(remote.of(position));
                 lists.list(at, &index, squared);
-                entries.extend(squared.iter().map(|&squared| Entry::new(squared, EXACT, 0)));
+                entries.extend(squared.iter().map(|&squared| Entry::new(precision, squared, EXACT, 0)));
                 entries.sort();
             }
             let mixed = entries

@@ -93,6 +93,8 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         max_replication: None,
         parts: None,
         deadline_seconds: None,
+        metric: Default::default(),
+        queries: None,
         scores: None,
         workers: 1,
         worker_threads: 1,

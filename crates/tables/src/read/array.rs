@@ -1,16 +1,18 @@
-//! A matrix with a row for each point: a .npy file, or an array that the caller holds.
+//! A matrix with a row for each point: an array that the caller holds, a .npy file, or a file in one of the formats of
+//! the benchmarks of approximate search.
 
 use std::fs::File;
-use std::io::{BufReader, Seek};
+use std::io::{BufReader, Read, Seek};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use kestrel_search::Points;
 use npyz::{DType, NpyFile, Order};
 
 use super::DIM_MAX;
-use super::values::{Coordinates, Float};
+use super::values::{Coordinates, Element};
 use crate::{IdType, Problem};
 
 /// Small enough to be checked while it is still in the cache.
@@ -20,30 +22,65 @@ pub(super) struct Array {
     pub rows: u64,
     pub dim: usize,
     pub id_type: IdType,
-    float: Float,
+    element: Element,
     storage: Storage,
 }
 
 enum Storage {
-    Npy { path: PathBuf, offset: u64, is_big_endian: bool, order: Order },
-    Memory { values: Vec<u8>, ids: Option<Vec<u64>> },
+    Dense {
+        path: PathBuf,
+        offset: u64,
+        is_big_endian: bool,
+        order: Order,
+    },
+    /// Each row begins with its length, in [`LENGTH_BYTES`].
+    Prefixed(PathBuf),
+    Memory {
+        values: Bytes,
+        ids: Option<Vec<u64>>,
+    },
+}
+
+const LENGTH_BYTES: usize = 4;
+
+/// The formats that only an extension tells apart. A `vecs` file has its dimension before each row, and
+/// a `bin` file begins with its numbers of rows and of dimensions, all as little-endian uint32.
+const RAW_FORMATS: [(&str, Element); 6] = [
+    ("fvecs", Element::F32),
+    ("bvecs", Element::U8),
+    ("fbin", Element::F32),
+    ("f16bin", Element::F16),
+    ("u8bin", Element::U8),
+    ("i8bin", Element::I8),
+];
+
+/// The type of the numbers in a file with this lower-case extension, if it is a raw format's.
+pub(super) fn raw_element(extension: &str) -> Option<Element> {
+    RAW_FORMATS.iter().find(|format| format.0 == extension).map(|format| format.1)
 }
 
 fn checked_dim(dim: u64) -> Result<usize, Problem> {
     if (1..=DIM_MAX as u64).contains(&dim) { Ok(dim as usize) } else { Err(Problem::Dimension(dim)) }
 }
 
+fn check_rows(rows: u64, bytes: u64, row_bytes: usize) -> Result<(), Problem> {
+    match bytes / row_bytes as u64 {
+        present if present == rows => Ok(()),
+        present => Err(Problem::damaged(format!("it should have {rows} rows, and has {present}"))),
+    }
+}
+
 impl Array {
     pub fn in_memory(
         dim: usize,
-        float: Float,
-        values: Vec<u8>,
+        element: Element,
+        values: Bytes,
         ids: Option<(Vec<u64>, IdType)>,
     ) -> Result<Self, Problem> {
-        let rows = values.len() / (checked_dim(dim as u64)? * float.bytes());
+        let rows = values.len() / (checked_dim(dim as u64)? * element.bytes());
         let (ids, id_type) = ids.map_or((None, IdType::UINT64), |(ids, id_type)| (Some(ids), id_type));
         assert!(ids.as_ref().is_none_or(|ids| ids.len() == rows), "one id for each row");
-        Ok(Self { rows: rows as u64, dim, id_type, float, storage: Storage::Memory { values, ids } })
+        Ok(Self { rows: rows as u64, dim, id_type, element, storage: Storage::Memory { values, ids } })
     }
 
     pub fn open_npy(path: &Path) -> Result<Self, Problem> {
@@ -54,21 +91,57 @@ impl Array {
             DType::Plain(name) => name.to_string(),
             _ => "records".into(),
         };
-        let float = match &name[1..] {
-            "f4" => Float::F32,
-            "f8" => Float::F64,
+        let element = match &name[1..] {
+            "i1" => Element::I8,
+            "u1" => Element::U8,
+            "f2" => Element::F16,
+            "f4" => Element::F32,
+            "f8" => Element::F64,
+            // NumPy has no bfloat16 of its own, and saves one as two opaque bytes.
+            "V2" => {
+                return Err(Problem::ArrayType(
+                    "pairs of bytes, perhaps bfloat16, which .npy cannot name".into(),
+                ));
+            }
             _ => return Err(Problem::ArrayType(format!("an array of {name}"))),
         };
         let (&[rows, dim], order) = (header.shape(), header.order()) else {
             return Err(Problem::ArrayType(format!("an array of shape {:?}", header.shape())));
         };
         let (dim, offset) = (checked_dim(dim)?, reader.stream_position()?);
-        let rows_present = (reader.get_ref().metadata()?.len() - offset) / (dim * float.bytes()) as u64;
-        if rows_present != rows {
-            return Err(Problem::damaged(format!("it should have {rows} rows, and has {rows_present}")));
+        check_rows(rows, reader.get_ref().metadata()?.len() - offset, dim * element.bytes())?;
+        let storage =
+            Storage::Dense { path: path.into(), offset, is_big_endian: name.starts_with('>'), order };
+        Ok(Self { rows, dim, id_type: IdType::UINT64, element, storage })
+    }
+
+    /// Opens a file of one of the [`RAW_FORMATS`].
+    pub fn open_raw(path: &Path, element: Element, is_prefixed: bool) -> Result<Self, Problem> {
+        let mut file = File::open(path)?;
+        let (size, mut word) = (file.metadata()?.len(), [0; LENGTH_BYTES]);
+        let mut next = || file.read_exact(&mut word).map(|()| u64::from(u32::from_le_bytes(word)));
+        let (rows, dim, storage) = if is_prefixed {
+            let dim = checked_dim(next()?)?;
+            let row_bytes = LENGTH_BYTES + dim * element.bytes();
+            let rows = size.div_ceil(row_bytes as u64);
+            check_rows(rows, size, row_bytes)?;
+            (rows, dim, Storage::Prefixed(path.into()))
+        } else {
+            let (rows, dim, offset) = (next()?, checked_dim(next()?)?, 2 * LENGTH_BYTES as u64);
+            check_rows(rows, size - offset, dim * element.bytes())?;
+            (rows, dim, Storage::Dense { path: path.into(), offset, is_big_endian: false, order: Order::C })
+        };
+        Ok(Self { rows, dim, id_type: IdType::UINT64, element, storage })
+    }
+
+    /// Appends the ids of `rows`. Unless there are ids, row 0 has `first_id`.
+    pub fn read_ids(&self, rows: Range<u64>, first_id: u64, out: &mut Vec<u64>) {
+        match &self.storage {
+            Storage::Memory { ids: Some(ids), .. } => {
+                out.extend(&ids[rows.start as usize..rows.end as usize])
+            }
+            _ => out.extend(rows.map(|row| first_id.wrapping_add(row))),
         }
-        let storage = Storage::Npy { path: path.into(), offset, is_big_endian: name.starts_with('>'), order };
-        Ok(Self { rows, dim, id_type: IdType::UINT64, float, storage })
     }
 
     /// Appends `rows` to `points`. Unless there are ids, row 0 has `first_id`.
@@ -80,17 +153,30 @@ impl Array {
         points: &mut Points,
     ) -> Result<(), Problem> {
         let places = rows.start as usize..rows.end as usize;
-        match &self.storage {
-            Storage::Memory { ids: Some(ids), .. } => points.ids.extend(&ids[places.clone()]),
-            _ => points.ids.extend(rows.clone().map(|row| first_id.wrapping_add(row))),
-        }
-        let (width, row_bytes) = (self.float.bytes(), self.dim * self.float.bytes());
-        let mut coordinates = Coordinates::new(points, self.float, may_round, rows.start);
+        self.read_ids(rows.clone(), first_id, &mut points.ids);
+        let (width, row_bytes) = (self.element.bytes(), self.dim * self.element.bytes());
+        let dim = self.dim;
+        let mut coordinates = Coordinates::new(points, self.element, may_round, rows.start);
         match &self.storage {
             Storage::Memory { values, .. } => values[places.start * row_bytes..places.end * row_bytes]
                 .chunks(BLOCK_BYTES)
                 .try_for_each(|block| coordinates.append(block)),
-            Storage::Npy { path, offset, is_big_endian, order } => {
+            Storage::Prefixed(path) => {
+                let (file, mut block, stride) = (File::open(path)?, Vec::new(), LENGTH_BYTES + row_bytes);
+                for start in places.clone().step_by(BLOCK_BYTES / stride) {
+                    block.resize((BLOCK_BYTES / stride).min(places.end - start) * stride, 0);
+                    file.read_exact_at(&mut block, (start * stride) as u64)?;
+                    for (row, bytes) in (start as u64..).zip(block.chunks_exact(stride)) {
+                        let (length, values) = bytes.split_first_chunk().expect("a row has a length");
+                        match u32::from_le_bytes(*length) {
+                            found if found as usize == dim => coordinates.append(values)?,
+                            found => return Err(Problem::Ragged { row, found: found.to_string(), dim }),
+                        }
+                    }
+                }
+                Ok(())
+            }
+            Storage::Dense { path, offset, is_big_endian, order } => {
                 let (file, mut block) = (File::open(path)?, Vec::new());
                 for start in places.clone().step_by(BLOCK_BYTES / row_bytes) {
                     block.resize((BLOCK_BYTES / row_bytes).min(places.end - start) * row_bytes, 0);
@@ -112,7 +198,7 @@ impl Array {
 
     /// Fills `block` with rows of a column-major file, the first of which begins at `offset`.
     fn read_columns(&self, file: &File, offset: u64, block: &mut [u8]) -> std::io::Result<()> {
-        let width = self.float.bytes();
+        let width = self.element.bytes();
         let mut values = vec![0; block.len() / self.dim];
         for column in 0..self.dim {
             file.read_exact_at(&mut values, offset + (column * width) as u64 * self.rows)?;

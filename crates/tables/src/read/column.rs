@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parquet::basic::{Encoding, Type as Physical};
 use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::ColumnReaderImpl;
-use parquet::data_type::{DataType, DoubleType, FloatType, Int32Type, Int64Type};
+use parquet::data_type::{DataType, DoubleType, FixedLenByteArrayType, FloatType, Int32Type, Int64Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::schema::types::ColumnDescriptor;
@@ -84,7 +84,11 @@ impl Column<'_> {
             } else {
                 let page = self.take_apart(pages.get_next_page()?.ok_or_else(cut_short)?)?;
                 self.check_levels(&page, at)?;
-                let width = if matches!(self.physical(), Physical::INT32 | Physical::FLOAT) { 4 } else { 8 };
+                let width = match self.physical() {
+                    Physical::FIXED_LEN_BYTE_ARRAY => 2,
+                    Physical::INT32 | Physical::FLOAT => 4,
+                    _ => 8,
+                };
                 let values = self.plain_values(page, dictionary.as_ref())?;
                 sink(
                     values
@@ -166,19 +170,19 @@ impl Column<'_> {
     fn plain_values(&self, page: DataPage, dictionary: Option<&Page>) -> Result<Bytes, Problem> {
         match (page.encoding, self.physical()) {
             (Encoding::PLAIN, _) => Ok(page.values),
-            (_, Physical::FLOAT) => self.decode::<FloatType>(page, dictionary),
-            (_, Physical::DOUBLE) => self.decode::<DoubleType>(page, dictionary),
-            (_, Physical::INT32) => self.decode::<Int32Type>(page, dictionary),
-            (_, _) => self.decode::<Int64Type>(page, dictionary),
+            (_, Physical::FLOAT) => self.decode::<FloatType>(page, dictionary).map(plain),
+            (_, Physical::DOUBLE) => self.decode::<DoubleType>(page, dictionary).map(plain),
+            (_, Physical::INT32) => self.decode::<Int32Type>(page, dictionary).map(plain),
+            (_, Physical::FIXED_LEN_BYTE_ARRAY) => {
+                let halves = self.decode::<FixedLenByteArrayType>(page, dictionary)?;
+                Ok(halves.iter().flat_map(|half| half.data()).copied().collect())
+            }
+            (_, _) => self.decode::<Int64Type>(page, dictionary).map(plain),
         }
     }
 
     /// Has the library decode the page's values, as those of a column without levels.
-    fn decode<T: DataType<T: Pod>>(
-        &self,
-        page: DataPage,
-        dictionary: Option<&Page>,
-    ) -> Result<Bytes, Problem> {
+    fn decode<T: DataType>(&self, page: DataPage, dictionary: Option<&Page>) -> Result<Vec<T::T>, Problem> {
         let descriptor = self.chunk.column_descr();
         let flat = ColumnDescriptor::new(descriptor.self_type_ptr(), 0, 0, descriptor.path().clone());
         let data = Page::DataPage {
@@ -193,8 +197,12 @@ impl Column<'_> {
         let mut values = Vec::new();
         let mut reader = ColumnReaderImpl::<T>::new(Arc::new(flat), Box::new(pages));
         reader.read_records(page.entries as usize, None, None, &mut values)?;
-        Ok(Bytes::copy_from_slice(bytemuck::cast_slice(&values)))
+        Ok(values)
     }
+}
+
+fn plain<T: Pod>(values: Vec<T>) -> Bytes {
+    Bytes::copy_from_slice(bytemuck::cast_slice(&values))
 }
 
 /// Pages that are already in memory, last first.

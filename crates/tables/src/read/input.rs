@@ -6,14 +6,17 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use bytes::Bytes;
 use kestrel_search::Points;
+use kestrel_task::Metric;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::array::Array;
+use super::array::{Array, raw_element};
 use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::table::{Origin, Table};
-use super::{Float, InputOptions, overlap};
+use super::values::normalise;
+use super::{Element, InputOptions, overlap};
 use crate::error::distrusting;
 use crate::{IdType, Problem, TableError};
 
@@ -44,8 +47,22 @@ impl Source {
     fn open(path: &Path, options: &InputOptions) -> Result<Self, Problem> {
         let mut magic = Vec::new();
         File::open(path)?.take(6).read_to_end(&mut magic)?;
-        Ok(match &magic[..] {
-            b"\x93NUMPY" => Self::Array(Array::open_npy(path)?),
+        let extension = extension(path);
+        if let Some(element) = raw_element(&extension) {
+            return Ok(Self::Array(Array::open_raw(path, element, extension.ends_with("vecs"))?));
+        }
+        Ok(match (&magic[..], &extension[..]) {
+            (b"\x93NUMPY", _) => Self::Array(Array::open_npy(path)?),
+            ([b'P', b'A', b'R', b'1', ..], _) => {
+                Self::Table(Table::open(Origin::File(path.into()), options)?)
+            }
+            ([0x89, b'H', b'D', b'F', ..], _) => return Err(Problem::Format("an HDF5 file")),
+            ([b'P', b'K', 3, 4, ..], _) => return Err(Problem::Format("a zip archive, such as .npz or .pt")),
+            ([0x1f, 0x8b, ..], _) => return Err(Problem::Format("compressed with gzip")),
+            (b"ARROW1", _) => return Err(Problem::Format("an Arrow or Feather file")),
+            (_, "csv" | "tsv" | "txt" | "json" | "jsonl") => return Err(Problem::Format("a text file")),
+            (_, "ivecs" | "ibin") => return Err(Problem::Format("a file of neighbours' numbers")),
+            (_, "safetensors") => return Err(Problem::Format("a safetensors file")),
             _ => Self::Table(Table::open(Origin::File(path.into()), options)?),
         })
     }
@@ -74,7 +91,7 @@ impl Source {
 }
 
 impl Input {
-    /// A folder stands for the .parquet and .npy files under it, in the order of their paths.
+    /// A folder stands for the Parquet and matrix files under it, in the order of their paths.
     /// Names in it that start with `_` or `.` are skipped, as Arrow and Spark do.
     pub fn open(paths: &[PathBuf], options: &InputOptions) -> Result<Self, TableError> {
         let mut files = Vec::new();
@@ -94,16 +111,16 @@ impl Input {
         Self::new(&names.join(", "), sources, options)
     }
 
-    /// `values` is a row-major matrix of little-endian floats. Without `ids`, its rows are numbered.
+    /// `values` is a row-major matrix of little-endian numbers. Without `ids`, its rows are numbered.
     pub fn from_memory(
         dim: usize,
-        float: Float,
-        values: Vec<u8>,
+        element: Element,
+        values: Bytes,
         ids: Option<(Vec<u64>, IdType)>,
         options: &InputOptions,
     ) -> Result<Self, TableError> {
         let name = "the input";
-        let array = Array::in_memory(dim, float, values, ids).map_err(|problem| problem.in_file(name))?;
+        let array = Array::in_memory(dim, element, values, ids).map_err(|problem| problem.in_file(name))?;
         Self::new(name, vec![(name.into(), Source::Array(array))], options)
     }
 
@@ -120,6 +137,11 @@ impl Input {
 
     pub fn dim(&self) -> usize {
         self.dim
+    }
+
+    /// The metric for which the rows are read.
+    pub fn metric(&self) -> Metric {
+        self.options.metric
     }
 
     /// The type that the ids came in, or one that holds them all if the files differ.
@@ -151,19 +173,36 @@ impl Input {
     pub fn read(&self, rows: Range<u64>) -> Result<Points, TableError> {
         assert!(rows.start <= rows.end && rows.end <= self.rows(), "rows {rows:?} of {}", self.rows());
         let mut points = Points::with_capacity(self.dim, (rows.end - rows.start) as usize);
-        let InputOptions { round_float64, first_id, .. } = self.options;
+        let InputOptions { round_float64, first_id, metric, .. } = self.options;
         for part in
             self.parts[self.part_of(rows.start)..].iter().take_while(|part| part.rows.start < rows.end)
         {
             let wanted = overlap(&rows, part.rows.start, part.source.rows());
+            let (first, first_row) = (points.len(), wanted.start);
             part.parse(|source| match source {
                 Source::Table(table) => table.read(wanted, round_float64, &mut points),
                 Source::Array(array) => {
                     array.read(wanted, first_id.wrapping_add(part.rows.start), round_float64, &mut points)
                 }
             })?;
+            if metric == Metric::Cosine {
+                part.parse(|_| normalise(&mut points, first, first_row))?;
+            }
         }
         Ok(points)
+    }
+
+    /// Every row's id, without reading any vector.
+    pub fn ids(&self) -> Result<Vec<u64>, TableError> {
+        let mut ids = Vec::with_capacity(self.rows() as usize);
+        for part in &self.parts {
+            let first_id = self.options.first_id.wrapping_add(part.rows.start);
+            match &part.source {
+                Source::Table(table) => part.parse(|_| table.all_ids(&mut ids))?,
+                Source::Array(array) => array.read_ids(0..array.rows, first_id, &mut ids),
+            }
+        }
+        Ok(ids)
     }
 
     fn part_of(&self, row: u64) -> usize {
@@ -226,6 +265,10 @@ impl Part {
     }
 }
 
+fn extension(path: &Path) -> String {
+    path.extension().unwrap_or_default().to_string_lossy().to_ascii_lowercase()
+}
+
 fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<(), TableError> {
     if !path.is_dir() {
         files.push(path.into());
@@ -236,8 +279,10 @@ fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<(), TableError> {
     entries.retain(|entry| !matches!(entry.file_name().as_encoded_bytes(), [b'_' | b'.', ..]));
     entries.sort_by_key(fs::DirEntry::file_name);
     for path in entries.iter().map(fs::DirEntry::path) {
-        let extension = path.extension().unwrap_or_default().to_ascii_lowercase();
-        if path.is_dir() || ["parquet", "parq", "pq", "npy"].iter().any(|known| extension == *known) {
+        let extension = extension(&path);
+        let is_known =
+            ["parquet", "parq", "pq", "npy"].contains(&&extension[..]) || raw_element(&extension).is_some();
+        if is_known || path.is_dir() {
             list_files(&path, files)?;
         }
     }

@@ -10,29 +10,40 @@ mod values;
 
 use bytes::Bytes;
 use kestrel_search::Points;
+use kestrel_task::Metric;
 
 pub use input::Input;
-pub use values::Float;
+pub use values::Element;
 
 use crate::TableError;
 use crate::error::distrusting;
 use table::{Origin, Table};
 
-pub const DIM_MAX: usize = 1024;
+/// The margins of every bound are proved up to this many dimensions.
+pub const DIM_MAX: usize = 4096;
 
 #[derive(Clone, Debug)]
 pub struct InputOptions {
     pub id_column: String,
+    /// A column of lists, or else the names of a column for each coordinate, with commas between them.
     pub vector_column: String,
     /// Whether float64 may be rounded where that changes it.
     pub round_float64: bool,
     /// Arrays have no ids, so their rows are numbered, across all files, starting here.
     pub first_id: u64,
+    /// For cosine, every vector is read as a unit vector.
+    pub metric: Metric,
 }
 
 impl Default for InputOptions {
     fn default() -> Self {
-        Self { id_column: "id".into(), vector_column: "vector".into(), round_float64: false, first_id: 0 }
+        Self {
+            id_column: "id".into(),
+            vector_column: "vector".into(),
+            round_float64: false,
+            first_id: 0,
+            metric: Metric::Euclidean,
+        }
     }
 }
 

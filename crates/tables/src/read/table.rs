@@ -1,4 +1,4 @@
-//! A Parquet file with a column of ids and a column of vectors.
+//! A Parquet file with a column of ids, and either a column of vectors or a column for each coordinate.
 
 use std::fs::File;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::column::Column;
-use super::values::{Coordinates, Float};
+use super::values::{Coordinates, Element};
 use super::{DIM_MAX, InputOptions, overlap};
 use crate::{IdType, Problem};
 
@@ -44,13 +44,16 @@ pub(super) struct Table {
     /// Those that have rows.
     groups: Vec<Group>,
     pub id_type: IdType,
-    float: Float,
+    /// The type of the lists' values, or of each coordinate's column.
+    elements: Vec<Element>,
+    has_lists: bool,
 }
 
 struct Group {
     rows: Range<u64>,
     ids: ColumnChunkMetaData,
-    vectors: ColumnChunkMetaData,
+    /// One for each of the table's `elements`.
+    vectors: Vec<ColumnChunkMetaData>,
 }
 
 impl Table {
@@ -63,22 +66,31 @@ impl Table {
         let (ids, id_type) = only_leaf(schema, "id", &options.id_column)?
             .and_then(|leaf| Some((leaf, integer_type(&schema.column(leaf))?)))
             .ok_or_else(|| Problem::IdType(options.id_column.clone()))?;
-        let (vectors, float) = only_leaf(schema, "vector", &options.vector_column)?
-            .and_then(|leaf| Some((leaf, float_of_list(&schema.column(leaf))?)))
-            .ok_or_else(|| Problem::VectorType(options.vector_column.clone()))?;
+        let names = &options.vector_column;
+        let has_lists = !names.contains(',') || only_leaf(schema, "vector", names).is_ok();
+        let leaf = |name: &str| {
+            let leaf = only_leaf(schema, "vector", name)?;
+            let element = if has_lists { element_of_list } else { element_of_feature };
+            let problem = if has_lists { Problem::VectorType } else { Problem::FeatureType };
+            leaf.and_then(|leaf| Some((leaf, element(&schema.column(leaf))?)))
+                .ok_or_else(|| problem(name.into()))
+        };
+        let names = if has_lists { vec![&names[..]] } else { names.split(',').collect() };
+        let (vectors, elements): (Vec<_>, _) = names.into_iter().map(leaf).collect::<Result<_, _>>()?;
 
         let (mut groups, mut rows) = (Vec::new(), 0);
         for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
             let count =
                 u32::try_from(group.num_rows()).map_err(|_| Problem::damaged("a bad count of rows"))?;
-            let (ids, vectors) = (group.column(ids).clone(), group.column(vectors).clone());
+            let (ids, vectors) =
+                (group.column(ids).clone(), vectors.iter().map(|&leaf| group.column(leaf).clone()).collect());
             groups.push(Group { rows: rows..rows + u64::from(count), ids, vectors });
             rows += u64::from(count);
         }
         if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
             return Err(Problem::damaged("its row groups do not add up"));
         }
-        Ok(Self { origin, groups, id_type, float })
+        Ok(Self { origin, groups, id_type, elements, has_lists })
     }
 
     pub fn rows(&self) -> u64 {
@@ -95,29 +107,34 @@ impl Table {
                 (_, values, _) => Err(Problem::Dimension(values as u64)),
             }
         }
-        let chunk = &self.groups.first().ok_or(Problem::NoRows)?.vectors;
+        let chunk = match &self.groups.first().ok_or(Problem::NoRows)?.vectors[..] {
+            [chunk] => chunk,
+            chunks if chunks.len() <= DIM_MAX => return Ok(chunks.len()),
+            chunks => return Err(Problem::Dimension(chunks.len() as u64)),
+        };
         match get_column_reader(chunk.column_descr_ptr(), self.origin.pages(chunk)?) {
             ColumnReader::FloatColumnReader(reader) => first_length(reader),
             ColumnReader::DoubleColumnReader(reader) => first_length(reader),
+            ColumnReader::Int32ColumnReader(reader) => first_length(reader),
+            ColumnReader::FixedLenByteArrayColumnReader(reader) => first_length(reader),
             _ => unreachable!("the column's type was checked"),
         }
     }
 
     /// Must pass before [`Self::read`]. It catches nearly every ragged file from the footer alone.
     pub fn check_dim(&self, dim: usize) -> Result<(), Problem> {
-        self.groups
-            .iter()
-            .flat_map(|group| self.columns(group, dim))
-            .try_for_each(|column| column.check_size())
+        if !self.has_lists && self.elements.len() != dim {
+            return Err(Problem::Ragged { row: 0, found: self.elements.len().to_string(), dim });
+        }
+        self.groups.iter().try_for_each(|group| {
+            self.column(group, &group.ids, 1).check_size()?;
+            let length = if self.has_lists { dim } else { 1 };
+            group.vectors.iter().try_for_each(|chunk| self.column(group, chunk, length).check_size())
+        })
     }
 
-    fn columns<'a>(&'a self, group: &'a Group, dim: usize) -> [Column<'a>; 2] {
-        [(&group.ids, 1), (&group.vectors, dim)].map(|(chunk, length)| Column {
-            origin: &self.origin,
-            chunk,
-            rows: group.rows.clone(),
-            length,
-        })
+    fn column<'a>(&'a self, group: &Group, chunk: &'a ColumnChunkMetaData, length: usize) -> Column<'a> {
+        Column { origin: &self.origin, chunk, rows: group.rows.clone(), length }
     }
 
     /// Appends `rows` to `points`.
@@ -125,13 +142,37 @@ impl Table {
         let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
         for group in self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end) {
             let wanted = overlap(&rows, group.rows.start, group.rows.end - group.rows.start);
-            let first_row = group.rows.start + wanted.start;
-            let [ids, vectors] = self.columns(group, points.dim);
-            self.read_ids(&ids, wanted.clone(), &mut points.ids)?;
-            let mut coordinates = Coordinates::new(points, self.float, may_round, first_row);
-            vectors.read(wanted, &mut |bytes| coordinates.append(bytes))?;
+            let (first, first_row, dim) = (points.len(), group.rows.start + wanted.start, points.dim);
+            self.read_ids(&self.column(group, &group.ids, 1), wanted.clone(), &mut points.ids)?;
+            let read = |at: usize, points: &mut Points| {
+                let column = self.column(group, &group.vectors[at], points.dim);
+                let mut coordinates = Coordinates::new(points, self.elements[at], may_round, first_row);
+                column.read(wanted.clone(), &mut |bytes| coordinates.append(bytes))
+            };
+            if self.has_lists {
+                read(0, points)?;
+                continue;
+            }
+            let mut axis = Points { dim: 1, ids: points.ids[first..].to_vec(), coords: Vec::new() };
+            points.coords.resize(points.len() * dim, 0.0);
+            for at in 0..dim {
+                axis.coords.clear();
+                read(at, &mut axis).map_err(|problem| match problem {
+                    Problem::NullId(row) => Problem::NullVector(row),
+                    other => other,
+                })?;
+                let rows = points.coords[first * dim..].chunks_exact_mut(dim);
+                rows.zip(&axis.coords).for_each(|(row, &value)| row[at] = value);
+            }
         }
         Ok(())
+    }
+
+    /// Appends every row's id.
+    pub fn all_ids(&self, ids: &mut Vec<u64>) -> Result<(), Problem> {
+        self.groups.iter().try_for_each(|group| {
+            self.read_ids(&self.column(group, &group.ids, 1), 0..group.rows.end - group.rows.start, ids)
+        })
     }
 
     fn read_ids(&self, column: &Column, wanted: Range<u64>, ids: &mut Vec<u64>) -> Result<(), Problem> {
@@ -189,11 +230,28 @@ fn integer_type(column: &ColumnDescriptor) -> Option<IdType> {
     Some(IdType { is_signed, bits })
 }
 
-fn float_of_list(column: &ColumnDescriptor) -> Option<Float> {
+/// Lists of wider integers are refused: they are far more often tokens or neighbours than vectors.
+fn element_of_list(column: &ColumnDescriptor) -> Option<Element> {
     let is_list = column.max_rep_level() == 1 && column.path().parts().len() <= 3;
-    match column.physical_type() {
-        Physical::FLOAT if is_list => Some(Float::F32),
-        Physical::DOUBLE if is_list => Some(Float::F64),
+    // Parquet stores an 8-bit integer in 32 bits.
+    let is_byte = matches!(column.converted_type(), ConvertedType::INT_8 | ConvertedType::UINT_8);
+    float_type(column).or(is_byte.then_some(Element::I32)).filter(|_| is_list)
+}
+
+fn element_of_feature(column: &ColumnDescriptor) -> Option<Element> {
+    let integer = integer_type(column).and_then(|integer| match integer {
+        IdType { is_signed: true, bits: 64 } => Some(Element::I64),
+        IdType { is_signed: true, .. } | IdType { bits: 8 | 16, .. } => Some(Element::I32),
+        _ => None,
+    });
+    integer.or(float_type(column).filter(|_| column.path().parts().len() == 1 && column.max_rep_level() == 0))
+}
+
+fn float_type(column: &ColumnDescriptor) -> Option<Element> {
+    match (column.physical_type(), column.logical_type_ref()) {
+        (Physical::FLOAT, _) => Some(Element::F32),
+        (Physical::DOUBLE, _) => Some(Element::F64),
+        (Physical::FIXED_LEN_BYTE_ARRAY, Some(LogicalType::Float16)) => Some(Element::F16),
         _ => None,
     }
 }

@@ -1,20 +1,29 @@
 //! From raw little-endian numbers to finite float32 coordinates.
 
+use half::f16;
 use kestrel_search::Points;
 
 use crate::Problem;
 
+/// The type of the numbers in an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Float {
+pub enum Element {
+    I8,
+    U8,
+    I32,
+    I64,
+    F16,
     F32,
     F64,
 }
 
-impl Float {
+impl Element {
     pub(super) fn bytes(self) -> usize {
         match self {
-            Float::F32 => 4,
-            Float::F64 => 8,
+            Self::I8 | Self::U8 => 1,
+            Self::F16 => 2,
+            Self::I32 | Self::F32 => 4,
+            Self::I64 | Self::F64 => 8,
         }
     }
 }
@@ -22,37 +31,63 @@ impl Float {
 /// Appends coordinates to points whose ids are already there.
 pub(super) struct Coordinates<'a> {
     points: &'a mut Points,
-    float: Float,
+    element: Element,
     may_round: bool,
     /// The first row to be filled: its place in `points`, and its number in its file.
     start: (usize, u64),
 }
 
 impl<'a> Coordinates<'a> {
-    pub fn new(points: &'a mut Points, float: Float, may_round: bool, first_row: u64) -> Self {
+    pub fn new(points: &'a mut Points, element: Element, may_round: bool, first_row: u64) -> Self {
         let start = (points.coords.len() / points.dim, first_row);
-        Self { points, float, may_round, start }
+        Self { points, element, may_round, start }
     }
 
     /// `bytes` need not end with a row.
     pub fn append(&mut self, bytes: &[u8]) -> Result<(), Problem> {
-        let (start, coords) = (self.points.coords.len(), &mut self.points.coords);
-        let doubles = || bytes.as_chunks().0.iter().map(|&bytes| f64::from_le_bytes(bytes));
-        match self.float {
-            Float::F32 => coords.extend(bytes.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes))),
-            Float::F64 => coords.extend(doubles().map(|value| value as f32)),
-        }
-        let added = &coords[start..];
-        // A fold has no early exit, so it is vectorised.
-        let are_finite = added.iter().fold(true, |all, value| all & value.is_finite());
-        let fault = match self.float {
-            Float::F32 if are_finite => None,
-            Float::F32 => added.iter().map(|&v| f64::from(v)).enumerate().find(|(_, v)| !v.is_finite()),
-            Float::F64 => doubles().enumerate().find(|&(at, value)| {
-                !added[at].is_finite() || (!self.may_round && f64::from(added[at]) != value)
+        match self.element {
+            Element::I8 => self.append_narrow(bytes, |bytes| i8::from_le_bytes(bytes).into()),
+            Element::U8 => self.append_narrow(bytes, |bytes| u8::from_le_bytes(bytes).into()),
+            Element::F16 => self.append_narrow(bytes, |bytes| f16::from_le_bytes(bytes).to_f32_const()),
+            Element::F32 => self.append_narrow(bytes, f32::from_le_bytes),
+            Element::F64 => self.append_wide(bytes, |bytes| (f64::from_le_bytes(bytes), true)),
+            Element::I32 => self.append_wide(bytes, |bytes| (i32::from_le_bytes(bytes).into(), true)),
+            Element::I64 => self.append_wide(bytes, |bytes| {
+                let whole = i64::from_le_bytes(bytes);
+                (whole as f64, whole as f64 as i128 == i128::from(whole))
             }),
-        };
-        fault.map_or(Ok(()), |(at, value)| Err(self.problem(start + at, value)))
+        }
+    }
+
+    /// For the types that float32 always holds.
+    fn append_narrow<const N: usize>(
+        &mut self,
+        bytes: &[u8],
+        read: impl Fn([u8; N]) -> f32,
+    ) -> Result<(), Problem> {
+        let (start, coords) = (self.points.coords.len(), &mut self.points.coords);
+        coords.extend(bytes.as_chunks().0.iter().map(|&bytes| read(bytes)));
+        // A fold has no early exit, so it is vectorised.
+        if coords[start..].iter().fold(true, |all, value| all & value.is_finite()) {
+            return Ok(());
+        }
+        let at = (start..).find(|&at| !coords[at].is_finite()).expect("the fold saw one");
+        Err(self.problem(at, self.points.coords[at].into()))
+    }
+
+    /// For the others. `read` gives a value, and whether that is still exact.
+    fn append_wide<const N: usize>(
+        &mut self,
+        bytes: &[u8],
+        read: impl Fn([u8; N]) -> (f64, bool),
+    ) -> Result<(), Problem> {
+        let (start, coords) = (self.points.coords.len(), &mut self.points.coords);
+        let values = || bytes.as_chunks().0.iter().map(|&bytes| read(bytes));
+        coords.extend(values().map(|(value, _)| value as f32));
+        let fault = (start..).zip(values()).find(|&(at, (value, is_exact))| {
+            !coords[at].is_finite() || !(self.may_round || is_exact && f64::from(coords[at]) == value)
+        });
+        fault.map_or(Ok(()), |(at, (value, _))| Err(self.problem(at, value)))
     }
 
     fn problem(&self, coordinate: usize, value: f64) -> Problem {
@@ -66,4 +101,18 @@ impl<'a> Coordinates<'a> {
             Problem::Inexact { row, id, value }
         }
     }
+}
+
+/// Turns the points from `first` on into the contract's unit vectors: each is divided in f64 by the root of its squares,
+/// summed in index order. No float32 overflows or underflows there. `first_row` is the number of that point in its file.
+pub(super) fn normalise(points: &mut Points, first: usize, first_row: u64) -> Result<(), Problem> {
+    let vectors = points.coords[first * points.dim..].chunks_exact_mut(points.dim);
+    for ((vector, &id), row) in vectors.zip(&points.ids[first..]).zip(first_row..) {
+        let norm = vector.iter().fold(0.0, |sum, &x| sum + f64::from(x) * f64::from(x)).sqrt();
+        if norm == 0.0 {
+            return Err(Problem::ZeroVector { row, id });
+        }
+        vector.iter_mut().for_each(|x| *x = (f64::from(*x) / norm) as f32);
+    }
+    Ok(())
 }

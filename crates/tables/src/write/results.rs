@@ -60,9 +60,30 @@ pub struct Written {
 }
 
 impl Written {
-    fn add(&mut self, rows: u64, digest: [u64; 2]) {
-        self.rows += rows;
-        self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(digest[lane]));
+    /// The count and the digest of these rows.
+    pub fn of(rows: Rows) -> Self {
+        let (mut written, k) = (Self::default(), rows.k);
+        let mut bytes = vec![0; 12 * k];
+        for (row, &id) in rows.ids.iter().enumerate() {
+            let (neighbours, distances) = bytes.split_at_mut(8 * k);
+            for (neighbour, &slot) in neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[row * k..][..k])
+            {
+                *neighbour = rows.dictionary[slot as usize].to_le_bytes();
+            }
+            distances.copy_from_slice(cast_slice(&rows.distances[row * k..][..k]));
+            let hash = xxh3_128_with_seed(&bytes, id);
+            written = written + Self { rows: 1, digest: [(hash >> 64) as u64, hash as u64] };
+        }
+        written
+    }
+}
+
+impl std::ops::Add for Written {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        let digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(other.digest[lane]));
+        Self { rows: self.rows + other.rows, digest }
     }
 }
 
@@ -77,7 +98,7 @@ pub fn encode_group(rows: Rows) -> EncodedGroup {
     assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
     let compressor = &mut Compressor::new();
     let chunks = [ids(rows, compressor), neighbours(rows, compressor), distances(rows, compressor)];
-    EncodedGroup { chunks, written: digest(rows) }
+    EncodedGroup { chunks, written: Written::of(rows) }
 }
 
 fn ids(rows: Rows, compressor: &mut Compressor) -> Chunk {
@@ -138,21 +159,6 @@ fn split_bytes(values: &[f32], planes: &mut [u8]) {
     }
 }
 
-fn digest(rows: Rows) -> Written {
-    let (mut written, k) = (Written::default(), rows.k);
-    let mut bytes = vec![0; 12 * k];
-    for (row, &id) in rows.ids.iter().enumerate() {
-        let (neighbours, distances) = bytes.split_at_mut(8 * k);
-        for (neighbour, &slot) in neighbours.as_chunks_mut().0.iter_mut().zip(&rows.slots[row * k..][..k]) {
-            *neighbour = rows.dictionary[slot as usize].to_le_bytes();
-        }
-        distances.copy_from_slice(cast_slice(&rows.distances[row * k..][..k]));
-        let hash = xxh3_128_with_seed(&bytes, id);
-        written.add(1, [(hash >> 64) as u64, hash as u64]);
-    }
-    written
-}
-
 /// One file of a result, with the columns `id`, `neighbors` and `distances`.
 pub struct ResultWriter<W: Write + Send> {
     file: FileWriter<W>,
@@ -171,7 +177,7 @@ impl<W: Write + Send> ResultWriter<W> {
         if group.written.rows == 0 {
             return Ok(());
         }
-        self.written.add(group.written.rows, group.written.digest);
+        self.written = self.written + group.written;
         let blank = self.leaves_room.then(|| score_chunk(&vec![f32::NAN; group.written.rows as usize]));
         self.file.append_group(group.chunks.into_iter().chain(blank))
     }
