@@ -42,6 +42,9 @@ version of the join, beside about 7 for the home search. These runs are before t
 | **Depth less the radius, and quantile 0.97** | 1.923 | 24.7 | 8.4 | 39.7 | 26.6 | 24 |
 | The same, quantile 0.995 | 1.917 | 22.6 | 8.9 | 41.2 | 26.2 | 32 |
 
+With the faster join, on 6M points and side by side on one machine: the 0.97 quantile against 0.9 gave 1.706 against 1.755, for 21.0 µs against 19.2;
+an error of 0.08 against 0.14 gave 1.767 against 1.755, for 14.2 µs against 15.3. We kept 0.97, and took 0.11.
+
 Keeping at most 2k + 16 candidates for a sketch, or 20k + 16, changed no bytes; the first took `measure` from 2.0 to 3.4 µs.
 
 **How far from the best?** In one of those runs we compared what travelled with the final graph, for each point:

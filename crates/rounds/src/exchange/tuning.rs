@@ -1,9 +1,9 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
 //! the measurements behind them.
 
-/// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are flat from
-/// 0.12 to 0.18, and a finer sketch is searched faster.
-pub const SKETCH_ERROR_MAX: f64 = 0.14;
+/// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
+/// from 0.08 to 0.18, and a finer sketch is searched faster.
+pub const SKETCH_ERROR_MAX: f64 = 0.11;
 /// The typical radius of the points that support is sent for, as a share of the support radius. Bytes hardly depend on it.
 pub const SUPPORT_RADIUS_TYPICAL: f64 = 0.7;
 /// No support radius exceeds this quantile of the radii near its border. At 0.9 the exchange sends 4% more, and at
