@@ -1,5 +1,7 @@
 # Spending bytes on time: the direct exchange
 
+*Superseded by [half-depth-exchange.md](half-depth-exchange.md). The code described here is at `7134446`.*
+
 **The problem.** The exchange in [exchange.md](exchange.md) was built to copy little on connected data. On `cards` it leaves most of the
 limit unused (1.1 of 2), and at large sizes it costs time. In a run of 384M points on 128 nodes, the four stages after `home` took 19 s of
 53, for 4.7 CPU s on the mean node. They are tied to the node that ran `home`, and their work lies in the third of the regions

@@ -1,5 +1,7 @@
 # How regions complete each other's lists
 
+*Superseded by [half-depth-exchange.md](half-depth-exchange.md). The code described here is at `7134446`.*
+
 **Problem.** After the home search, a point near a border must learn of its neighbours beyond it. On a connected
 cloud nearly every point is near a border. Its ball touches five other regions, of which one or two hold a true
 neighbour. Whatever is spent on each *visit* is multiplied by five, and the limit for everything is 208 bytes
