@@ -21,8 +21,17 @@ pub const MAIL_COPIES: f64 = 1.5;
 pub const SCORING_BYTES: f64 = 16.0;
 /// A lent point, as a share of a packed one: most have been sketched already.
 const LOAN_SHARE: f64 = 0.82;
+const ID_BYTES: f64 = 8.0;
+
+/// One of `count` ids that are sent in order. It costs this much if they are random, and less otherwise.
+pub fn sorted_id_bytes(count: usize) -> f64 {
+    (65.6 - (count as f64).log2()).min(64.0) / 8.0
+}
+
 /// Each id, in the check for repeated ids.
-pub const ID_BYTES: f64 = 8.0;
+pub fn id_check_bytes(spec: &JobSpec) -> f64 {
+    sorted_id_bytes((spec.points / u64::from(spec.shards.max(1))) as usize)
+}
 
 pub fn point_bytes(spec: &JobSpec) -> f64 {
     8.0 + 4.0 * spec.dim as f64

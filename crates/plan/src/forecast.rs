@@ -73,7 +73,7 @@ fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tili
     let scored = if spec.scores.is_some() { loans + tiled.min(moved * spec.k as f64) } else { 0.0 };
     let written = moved * packed
         + loads.iter().map(exchanged).sum::<f64>()
-        + count * costs::ID_BYTES
+        + count * costs::id_check_bytes(spec)
         + sections * costs::SECTION_BYTES
         + scored * costs::SCORING_BYTES;
     let indexed = if loads.len() > 1 { moved * costs::point_bytes(spec) } else { 0.0 };
@@ -193,10 +193,9 @@ fn packed_bytes(
     for mut rows in regions.into_iter().step_by(step) {
         let share = rows.len() as f64;
         rows.truncate(message as usize);
-        rows.sort_by_key(|&row| cells[row]);
         let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| terrain.vectors.vector(row)));
-        bytes += share * packed.len() as f64 / rows.len() as f64;
+        bytes += share * (packed.len() as f64 / rows.len() as f64 + costs::sorted_id_bytes(message as usize));
         weight += share;
     }
-    if weight > 0.0 { 8.0 + bytes / weight } else { costs::point_bytes(spec) }
+    if weight > 0.0 { bytes / weight } else { costs::point_bytes(spec) }
 }

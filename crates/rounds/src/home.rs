@@ -10,9 +10,9 @@ use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::exchange::{ProfileSample, send_profiles};
-use crate::messages::{read_leaders, read_points};
 use crate::radius::{FINAL, code_above};
 use crate::region::{load_index, save_index};
+use crate::route::read_routed;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::{Context, repeats};
 
@@ -80,9 +80,7 @@ pub fn search(context: Context) -> Result<Facts> {
 
 /// Indexes the region's points, and answers the shards that kept duplicates back. `None` if it has no points.
 pub fn build_index(context: Context) -> Result<Option<Index>> {
-    let sections = context.files.read(Kind::Points, context.index)?;
-    let (points, piles) = (read_points(context.spec.dim, &sections)?, read_leaders(&sections)?);
-    drop(sections);
+    let (points, piles) = read_routed(context)?;
     if points.is_empty() {
         return Ok(None);
     }

@@ -14,7 +14,6 @@
 mod exchange;
 mod home;
 mod ids;
-mod messages;
 mod queries;
 mod radius;
 mod region;

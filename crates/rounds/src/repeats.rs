@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use kestrel_search::Points;
-use kestrel_task::columns::{U64, batch, batch_items, column, list, malformed, spread};
+use kestrel_task::messages::{Excess, LowestIds, PILES, SURPLUS};
 use kestrel_task::{Facts, Kind, PileFinding, Result};
 use rayon::prelude::*;
 
@@ -58,16 +58,15 @@ fn fingerprint(vector: &[f32]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&mixed.to_le_bytes())
 }
 
+/// Keeps the ids of each pile's surplus for [`answer`].
 pub fn keep_surplus(context: Context, points: &Points, piles: &[Pile]) -> Result<()> {
     if piles.is_empty() {
         return Ok(());
     }
     let id = |row: &u32| points.ids[*row as usize];
-    let (ids, leaders) =
-        piles.iter().flat_map(|pile| pile.surplus.iter().map(|row| (id(row), id(&pile.leader)))).unzip();
-    context
-        .files
-        .write(Kind::Surplus, spread(0, [("ids", list::<U64>(ids)), ("leaders", list::<U64>(leaders))]))
+    let excess =
+        |pile: &Pile| Excess { representative: id(&pile.leader), ids: pile.surplus.iter().map(id).collect() };
+    SURPLUS.write(context.files, [(0, piles.iter().map(excess).collect())])
 }
 
 /// Tells each `(shard, leader)` the lowest ids of its pile. In `points`, repeats are adjacent and ascend by id.
@@ -84,31 +83,26 @@ pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<
             starts.entry(points.ids[row]).and_modify(|found| *found = start);
         }
     }
-    let shards = asked.chunk_by(|a, b| a.0 == b.0).flat_map(|asked| asked.chunks(batch_items(8 + 8 * k)));
-    let sections = shards.map(|asked| {
-        let leaders: Vec<u64> = asked.iter().map(|pile| pile.1).collect();
-        let lowest: Vec<u64> =
-            leaders.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
-        (asked[0].0, batch([("leaders", list::<U64>(leaders)), ("lowest", list::<U64>(lowest))]))
+    let blocks = asked.chunk_by(|a, b| a.0 == b.0).map(|asked| {
+        let representatives: Vec<u64> = asked.iter().map(|pile| pile.1).collect();
+        let lowest = representatives.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
+        (asked[0].0, LowestIds { representatives, lowest })
     });
-    context.files.write(Kind::Piles, sections.collect())
+    PILES.write(context.files, blocks)
 }
 
 /// Round 2: writes the rows of one shard's surplus.
 pub fn answer(context: Context) -> Result<Facts> {
     let k = context.spec.list_length();
     let (mut dictionary, mut first_slots) = (Vec::new(), HashMap::new());
-    for section in context.files.read(Kind::Piles, context.index)? {
-        let slots = (dictionary.len() as u32..).step_by(k);
-        first_slots.extend(column::<U64>(&section.batch, "leaders")?.iter().copied().zip(slots));
-        dictionary.extend_from_slice(column::<U64>(&section.batch, "lowest")?);
+    for (_, block) in PILES.read(context.files, context.index)? {
+        first_slots.extend(block.representatives.into_iter().zip((dictionary.len() as u32..).step_by(k)));
+        dictionary.extend(block.lowest);
     }
     let mut surplus = Vec::new();
-    for section in context.files.read(Kind::Surplus, 0)? {
-        let leaders = column::<U64>(&section.batch, "leaders")?;
-        for (&id, leader) in column::<U64>(&section.batch, "ids")?.iter().zip(leaders) {
-            surplus.push((id, *first_slots.get(leader).ok_or_else(|| malformed("piles"))?));
-        }
+    for excess in SURPLUS.read_one(context.files, 0)?.unwrap_or_default() {
+        let first = *first_slots.get(&excess.representative).ok_or_else(|| PILES.malformed())?;
+        surplus.extend(excess.ids.into_iter().map(|id| (id, first)));
     }
     let groups: Vec<_> = surplus.chunks(group_rows(k)).collect();
     let mut facts = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |surplus| Group {

@@ -1,12 +1,18 @@
 //! Round 1, first half: each point of a shard goes to the region of its cell.
 
+use kestrel_codec::{pack, read_sorted, unpack, write_sorted};
 use kestrel_plan::Plan;
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_search::Points;
+use kestrel_task::messages::{POINTS, PointRun, RoutedPoints};
+use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
 
-use crate::messages::{address, write_points};
 use crate::{Context, ids, repeats};
 
+/// A block is packed in runs of about this many coordinates, so that threads can share a large one.
+const RUN_COORDS: usize = 1 << 18;
+
+/// The `Route` stage.
 pub fn route(context: Context) -> Result<Facts> {
     let Context { spec, files, .. } = context;
     let plan = Plan::read(files)?;
@@ -14,47 +20,86 @@ pub fn route(context: Context) -> Result<Facts> {
     ids::send(context, &points.ids)?;
 
     let cells = plan.assign(&points);
+    let region_of = |row: u32| plan.region_of(cells[row as usize]) as usize;
     let piles = repeats::find_piles(&points, spec.list_length());
 
     let mut travels = vec![true; points.len()];
-    let mut leaders = vec![Vec::new(); plan.regions() as usize];
+    let mut representatives = vec![Vec::new(); plan.regions() as usize];
     for pile in &piles {
         pile.surplus.iter().for_each(|&row| travels[row as usize] = false);
-        let leader = pile.leader as usize;
-        leaders[plan.region_of(cells[leader]) as usize].push(points.ids[leader]);
+        representatives[region_of(pile.leader)].push(points.ids[pile.leader as usize]);
     }
     match spec.queries {
         None => repeats::keep_surplus(context, &points, &piles)?,
         // Only queries have rows, so the copies that stay behind need no answer.
-        Some(_) => leaders.iter_mut().for_each(Vec::clear),
+        Some(_) => representatives.iter_mut().for_each(Vec::clear),
     }
     let mut rows = vec![Vec::new(); plan.regions() as usize];
-    for row in in_cell_order(&cells).into_iter().filter(|&row| travels[row as usize]) {
-        rows[plan.region_of(cells[row as usize]) as usize].push(row);
+    for row in (0..points.len() as u32).filter(|&row| travels[row as usize]) {
+        rows[region_of(row)].push(row);
     }
 
-    let packed = !spec.stays_in_place(plan.regions());
-    let mail = (0..plan.regions())
+    let is_packed = !spec.stays_in_place(plan.regions());
+    let blocks: Vec<_> = (0..plan.regions())
         .into_par_iter()
-        .zip(rows.par_iter().zip(&leaders))
+        .zip(rows.par_iter().zip(representatives))
         .filter(|(_, (rows, _))| !rows.is_empty())
-        .flat_map_iter(|(region, (rows, leaders))| {
-            address(region, write_points(&points, rows, leaders, packed))
+        .map(|(region, (rows, representatives))| {
+            (region, RoutedPoints { runs: write_runs(&points, rows, is_packed), representatives })
         })
         .collect();
-    files.write(Kind::Points, mail)?;
+    drop(points);
+    POINTS.write(files, blocks)?;
     Ok(Facts { copies: rows.iter().map(|rows| rows.len() as u64).sum(), ..Facts::default() })
 }
 
-/// A counting sort. Points of one cell pack better side by side.
-fn in_cell_order(cells: &[u32]) -> Vec<u32> {
-    let mut starts = vec![0u32; cells.iter().max().map_or(0, |&cell| cell as usize + 1)];
-    cells.iter().for_each(|&cell| starts[cell as usize] += 1);
-    starts.iter_mut().fold(0, |before, start| before + std::mem::replace(start, before));
-    let mut order = vec![0; cells.len()];
-    for (row, &cell) in cells.iter().enumerate() {
-        order[starts[cell as usize] as usize] = row as u32;
-        starts[cell as usize] += 1;
+/// Packed points go in order of id. That saves about a byte on each id, which is more than an order in space saves on a vector.
+fn write_runs(points: &Points, rows: &[u32], is_packed: bool) -> Vec<PointRun> {
+    let run_rows = RUN_COORDS.div_ceil(points.dim);
+    if !is_packed {
+        let plain = |Points { ids, coords, .. }| PointRun::Plain { ids, coords };
+        return rows.par_chunks(run_rows).map(|rows| plain(points.select(rows))).collect();
     }
-    order
+    let mut rows: Vec<(u64, u32)> = rows.iter().map(|&row| (points.ids[row as usize], row)).collect();
+    rows.sort_unstable_by_key(|&(id, row)| u128::from(id) << 32 | u128::from(row));
+    let packed = |rows: &[(u64, u32)]| PointRun::Packed {
+        count: rows.len() as u32,
+        ids: write_sorted(&Vec::from_iter(rows.iter().map(|&(id, _)| id))),
+        vectors: pack(points.dim, rows.iter().map(|&(_, row)| points.vector(row as usize))),
+    };
+    rows.par_chunks(run_rows).map(packed).collect()
+}
+
+/// All the points that were routed to this task's region, and the representative of each group of duplicates among them, as `(shard, id)`.
+pub fn read_routed(context: Context) -> Result<(Points, Vec<(u32, u64)>)> {
+    let (mut runs, mut representatives) = (Vec::new(), Vec::new());
+    for (shard, block) in POINTS.read(context.files, context.index)? {
+        runs.extend(block.runs);
+        representatives.extend(block.representatives.into_iter().map(|id| (shard, id)));
+    }
+    let (dim, count) = (context.spec.dim, runs.iter().map(PointRun::count).sum::<usize>());
+    let mut points = Points { dim, ids: vec![0; count], coords: vec![0.0; count * dim] };
+    let (mut ids, mut coords) = (&mut points.ids[..], &mut points.coords[..]);
+    let room =
+        |run: &PointRun| ids.split_off_mut(..run.count()).zip(coords.split_off_mut(..run.count() * dim));
+    let rooms: Vec<_> = runs.iter().filter_map(room).collect();
+    let read =
+        runs.into_par_iter().zip(rooms).try_for_each(|(run, (ids, coords))| read_run(run, dim, ids, coords));
+    read.ok_or_else(|| POINTS.malformed())?;
+    Ok((points, representatives))
+}
+
+fn read_run(run: PointRun, dim: usize, ids_out: &mut [u64], coords_out: &mut [f32]) -> Option<()> {
+    match run {
+        PointRun::Plain { ids, coords } => {
+            ids_out.copy_from_slice(&ids);
+            (coords.len() == coords_out.len()).then(|| coords_out.copy_from_slice(&coords))
+        }
+        PointRun::Packed { ids, vectors, .. } => {
+            let mut sorted = Vec::new();
+            read_sorted(&ids, &mut sorted)?;
+            (sorted.len() == ids_out.len()).then(|| ids_out.copy_from_slice(&sorted))?;
+            unpack(&vectors, dim, coords_out)
+        }
+    }
 }

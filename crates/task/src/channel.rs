@@ -5,13 +5,12 @@
 
 use std::marker::PhantomData;
 
+use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::columns::{U8, column, joined, list, malformed, spread};
+use crate::columns::{block_batches, block_bytes, malformed};
 use crate::{Files, Kind, Result, Section};
-
-const COLUMN: &str = "block";
 
 /// A kind of file, with the type of its blocks. [`crate::messages`] declares them all.
 pub struct Channel<T> {
@@ -20,7 +19,7 @@ pub struct Channel<T> {
     message: PhantomData<fn() -> T>,
 }
 
-impl<T: Serialize + DeserializeOwned> Channel<T> {
+impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
     pub(crate) const fn new(kind: Kind) -> Self {
         Self { kind, message: PhantomData }
     }
@@ -30,7 +29,7 @@ impl<T: Serialize + DeserializeOwned> Channel<T> {
         let batches = blocks.into_iter().flat_map(|(key, message)| {
             let size = postcard::experimental::serialized_size(&message).expect("messages are plain data");
             let bytes = postcard::to_extend(&message, Vec::with_capacity(size)).expect("a vector can grow");
-            spread(key, [(COLUMN, list::<U8>(bytes))])
+            block_batches(bytes).map(move |batch| (key, batch))
         });
         files.write(self.kind, batches.collect())
     }
@@ -38,7 +37,7 @@ impl<T: Serialize + DeserializeOwned> Channel<T> {
     /// The blocks under `key` in this task's inputs, each with the index of the task that wrote it, ascending.
     pub fn read(&self, files: &dyn Files, key: u32) -> Result<Vec<(u32, T)>> {
         let sections = files.read(self.kind, key)?;
-        let blocks = sections.chunk_by(|a, b| a.from == b.from);
+        let blocks = sections.par_chunk_by(|a, b| a.from == b.from);
         blocks.map(|block| Ok((block[0].from, self.decode(block)?))).collect()
     }
 
@@ -69,8 +68,12 @@ impl<T: Serialize + DeserializeOwned> Channel<T> {
 
     fn decode(&self, sections: &[Section]) -> Result<T> {
         let message = match sections {
-            [only] => postcard::from_bytes(column::<U8>(&only.batch, COLUMN)?),
-            _ => postcard::from_bytes(&joined::<U8>(sections, COLUMN)?),
+            [only] => postcard::from_bytes(block_bytes(&only.batch)?),
+            _ => {
+                let pieces: Result<Vec<_>> =
+                    sections.iter().map(|section| block_bytes(&section.batch)).collect();
+                postcard::from_bytes(&pieces?.concat())
+            }
         };
         message.map_err(|_| self.malformed())
     }

@@ -1,11 +1,11 @@
 //! Record batches of one row, whose columns are lists. A message is then a few named arrays of any length.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, ArrowPrimitiveType, ListArray, PrimitiveArray, RecordBatch};
 use arrow_buffer::OffsetBuffer;
-use arrow_schema::Field;
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 
 use crate::{BATCH_BYTES_MAX, Result, Section, TaskError};
 
@@ -57,6 +57,23 @@ pub fn column<'a, T: ArrowPrimitiveType>(batch: &'a RecordBatch, name: &str) -> 
     let lists = batch.column_by_name(name).and_then(|column| column.as_list_opt::<i32>());
     let values = lists.and_then(|lists| lists.values().as_primitive_opt::<T>());
     values.map(|values| &values.values()[..]).ok_or_else(|| malformed(&format!("column {name}")))
+}
+
+/// A block's bytes, cut into as many batches as they need. A flat column has a shorter header than a list has.
+pub fn block_batches(bytes: Vec<u8>) -> impl Iterator<Item = RecordBatch> {
+    static SCHEMA: LazyLock<SchemaRef> =
+        LazyLock::new(|| Arc::new(Schema::new(vec![Field::new("block", DataType::UInt8, false)])));
+    let (length, bytes, step) = (bytes.len(), list::<U8>(bytes), batch_items(1));
+    (0..length.max(1)).step_by(step).map(move |start| {
+        let piece = bytes.slice(start, step.min(length - start));
+        RecordBatch::try_new(Arc::clone(&SCHEMA), vec![piece]).expect("the column is of bytes")
+    })
+}
+
+/// The bytes in one of [`block_batches`].
+pub fn block_bytes(batch: &RecordBatch) -> Result<&[u8]> {
+    let bytes = batch.columns().first().and_then(|column| column.as_primitive_opt::<U8>());
+    bytes.map(|bytes| &bytes.values()[..]).ok_or_else(|| malformed("block"))
 }
 
 /// How many items of this size go in one batch, leaving room for its other columns.

@@ -8,6 +8,92 @@ use serde::{Deserialize, Serialize};
 use crate::Kind;
 use crate::channel::{Channel, raw};
 
+/// From `route` to `home`, keyed by region.
+pub const POINTS: Channel<RoutedPoints> = Channel::new(Kind::Points);
+
+/// The points of one shard whose home is one region.
+#[derive(Serialize, Deserialize)]
+pub struct RoutedPoints {
+    /// The points, in pieces that can be decoded at the same time.
+    pub runs: Vec<PointRun>,
+    /// The lowest id of each group of duplicates whose excess stayed in the shard.
+    #[serde(with = "raw")]
+    pub representatives: Vec<u64>,
+}
+
+/// Some whole points.
+#[derive(Serialize, Deserialize)]
+pub enum PointRun {
+    /// As they are, which takes a third more bytes and next to no time.
+    Plain {
+        /// The points' ids.
+        #[serde(with = "raw")]
+        ids: Vec<u64>,
+        /// Their vectors, row by row.
+        #[serde(with = "raw")]
+        coords: Vec<f32>,
+    },
+    /// Compressed without loss.
+    Packed {
+        /// The number of points.
+        count: u32,
+        /// Their ids, from `kestrel_codec::write_sorted`.
+        #[serde(with = "raw")]
+        ids: Vec<u8>,
+        /// Their vectors, from `kestrel_codec::pack`.
+        #[serde(with = "raw")]
+        vectors: Vec<u8>,
+    },
+}
+
+impl PointRun {
+    /// The number of points.
+    pub fn count(&self) -> usize {
+        match self {
+            Self::Plain { ids, .. } => ids.len(),
+            Self::Packed { count, .. } => *count as usize,
+        }
+    }
+}
+
+/// From `route` to `check-ids`, keyed by bucket.
+pub const IDS: Channel<IdQuotients> = Channel::new(Kind::Ids);
+
+/// The ids of one shard that belong to one bucket.
+#[derive(Serialize, Deserialize)]
+pub struct IdQuotients {
+    /// Each id divided by the number of buckets, from `kestrel_codec::write_sorted`. The bucket implies the remainder.
+    #[serde(with = "raw")]
+    pub sorted: Vec<u8>,
+}
+
+/// From `route` to the same shard's `repeats`, under key 0.
+pub const SURPLUS: Channel<Vec<Excess>> = Channel::new(Kind::Surplus);
+
+/// The copies of one vector that stay in their shard, because `k + 1` with lower ids were routed.
+#[derive(Serialize, Deserialize)]
+pub struct Excess {
+    /// The lowest id that the vector has in this shard.
+    pub representative: u64,
+    /// The ids that stay.
+    #[serde(with = "raw")]
+    pub ids: Vec<u64>,
+}
+
+/// From `home` to `repeats`, keyed by shard.
+pub const PILES: Channel<LowestIds> = Channel::new(Kind::Piles);
+
+/// The neighbours of the excess copies that one shard has of one region's vectors.
+#[derive(Serialize, Deserialize)]
+pub struct LowestIds {
+    /// The representatives that the shard sent.
+    #[serde(with = "raw")]
+    pub representatives: Vec<u64>,
+    /// For each, the `k` lowest ids that its vector has in any shard.
+    #[serde(with = "raw")]
+    pub lowest: Vec<u64>,
+}
+
 /// From `home` to a later attempt at the same task, under key 0.
 pub const SETTLED: Channel<Settled> = Channel::new(Kind::Settled);
 

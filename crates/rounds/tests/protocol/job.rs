@@ -105,7 +105,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
 }
 
 fn block(batch: &RecordBatch) -> &[u8] {
-    kestrel_task::columns::column::<kestrel_task::columns::U8>(batch, "block").unwrap()
+    kestrel_task::columns::block_bytes(batch).unwrap()
 }
 
 /// The message of a block that fits one batch.
@@ -174,8 +174,12 @@ impl Job {
     }
 
     pub fn attempt(&self, task: TaskId, unwanted: &[Kind]) -> (Facts, Disk) {
+        self.try_attempt(task, unwanted).unwrap()
+    }
+
+    pub fn try_attempt(&self, task: TaskId, unwanted: &[Kind]) -> Result<(Facts, Disk)> {
         let files = Attempt { task, job: self, outputs: Mutex::default(), unwanted };
-        (kestrel_rounds::run(task, &self.spec, &files).unwrap(), files.outputs.into_inner().unwrap())
+        Ok((kestrel_rounds::run(task, &self.spec, &files)?, files.outputs.into_inner().unwrap()))
     }
 
     pub fn digest(&self) -> [u64; 2] {

@@ -15,7 +15,8 @@ fn fingerprint(file: &File) -> u64 {
     hash.update(&file.parquet);
     for (key, batch) in &file.batches {
         hash.update(&key.to_le_bytes());
-        for values in batch.columns().iter().map(|lists| lists.to_data().child_data()[0].clone()) {
+        for column in batch.columns().iter().map(|column| column.to_data()) {
+            let values = column.child_data().first().unwrap_or(&column);
             hash.update(&values.len().to_le_bytes());
             hash.update(values.buffers()[0].as_slice());
         }

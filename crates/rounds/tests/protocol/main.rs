@@ -2,6 +2,7 @@
 //! same bytes, and that what tasks send stays bounded beside a bot.
 
 mod clusters;
+mod ids;
 mod job;
 mod kernels;
 #[path = "../../../search/tests/shapes/mod.rs"]
