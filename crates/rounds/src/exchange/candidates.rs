@@ -132,7 +132,7 @@ impl<'a> Receiver<'a> {
             }
             let searches = (SEARCHES_AT_ONCE * rayon::current_num_threads()).div_ceil(unfinished);
             found.iter_mut().for_each(|(slice, _)| slice.advance(searches.max(SEARCHES_AT_ONCE / 4)));
-            let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| &*slice)))?;
+            let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
             found.par_iter_mut().zip(searched).for_each(|((slice, out), searched)| {
                 let needs_ranks = slice.block.rule.has_support() && !searched.matches.is_empty();
                 self.with_ranks(Some(&slice.block.sent).filter(|_| needs_ranks), |ranks| {
