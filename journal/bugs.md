@@ -52,3 +52,6 @@ tests are in `crates/job/tests/simulation`.
 | One unknown field in a record crashed `status` and stalled jobs. | Records were passed whole to their constructors. | `tests/data/test_upgrade.py` |
 | The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/data/test_nightly.py`, which runs the script from the document |
 | A job submitted during the drop of its dataset's last batch failed for good. | It pinned an empty dataset. The submission now compares the dataset's key. | `test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free` |
+| **One lost disk could destroy the catalog** of five hosts. | Members moved by themselves, and empty hosts founded etcd again: [etcd-members.md](etcd-members.md). The promise check had too few hosts. | `test_former_members_and_an_empty_disk_wait_for_the_real_catalog`, and `exodus` |
+| **A restore of etcd deleted newer batches and results**, and left running hosts without workers. | [backup.md](backup.md). The promise check never set more than one disk back. | `tests/data/test_backup.py`, and `restore` |
+| `status` looked well while etcd refused every write. | It did not ask for etcd's alarms. | `test_status_shows_the_quota_alarm_until_it_is_lifted` |

@@ -108,7 +108,9 @@ class Cluster:
             shutil.copyfile(log, life / log.name)
 
     def stored_files(self, host: Host) -> list[Path]:
-        return sorted(path for path in host.disk.path.glob("*/files/*/**/*") if path.is_file())
+        """Unlike `Path.glob`, `os.walk` carries on when a folder is collected under it."""
+        walks = (step for root in host.disk.path.glob("*/files") for step in os.walk(root))
+        return sorted(Path(folder, name) for folder, _, names in walks for name in names)
 
     def holders(self) -> dict[str, set[Host]]:
         """The hosts that hold each stored file, by its name."""
