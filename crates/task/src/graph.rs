@@ -104,6 +104,7 @@ pub enum Kind {
     RepeatRows,
     HomeRadii,
     Support,
+    Ranks,
     Sent,
     Survivors,
     Matched,
@@ -297,10 +298,10 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
     );
     let send = |name| {
         stage(name, 2, Regions, &[Own(K::Index), Parts(K::PartRadii), Own(K::OwnProfiles), Mail(K::Profiles), Every(K::Plan)],
-              &[K::Support, K::Sent, K::HomeRadii]).idle_without(K::Index)
+              &[K::Support, K::Ranks, K::Sent, K::HomeRadii]).idle_without(K::Index)
     };
     let search = |name, round, outputs| {
-        stage(name, round, Width::Parts, &[Region(K::Index), Region(K::HomeRadii), Region(K::Sent), Mail(K::Support), Every(K::Plan)],
+        stage(name, round, Width::Parts, &[Region(K::Index), Region(K::HomeRadii), Region(K::Ranks), Mail(K::Support), Every(K::Plan)],
               outputs).idle_without(K::Support)
     };
     let finish = |found: &[Input]| {
@@ -314,11 +315,11 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
             search(S::Match, 2, &[K::Survivors, K::Matched]),
             stage(S::Refine,   3, Regions, &[Own(K::Index), Own(K::Sent), Mail(K::Survivors), Every(K::Plan)],
                   &[K::Refinements, K::Refined]).idle_without(K::Survivors),
-            stage(S::Measure,  3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Sent), Parts(K::Matched), Mail(K::Refinements)],
+            stage(S::Measure,  3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Ranks), Parts(K::Matched), Mail(K::Refinements)],
                   &[K::Estimates, K::Measured]).idle_without(K::Refinements),
             stage(S::Complete, 3, Regions, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Own(K::Refined), Mail(K::Estimates), Every(K::Plan)],
                   &[K::Details, K::Completed]).idle_without(K::Estimates),
-            stage(S::Answer,   3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Sent), Own(K::Measured), Mail(K::Details)],
+            stage(S::Answer,   3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Ranks), Own(K::Measured), Mail(K::Details)],
                   &[K::Answers, K::Told, K::ReverseMatches]).idle_without(K::Details),
             stage(S::Merge,    4, Regions, &[Own(K::Index), Parts(K::HomeLists), Own(K::Completed), Own(K::ReverseMatches), Mail(K::Answers), Every(K::Plan)],
                   &[K::Gathered, K::Ties]).idle_without(K::HomeLists),
@@ -536,6 +537,7 @@ impl Kind {
             | K::HomeLists
             | K::PartRadii
             | K::HomeRadii
+            | K::Ranks
             | K::Sent
             | K::Matched
             | K::Refined

@@ -163,7 +163,8 @@ pub const HOME_RADII: Channel<Radii> = Channel::new(Kind::HomeRadii);
 #[derive(Serialize, Deserialize)]
 pub struct Radii(#[serde(with = "raw")] pub Vec<u32>);
 
-/// The first pass, from `sketch` or `send` to one part of each region nearby, keyed by that part.
+/// The first pass, from `sketch` or `send` to each region nearby. A large one is divided among that region's parts,
+/// and each block is keyed by its part.
 pub const SUPPORT: Channel<Support> = Channel::new(Kind::Support);
 
 /// The points that one region sends another. Later messages name them only by their order here.
@@ -197,9 +198,25 @@ pub struct SupportRun {
     pub radii: Vec<u8>,
 }
 
-/// What `sketch` or `send` sent, for the region's later tasks, keyed by receiver.
+/// From `sketch` or `send` to those of the region's own tasks that receive points, keyed by the region across the border.
+pub const RANKS: Channel<Ranks> = Channel::new(Kind::Ranks);
+
+/// What a region needs to know of its own first pass, to tell which pairs it answers for.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ranks {
+    /// The support radius and the two depths that the pair of regions chose, this region's first.
+    pub rule: [f64; 3],
+    /// Numbers: the steps from one position that was sent to the next.
+    #[serde(with = "raw")]
+    pub steps: Vec<u8>,
+    /// Those points' ranks. Of two points that were sent both ways, the lower goes on.
+    #[serde(with = "raw")]
+    pub ranks: Vec<u8>,
+}
+
+/// What `sketch` or `send` sent, for the region's `refine` or `finish`, under the same keys as it was sent.
 pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
-/// The same from `refine`.
+/// The same from `refine`, keyed by the receiving region.
 pub const REFINED: Channel<Outgoing> = Channel::new(Kind::Refined);
 /// The same from `complete`.
 pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
@@ -207,8 +224,6 @@ pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
 /// The points of one pass, as their sender remembers them.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Outgoing {
-    /// The support radius and the two depths that the pair of regions chose, the sender's first.
-    pub rule: [f64; 3],
     /// The points' positions, in the order in which they were sent.
     #[serde(with = "raw")]
     pub positions: Vec<u32>,
@@ -216,9 +231,6 @@ pub struct Outgoing {
     pub grids: Vec<Option<i8>>,
     /// The codes of their radii, as the receiver knows them.
     pub radii: Vec<u32>,
-    /// In the first pass, their ranks. Of two points that were sent both ways, the lower goes on.
-    #[serde(with = "raw")]
-    pub ranks: Vec<u32>,
 }
 
 /// From `match` back to `refine`, keyed by the region that sent the sketches.
@@ -255,8 +267,8 @@ pub struct RemotePoint {
     pub error: u32,
     /// The code of its radius, or zero if it is no query.
     pub radius: u32,
-    /// See [`Outgoing::ranks`].
-    pub rank: u32,
+    /// See [`Ranks::ranks`].
+    pub rank: u8,
     /// Whether a local point may list it.
     pub is_wanted: bool,
     /// How many candidates it has. `None` if they are unknown or were too many to keep, and it must be searched for.

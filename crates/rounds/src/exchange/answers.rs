@@ -108,7 +108,7 @@ pub fn gather(context: Context, precision: Precision) -> Result<[Vec<RemoteNeigh
     let (last_pass, parts) =
         if precision == Precision::Exact { (SENT, context.parts()?) } else { (COMPLETED, 1) };
     let decode = |(task, answers): (u32, Answers)| {
-        let sent = last_pass.read_one(files, task / parts)?;
+        let sent = last_pass.read_one(files, task)?;
         sent.and_then(|sent| read_answers(task / parts, &sent, precision, answers))
             .ok_or_else(|| ANSWERS.malformed())
     };

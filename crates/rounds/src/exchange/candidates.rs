@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use kestrel_codec::Grid;
+use kestrel_codec::{Grid, read_ascending};
 use kestrel_search::{Ball, Index, Matches, ROUND_UP};
 use kestrel_task::Result;
-use kestrel_task::messages::{Incoming, Outgoing, RemotePoint, SENT};
+use kestrel_task::messages::{Incoming, RANKS, Ranks, RemotePoint};
 use rayon::prelude::*;
 
 use super::rule::{NOT_SENT, Rule};
@@ -37,13 +37,13 @@ pub struct Block {
     /// The rule of their border, as the receiver sees it.
     pub rule: Rule,
     /// The receiver's own first pass to that region.
-    sent: Outgoing,
+    sent: Ranks,
 }
 
 impl Block {
     /// A block that has no points yet.
     pub fn open(context: Context, region: u32) -> Result<Self> {
-        let sent = SENT.read_one(context.files, region)?.unwrap_or_default();
+        let sent = RANKS.read_one(context.files, region)?.unwrap_or_default();
         Ok(Self { region, incoming: Incoming::default(), rule: sent.rule.into(), sent })
     }
 }
@@ -94,7 +94,7 @@ pub struct Receiver<'a> {
     lengths: Vec<f32>,
     pass: Pass,
     /// Tables with a rank for each position, all [`NOT_SENT`], for threads to borrow.
-    rank_tables: Mutex<Vec<Vec<u32>>>,
+    rank_tables: Mutex<Vec<Vec<u8>>>,
 }
 
 /// What the searches found for some remote points, in order.
@@ -143,13 +143,14 @@ impl<'a> Receiver<'a> {
     }
 
     /// Lends `visit` the rank of each position in `sent`. Without `sent` the table is empty.
-    fn with_ranks(&self, sent: Option<&Outgoing>, visit: impl FnOnce(&[u32])) {
+    fn with_ranks(&self, sent: Option<&Ranks>, visit: impl FnOnce(&[u8])) {
         let Some(sent) = sent else { return visit(&[]) };
         let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
         let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.radii.len()]);
-        sent.positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
+        let positions = read_ascending(&sent.steps, sent.ranks.len()).expect("this region wrote them");
+        positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
         visit(&ranks);
-        sent.positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);
+        positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);
         self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
     }
 
@@ -215,7 +216,7 @@ impl<'a> Receiver<'a> {
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, slice: &Slice, searched: &Searched, ranks: &[u32], mut each: impl FnMut(Finding)) {
+    fn filter(&self, slice: &Slice, searched: &Searched, ranks: &[u8], mut each: impl FnMut(Finding)) {
         let (block, dim) = (slice.block, self.context.spec.dim);
         let (mut stored, mut found, mut rows) =
             (&block.incoming.candidates[slice.stored.clone()], &searched.matches[..], searched.rows.iter());

@@ -44,7 +44,11 @@ pub fn match_sketches(context: Context) -> Result<Facts> {
 pub fn measure(context: Context) -> Result<Facts> {
     let (k, dim) = (context.spec.list_length(), context.spec.dim);
     let open = |block: &mut Block, message: &Refinements| {
-        block.incoming = MATCHED.read_one(context.files, block.region)?.ok_or_else(|| MATCHED.malformed())?;
+        for (_, part) in MATCHED.read(context.files, block.region)? {
+            block.incoming.coords.extend(part.coords);
+            block.incoming.points.extend(part.points);
+            block.incoming.candidates.extend(part.candidates);
+        }
         apply_refinements(dim, &mut block.incoming, message).ok_or_else(|| REFINEMENTS.malformed())
     };
     let (mut replies, mut kept) = (Vec::new(), Vec::new());

@@ -18,7 +18,9 @@ use kestrel_plan::Separator;
 use crate::radius::length;
 
 /// The rank of a point that was not sent.
-pub const NOT_SENT: u32 = u32::MAX;
+pub const NOT_SENT: u8 = u8::MAX;
+/// Ranks tell apart depths that differ by this share of the support radius.
+const RANK_STEP: f64 = 1.0 / 32.0;
 
 /// The three numbers, as one of the two regions sees them. The default sends every query, and no support.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -87,16 +89,16 @@ impl Border {
     /// A sent point's rank, from what its receiver knows too. Points whose balls reach farthest across the border rank
     /// first, since each of them stands for many pairs. Two points from opposite sides have equal ranks only if both are zero.
     #[inline]
-    pub fn rank(&self, sketch: &[f32], radius: u32) -> u32 {
+    pub fn rank(&self, sketch: &[f32], radius: u32) -> u8 {
         let (radius, rule) = (length(radius), self.rule);
         if radius > rule.support_radius {
             return 0;
         }
         let own_depth = rule.own_depth.min(rule.support_radius);
         let depth = self.separator.depth(sketch) - own_depth - radius.max(rule.support_radius / 2.0);
-        // Conversion saturates, so every rank lies between zero and `NOT_SENT`.
-        let level = (depth / rule.support_radius * 4096.0) as i16;
-        2 * (i32::from(level) + (1 << 16)) as u32 + u32::from(!self.is_first)
+        // Every such rank lies strictly between zero and `NOT_SENT`.
+        let level = ((depth / rule.support_radius / RANK_STEP + 96.0) as u8).clamp(1, 126);
+        2 * level + u8::from(!self.is_first)
     }
 }
 
@@ -110,7 +112,7 @@ mod tests {
     use crate::radius::{FINAL, code_above};
 
     /// The point's rank if it is sent across `border`, given the tightest bound that could be proved.
-    fn send(border: &Border, vector: &[f32], radius: u32, bound: f64) -> Option<u32> {
+    fn send(border: &Border, vector: &[f32], radius: u32, bound: f64) -> Option<u8> {
         let bound_max = border.rule.bound_max(border.separator.depth(vector), length(radius))?;
         (bound <= bound_max)
             .then(|| border.rank(vector, if bound <= length(radius) { radius } else { FINAL }))

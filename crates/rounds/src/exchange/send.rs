@@ -20,19 +20,23 @@ use crate::region::{OpenLists, load_index, load_radii, load_unsearched_index};
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
 pub fn refine(context: Context) -> Result<Facts> {
     let (files, index, parts) = (context.files, load_index(context)?, context.parts()?);
-    let refine = |(part, Survivors(flags)): (u32, Survivors)| {
-        let sent = SENT.read_one(files, part / parts)?.ok_or_else(|| SURVIVORS.malformed())?;
-        let mut sent = select(&sent, &read_flags(&flags, sent.positions.len()));
+    let refine = |replies: &[(u32, Survivors)]| {
+        let (region, mut sent) = (replies[0].0 / parts, Outgoing::default());
+        for (part, Survivors(flags)) in replies {
+            let block = SENT.read_one(files, *part)?.ok_or_else(|| SURVIVORS.malformed())?;
+            append(&mut sent, &block, &read_flags(flags, block.positions.len()));
+        }
         let bits = write_refinements(sketches(index.points(), &sent));
         sent.grids
             .iter_mut()
             .flatten()
             .for_each(|exponent| *exponent = Grid { exponent: *exponent }.refined().exponent);
         let errors = write_numbers(&errors(index.points(), &sent));
-        Ok(((part / parts, Refinements { bits, errors }), (part / parts, sent)))
+        Ok(((region, Refinements { bits, errors }), (region, sent)))
     };
+    let replies = SURVIVORS.read(files, context.index)?;
     let (messages, sent): (Vec<_>, Vec<_>) =
-        SURVIVORS.read(files, context.index)?.into_par_iter().map(refine).collect::<Result<_>>()?;
+        replies.par_chunk_by(|a, b| a.0 / parts == b.0 / parts).map(refine).collect::<Result<_>>()?;
     REFINEMENTS.write(files, messages)?;
     REFINED.write(files, sent)?;
     Ok(Facts::default())
@@ -148,10 +152,17 @@ fn shrunken_radii(context: Context, index: &Index, heard: &[Heard]) -> Result<Ve
 
 /// The flagged points of a pass.
 fn select(sent: &Outgoing, flags: &[bool]) -> Outgoing {
-    let kept = (0..flags.len()).filter(|&at| flags[at]);
-    let (positions, grids, radii) =
-        kept.map(|at| (sent.positions[at], sent.grids[at], sent.radii[at])).collect();
-    Outgoing { rule: sent.rule, positions, grids, radii, ranks: Vec::new() }
+    let mut selected = Outgoing::default();
+    append(&mut selected, sent, flags);
+    selected
+}
+
+fn append(out: &mut Outgoing, sent: &Outgoing, flags: &[bool]) {
+    for at in (0..flags.len()).filter(|&at| flags[at]) {
+        out.positions.push(sent.positions[at]);
+        out.grids.push(sent.grids[at]);
+        out.radii.push(sent.radii[at]);
+    }
 }
 
 /// Those of the points that are still sketches, each with its grid.

@@ -1,12 +1,14 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
 use kestrel_codec::{
-    Grid, pack, read_flags, read_numbers, read_sketches, unpack, write_flags, write_numbers, write_sketches,
+    Grid, pack, read_flags, read_numbers, read_sketches, unpack, write_ascending, write_flags, write_numbers,
+    write_sketches,
 };
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
-    HOME_RADII, Incoming, Outgoing, PART_RADII, Radii, RemotePoint, SENT, SUPPORT, Support, SupportRun,
+    HOME_RADII, Incoming, Outgoing, PART_RADII, RANKS, Radii, Ranks, RemotePoint, SENT, SUPPORT, Support,
+    SupportRun,
 };
 use kestrel_task::{Exchange, Facts, Result};
 use rayon::prelude::*;
@@ -37,16 +39,23 @@ pub fn send_support(context: Context, exchange: Exchange) -> Result<Facts> {
     }
 
     let crossings = find_crossings(context, &plan, index.points(), &radii, &borders)?;
-    let messages = crossings.into_par_iter().zip(&borders).zip(0..plan.regions());
-    let (messages, sent): (Vec<_>, Vec<_>) = messages
-        .filter(|((crossing, border), _)| !crossing.is_empty() || border.rule.has_support())
-        .map(|((crossing, border), region)| {
-            let (message, sent) = write_support(exchange, index.points(), crossing, border);
-            ((region * parts + home % parts, message), (region, sent))
-        })
-        .unzip();
+    let write = |(region, (crossings, border)): (usize, (Vec<Crossing>, &Border))| {
+        let (region, mut ranks) = (region as u32, Vec::with_capacity(crossings.len()));
+        // Each sender begins at a part of its own, so that small blocks are spread over them all.
+        let size = crossings.len().div_ceil(parts as usize).max(tuning::BLOCK_POINTS_MIN);
+        let keys = (home..).map(|turn| region * parts + turn % parts);
+        let write = |crossings| write_support(exchange, index.points(), crossings, border, &mut ranks);
+        let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
+        blocks.sort_by_key(|block| block.0);
+        (blocks, border.rule.has_support().then(|| (region, write_ranks(border.rule, ranks))))
+    };
+    let (blocks, ranks): (Vec<_>, Vec<_>) =
+        crossings.into_par_iter().zip(&borders).enumerate().map(write).unzip();
+    let (messages, sent): (Vec<_>, Vec<_>) =
+        blocks.into_iter().flatten().map(|(key, (message, sent))| ((key, message), (key, sent))).unzip();
     let copies = sent.iter().map(|(_, sent)| sent.positions.len() as u64).sum();
-    SUPPORT.write(files, messages.into_iter().filter(|(_, message)| !message.runs.is_empty()))?;
+    SUPPORT.write(files, messages)?;
+    RANKS.write(files, ranks.into_iter().flatten())?;
     SENT.write(files, sent)?;
     HOME_RADII.write(files, [(0, Radii(radii))])?;
     Ok(Facts { copies, ..Facts::default() })
@@ -101,12 +110,20 @@ fn find_crossings(
     Ok(crossings)
 }
 
-/// The message for one region, and what its sender must remember of it.
+/// The record of the positions that were sent across one border, and their ranks.
+fn write_ranks(rule: Rule, mut ranks: Vec<(u32, u8)>) -> Ranks {
+    ranks.sort_unstable();
+    let (positions, ranks): (Vec<u32>, _) = ranks.into_iter().unzip();
+    Ranks { rule: rule.into(), steps: write_ascending(&positions), ranks }
+}
+
+/// One block of the first pass, and what its sender must remember of it. Each position is added to `ranks`.
 fn write_support(
     exchange: Exchange,
     points: &Points,
-    crossings: Vec<Crossing>,
+    crossings: &[Crossing],
     border: &Border,
+    ranks: &mut Vec<(u32, u8)>,
 ) -> (Support, Outgoing) {
     let (dim, vector) = (points.dim, |crossing: &Crossing| points.vector(crossing.position as usize));
     // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
@@ -115,10 +132,10 @@ fn write_support(
         Grid::with_error(vector(crossing), tuning::SKETCH_ERROR_MAX * radius)
             .filter(|_| exchange != Exchange::Direct)
     };
-    let mut crossings = Vec::from_iter(crossings.into_iter().map(|crossing| (grid(&crossing), crossing)));
+    let mut crossings = Vec::from_iter(crossings.iter().map(|crossing| (grid(crossing), *crossing)));
     crossings.sort_by_key(|&(grid, _)| grid);
 
-    let mut sent = Outgoing { rule: border.rule.into(), ..Outgoing::default() };
+    let mut sent = Outgoing::default();
     let mut write_run = |run: &[(Option<Grid>, Crossing)]| {
         let (grid, mut known, mut errors) = (run[0].0, vec![0.0; run.len() * dim], Vec::new());
         for ((_, crossing), known) in run.iter().zip(known.chunks_exact_mut(dim)) {
@@ -132,7 +149,7 @@ fn write_support(
             sent.positions.push(crossing.position);
             sent.grids.push(grid.map(|grid| grid.exponent));
             sent.radii.push(crossing.radius);
-            sent.ranks.push(border.rank(known, crossing.radius));
+            ranks.push((crossing.position, border.rank(known, crossing.radius)));
         }
         let radii = run.iter().map(|(_, crossing)| crossing.radius);
         SupportRun {

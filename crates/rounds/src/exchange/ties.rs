@@ -4,7 +4,7 @@
 //! sender are ranked by the order in which it told them. What is left, on real data about one distance in 100,000, are
 //! equal values from different sources. For those alone the exact distance is asked for.
 
-use kestrel_codec::{read_numbers, write_numbers};
+use kestrel_codec::{read_ascending, write_ascending};
 use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
@@ -67,10 +67,7 @@ pub fn merge(context: Context) -> Result<Facts> {
 
     let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
         from.tied.sort_unstable();
-        let steps = Vec::from_iter(
-            from.tied.iter().scan(0, |last, &place| Some(place - std::mem::replace(last, place))),
-        );
-        (from.region, Ties { count: steps.len(), steps: write_numbers(&steps) })
+        (from.region, Ties { count: from.tied.len(), steps: write_ascending(&from.tied) })
     });
     TIES.write(context.files, requests)?;
     told.extend(found);
@@ -81,13 +78,10 @@ pub fn merge(context: Context) -> Result<Facts> {
 /// The `Resolve` stage.
 pub fn resolve(context: Context) -> Result<Facts> {
     let reply = |(region, ties): (u32, Ties)| {
-        let (told, mut place) = (TOLD.read_one(context.files, region)?.ok_or_else(|| TIES.malformed())?, 0);
-        let next = |step: u32| {
-            place += step as usize;
-            told.0.get(place).copied()
-        };
-        let exact =
-            read_numbers(&ties.steps, ties.count).and_then(|steps| steps.into_iter().map(next).collect());
+        let told = TOLD.read_one(context.files, region)?.ok_or_else(|| TIES.malformed())?;
+        let look_up =
+            |places: Vec<u32>| places.into_iter().map(|place| told.0.get(place as usize).copied()).collect();
+        let exact = read_ascending(&ties.steps, ties.count).and_then(look_up);
         Ok((region, ExactDistances(exact.ok_or_else(|| TIES.malformed())?)))
     };
     let replies = TIES.read(context.files, context.index)?.into_iter().map(reply);

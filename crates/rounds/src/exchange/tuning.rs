@@ -23,6 +23,10 @@ pub const PROFILE_POINTS_MIN: usize = 4;
 /// The most points in one profile. Choosing a rule takes time in proportion.
 pub const PROFILE_POINTS_MAX: usize = 1024;
 
+/// A sender's points are divided among the receiver's parts only in blocks of at least this many. Undivided, one
+/// neighbour's points made a part eight times as long as the mean.
+pub const BLOCK_POINTS_MIN: usize = 8192;
+
 /// The most candidates that are kept for one sketch. With a third as many, searching again doubled the time of `measure`.
 pub fn candidates_max(k: usize) -> usize {
     8 * k + 16

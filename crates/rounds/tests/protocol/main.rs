@@ -116,3 +116,16 @@ fn interleaved_duplicates_with_one_fingerprint_stay_where_they_lie() {
     (0..6000).for_each(|id| points.push(id, &twins[id as usize % 2]));
     assert_eq!(run(&points, 1).total(Stage::Route, |facts| facts.copies), 2 * u64::from(SHARDS) * 6);
 }
+
+#[test]
+fn a_long_border_is_divided_among_the_parts_of_its_receiver() {
+    let points = shapes::Shape::Noise.points(&mut shapes::Random(3), 70_000, 12);
+    for exchange in [Exchange::Sketch, Exchange::Direct] {
+        let job = run_by(exchange, &points, 2, 3);
+        assert_eq!(job.digest(), run(&points, 1).digest());
+        assert!(
+            job.files(Kind::Support)
+                .any(|(_, file)| file.batches.first().unwrap().0 < file.batches.last().unwrap().0)
+        );
+    }
+}
