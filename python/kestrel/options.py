@@ -19,6 +19,7 @@ class JobOptions:
     `regions` overrides `max_replication`, for which None and infinity both mean no limit.
     `parts` fixes how many tasks share each region's searches.
     `scores` names one of `SCORINGS`, or is true for the first.
+    `insist` runs a plan that is forecast not to fit memory or disk, which is otherwise refused.
     """
 
     k: int = 20
@@ -27,6 +28,7 @@ class JobOptions:
     deadline_seconds: float | None = None
     scores: str | bool | None = None
     parts: int | None = None
+    insist: bool = False
 
     def __post_init__(self):
         if not 1 <= self.k <= K_MAX:

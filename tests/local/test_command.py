@@ -131,7 +131,7 @@ def test_a_failed_write_is_one_line(data, tmp_path):
 
 
 @pytest.mark.parametrize("memory", ["64MiB", "4GiB"])
-def test_a_full_disk_is_foreseen_and_then_one_line(data, tmp_path, memory):
+def test_a_full_disk_is_refused_and_then_one_line_if_the_user_insists(data, tmp_path, memory):
     private = ["unshare", "--map-root-user", "--mount"]
     mount = f"mount -t tmpfs -o size=1m small {tmp_path}"
     if subprocess.run([*private, "sh", "-c", mount], check=False).returncode:
@@ -151,6 +151,11 @@ def test_a_full_disk_is_foreseen_and_then_one_line(data, tmp_path, memory):
         memory,
     ]
     done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (done.returncode, done.stdout) == (3, "")
+    (refusal,) = done.stderr.splitlines()
+    assert "MiB of disk but 1.0 MiB is free" in refusal and "--insist" in refusal
+
+    done = subprocess.run([*command, "--insist"], capture_output=True, text=True, check=False)
     assert (done.returncode, done.stdout) == (9, "")
     forecast, error = done.stderr.splitlines()
-    assert "more than is free" in forecast and "the disk is full; free some space" in error
+    assert "1.0 MiB is free" in forecast and "the disk is full; free some space" in error

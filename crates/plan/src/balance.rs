@@ -4,17 +4,21 @@ use crate::diagram::{rounded, voronoi_biases};
 use crate::lanes::{Columns, Podium, dot, square, widely};
 use crate::scan::nearest;
 use crate::stats::median;
+use crate::tuning::SHAPING_ROWS_PER_PART;
 
 /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
 const STRAY_LENGTH: f32 = 5.0;
 const SHAPING_ROUNDS: usize = 12;
 const BALANCING_ROUNDS: usize = 24;
 /// The share of the load that may end up in parts that were already full.
-const EXCESS_MAX: f64 = 0.2;
+pub const EXCESS_MAX: f64 = 0.2;
 const TOLERANCE: f64 = 0.03;
 /// The density at zero of exponential leads on both sides of a wall, in terms of their mean root.
 const CONDUCTANCE: f64 = 0.4;
 const LEAK: f64 = 1.03;
+
+/// A diagram's pivots, row by row, and their biases.
+pub type Pivots = (Vec<f32>, Vec<f32>);
 
 /// Weighted rows in local coordinates.
 pub struct Cloud<'a> {
@@ -118,7 +122,16 @@ impl Cloud<'_> {
 
     /// Pivots and biases whose parts carry about the target loads: k-means, with each pivot's bias
     /// moved in every round to shed or attract load.
-    pub fn split(&self, targets: &[f64]) -> (Vec<f32>, Vec<f32>) {
+    pub fn split(&self, targets: &[f64]) -> Pivots {
+        // The rows are in random order, so the first few stand for all.
+        let count = self.loads.len().min(SHAPING_ROWS_PER_PART * targets.len() + 4096);
+        let share = self.loads[..count].iter().sum::<f64>() / self.loads.iter().sum::<f64>();
+        let few =
+            Cloud { dim: self.dim, local: &self.local[..count * self.dim], loads: &self.loads[..count] };
+        few.k_means(&Vec::from_iter(targets.iter().map(|target| target * share)))
+    }
+
+    fn k_means(&self, targets: &[f64]) -> Pivots {
         let count = self.loads.len();
         let mut parts = vec![0; count];
         self.bisect(&mut (0..count as u32).collect::<Vec<_>>(), targets, 0, &mut parts);
@@ -169,12 +182,7 @@ impl Cloud<'_> {
     }
 
     /// These pivots as a diagram will hold them, with better biases. `None` if some part stays far too heavy.
-    pub fn level(
-        &self,
-        targets: &[f64],
-        pivots: &[f32],
-        mut biases: Vec<f32>,
-    ) -> Option<(Vec<f32>, Vec<f32>)> {
+    pub fn level(&self, targets: &[f64], pivots: &[f32], mut biases: Vec<f32>) -> Option<Pivots> {
         let (columns, pivots) = (Columns::from_rows(self.dim, self.local), rounded(pivots));
         let (mut error, mut excess, mut best) = (f64::INFINITY, 0.0, biases.clone());
         let (mut shifts, mut stride) = (Vec::new(), 1.0);
@@ -199,7 +207,7 @@ impl Cloud<'_> {
     }
 
     /// One wall across the cloud's length, with half the targets on each side. Crude, but it cannot fail.
-    pub fn halve(&self, targets: &[f64]) -> (Vec<f32>, Vec<f32>) {
+    pub fn halve(&self, targets: &[f64]) -> Pivots {
         let mut rows: Vec<u32> = (0..self.loads.len() as u32).collect();
         let axis = self.sort_lengthwise(&mut rows);
         let at = self.middle(&rows, targets).clamp(1, rows.len() - 1);

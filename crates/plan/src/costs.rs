@@ -1,126 +1,163 @@
-//! What things cost, in CPU seconds of one recent server core and in bytes. `journal/forecast.md` says how well they hold.
+//! The cost model: what each quantity of a job costs, in bytes and in CPU seconds.
+//!
+//! Every cost is a sum of quantities times prices. The prices are in [`crate::tuning::prices`], and
+//! `bench/fit_costs.py` fits them to real jobs.
+
+use std::iter::Sum;
+use std::ops::{Add, Mul};
 
 use kestrel_task::{Exchange, JobSpec};
 
-/// A search examines about as many candidates as lie within this many radii.
-pub const SEARCHED_RADII: f64 = 2.4;
-/// One shard's message to one region, whatever it holds.
-pub const SECTION_SECONDS: f64 = 10e-6;
-pub const SECTION_BYTES: f64 = 300.0;
-/// One task fetching from one node, however little.
-pub const FETCH_SECONDS: f64 = 200e-6;
-/// Scheduling one task, and storing its files.
-pub const TASK_SECONDS: f64 = 5e-3;
-/// Drafting and forecasting one region, while every other worker waits.
-pub const PLANNING_SECONDS: f64 = 0.7e-3;
-/// Writing one byte for another node, and its reading there.
-pub const BYTE_SECONDS: f64 = 3e-9;
-/// A task holds all its mail at once, and some of it twice on the way in or out. A guess.
-pub const MAIL_COPIES: f64 = 1.5;
-/// An id and two floats, for each point in another region's lists.
-pub const SCORING_BYTES: f64 = 16.0;
-/// A lent point, as a share of a packed one: most have been sketched already.
-const LOAN_SHARE: f64 = 0.82;
-const ID_BYTES: f64 = 8.0;
+use crate::tuning::prices::*;
+use crate::tuning::{CUT_VISITS, TASK_MEMORY_SHARE};
 
-/// One of `count` ids that are sent in order. It costs this much if they are random, and less otherwise.
-pub fn sorted_id_bytes(count: usize) -> f64 {
-    (65.6 - (count as f64).log2()).min(64.0) / 8.0
+/// What some points ask of other regions, counted as if every ball were followed in full. The exchange sends about
+/// half of that, and its prices allow for it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// The points whose balls touch another region.
+    pub open: f64,
+    /// For each point, the other regions that its ball touches after the home search.
+    pub visits: f64,
+    /// For each point, the square root of its visits times its candidates. A search takes the square root of its
+    /// candidates, and the visits share those.
+    pub visit_depth: f64,
+    /// For each point, the other regions that hold one of its neighbours.
+    pub holders: f64,
+    /// Neighbours that lie in another region.
+    pub crossings: f64,
 }
 
-/// Each id, in the check for repeated ids.
-pub fn id_check_bytes(spec: &JobSpec) -> f64 {
-    sorted_id_bytes((spec.points / u64::from(spec.shards.max(1))) as usize)
+impl Traffic {
+    /// The typical traffic of one point with so many candidates and visits, where no probe has measured it.
+    pub fn guess(candidates: f64, visits: f64) -> Self {
+        let open = visits / (visits + 0.7);
+        Self {
+            open,
+            visits,
+            visit_depth: (visits * candidates).sqrt(),
+            holders: 0.2 * visits,
+            crossings: 0.6 * visits,
+        }
+    }
+
+    /// Combines two traffics, quantity by quantity.
+    pub fn zip(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
+        Self {
+            open: combine(self.open, other.open),
+            visits: combine(self.visits, other.visits),
+            visit_depth: combine(self.visit_depth, other.visit_depth),
+            holders: combine(self.holders, other.holders),
+            crossings: combine(self.crossings, other.crossings),
+        }
+    }
+
+    /// The bytes that the exchange sends for it. `packed` is the bytes of one packed vector.
+    pub fn bytes(&self, spec: &JobSpec, exchange: Exchange, packed: f64) -> f64 {
+        match exchange {
+            Exchange::Sketch => {
+                SKETCH_BYTES_PER_VISIT * self.visits * sketch_width(spec)
+                    + SKETCH_VECTORS_PER_HOLDER * self.holders * packed
+                    + SKETCH_BYTES_PER_CROSSING * self.crossings
+            }
+            Exchange::Direct => {
+                DIRECT_VECTORS_PER_VISIT * self.visits * packed + DIRECT_BYTES_PER_CROSSING * self.crossings
+            }
+        }
+    }
+
+    /// The CPU seconds that all rounds after the home search spend on it.
+    pub fn seconds(&self, spec: &JobSpec, exchange: Exchange) -> f64 {
+        let searching = SECONDS_PER_VISIT * self.visits + SECONDS_PER_VISIT_DEPTH * self.visit_depth;
+        let sketched =
+            width(spec) * searching + SECONDS_PER_OPEN_NEIGHBOUR * self.open * spec.list_length() as f64;
+        sketched * if exchange == Exchange::Direct { DIRECT_TIME_SHARE } else { 1.0 }
+    }
 }
 
+impl Add for Traffic {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        self.zip(other, f64::add)
+    }
+}
+
+impl Mul<f64> for Traffic {
+    type Output = Self;
+
+    fn mul(self, factor: f64) -> Self {
+        self.zip(self, |value, _| value * factor)
+    }
+}
+
+impl Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(traffics: I) -> Self {
+        traffics.fold(Self::default(), Self::add)
+    }
+}
+
+/// The bytes of one point of the input.
 pub fn point_bytes(spec: &JobSpec) -> f64 {
     8.0 + 4.0 * spec.dim as f64
 }
 
-fn sketch_bytes(spec: &JobSpec) -> f64 {
-    1.5 + 0.7 * spec.dim as f64
+/// One of `count` ids that are sent in order. It costs this much if they are random, and less otherwise.
+pub fn sorted_id_bytes(count: f64) -> f64 {
+    (65.6 - libm::log2(count.max(1.0))).min(64.0) / 8.0
 }
 
-/// Sketches, the rough distances that answer them, requests and loans. `packed` is the bytes of a packed point.
-/// The more distances that one visit finds, the smaller the steps between them.
-pub fn frugal_bytes(spec: &JobSpec, packed: f64, visits: f64, distances: f64, loans: f64) -> f64 {
-    let replies = 0.2 * visits + 0.125 * distances + 0.65 * (visits * distances).sqrt();
-    visits * sketch_bytes(spec) + replies + LOAN_SHARE * loans * packed
+/// The cost of handling a vector, against one of 24 dimensions.
+pub fn width(spec: &JobSpec) -> f64 {
+    (spec.dim + 16) as f64 / 40.0
 }
 
-/// Whole queries, which have a limit in place of an id, and their answers: a slot and a distance for each
-/// neighbour, and its id once. An exact query finds fewer than its sketch would.
-pub fn direct_bytes(spec: &JobSpec, packed: f64, visits: f64, distances: f64, loans: f64) -> f64 {
-    let answers = (0.75 * distances).min(visits * spec.list_length() as f64);
-    visits * (packed - 4.0) + answers * 10.0 + 1.3 * loans * ID_BYTES
+/// The size of a sketch, against one of 24 dimensions.
+pub fn sketch_width(spec: &JobSpec) -> f64 {
+    (spec.dim + 4) as f64 / 28.0
 }
 
-pub fn row_bytes(spec: &JobSpec) -> f64 {
-    8.0 + 12.0 * spec.list_length() as f64
+/// The memory that one task may use.
+pub fn task_memory(spec: &JobSpec) -> f64 {
+    TASK_MEMORY_SHARE * spec.worker_memory_bytes as f64
 }
 
-/// The peak memory of a region's tasks, given its points, their visits, and the points that it borrows.
-pub fn task_bytes(spec: &JobSpec, points: f64, visits: f64, borrowed: f64) -> f64 {
-    let lists = 16.0 * spec.list_length() as f64;
-    let home = points * (3.0 * point_bytes(spec) + lists);
-    let finish = points.min(visits) * (point_bytes(spec) + lists) + borrowed * 3.0 * point_bytes(spec);
-    // Open points are held twice while they are set aside, and again while they are read back.
-    let copied = (points + points.min(visits)) * (point_bytes(spec) + row_bytes(spec));
-    home.max(finish).max(copied) + visits * (24.0 + sketch_bytes(spec))
+/// The peak memory of a region's tasks for each of its points: the index while it is built, the positions in every
+/// list, and the lists of one part with their distances. Blocks from other regions are read one at a time.
+pub fn memory_per_point(spec: &JobSpec, parts: u32) -> f64 {
+    3.0 * point_bytes(spec) + spec.list_length() as f64 * (4.0 + 12.0 / f64::from(parts))
 }
 
 /// Reading, assigning and packing one point.
 pub fn route_seconds(spec: &JobSpec) -> f64 {
-    0.5e-6 * width(spec)
+    ROUTE_SECONDS_PER_POINT * width(spec)
 }
 
 /// Unpacking and indexing one point, and ranking and storing its list.
 pub fn home_seconds(spec: &JobSpec) -> f64 {
     let k = spec.list_length() as f64;
-    0.8e-6 * width(spec) + k * (40e-9 + 0.1e-9 * k)
+    HOME_SECONDS_PER_POINT * width(spec)
+        + k * (HOME_SECONDS_PER_NEIGHBOUR + HOME_SECONDS_PER_NEIGHBOUR_PAIR * k)
 }
 
-/// The cost of handling a vector, against one of 24 dimensions.
-fn width(spec: &JobSpec) -> f64 {
-    (spec.dim + 16) as f64 / 40.0
+/// One point's search, given its candidates: the points within [`crate::tuning::SEARCHED_RADII`] of it.
+pub fn search_seconds(spec: &JobSpec, candidates: f64) -> f64 {
+    width(spec) * (SEARCH_SECONDS_PER_DEPTH * candidates.sqrt() + SEARCH_SECONDS_PER_CANDIDATE * candidates)
 }
 
-/// One point's search, given the number of points within [`SEARCHED_RADII`] of it.
-pub fn search_seconds(spec: &JobSpec, crowd: f64) -> f64 {
-    width(spec) * (0.5e-6 + 3e-8 * crowd.sqrt() + 1e-10 * crowd)
-}
-
-/// One point's search in a blob of this many points, where nothing prunes.
-pub fn blob_seconds(dim: usize, points: f64) -> f64 {
-    2e-6 + 5e-12 * (dim + 2) as f64 * points
+/// Scoring one row, and adding up its crossings, while a diagram of so many parts is refined.
+pub fn refining_seconds(dim: usize, parts: usize) -> f64 {
+    (REFINING_SECONDS_PER_ROW + REFINING_SECONDS_PER_SCORE * parts as f64) * (dim + 8) as f64 / 32.0
 }
 
 /// The mean visits of a cloud's points, if it is cut into so many parts and its radii are `reach` times its spread.
 pub fn cut_visits(reach: f64, parts: f64) -> f64 {
-    0.9 * reach * libm::log2(parts)
-}
-
-/// Answering one point's sketches and merging the replies.
-pub fn boundary_seconds(spec: &JobSpec, crowd: f64, visits: f64) -> f64 {
-    // Each visit is a search, though a short one, and being open at all costs another.
-    let open = visits / (visits + 0.7);
-    let searches = visits * (2.5e-6 + 8e-9 * crowd.sqrt()) + open * 2.5e-8 * crowd.sqrt();
-    width(spec) * searches + open * home_seconds(spec)
-}
-
-/// The share of [`boundary_seconds`] that an exchange spends.
-pub fn later_share(exchange: Exchange) -> f64 {
-    if exchange == Exchange::Direct { 0.6 } else { 1.0 }
-}
-
-/// The barriers, fetches and syncs of a job, however small.
-pub fn fixed_seconds(spec: &JobSpec) -> f64 {
-    if spec.workers > 1 { 1.0 } else { 0.1 }
+    (CUT_VISITS * reach * libm::log2(parts)).min(parts - 1.0)
 }
 
 /// What a region costs however small it is, chiefly its fetches from every node.
 pub fn region_seconds(spec: &JobSpec) -> f64 {
     TASK_SECONDS
         + FETCH_SECONDS * f64::from(spec.workers.min(spec.shards))
-        + SECTION_SECONDS * f64::from(spec.shards)
+        + BLOCK_SECONDS * f64::from(spec.shards)
 }

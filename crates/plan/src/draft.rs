@@ -3,8 +3,8 @@
 use kestrel_task::{Exchange, JobSpec};
 
 use crate::bundles::{LOAD_MAX, deal_longest_first, taper};
-use crate::costs;
-use crate::grow::{Blob, Cut, Seams, Tree, grow};
+use crate::costs::{self, Traffic};
+use crate::grow::{Cut, Seams, Tree, Weights, grow};
 use crate::plan::{Child, Plan};
 use crate::terrain::Terrain;
 
@@ -19,13 +19,12 @@ pub struct Request {
     pub regions: u32,
     /// How many points a region should hold at most.
     pub region_points: f64,
-    /// The most tiles for one blob, unless memory needs more.
-    pub tiles_max: u32,
     /// With this, the number of regions is only a guide, and the last are made small to suit so many workers.
     pub taper_for: Option<u32>,
     /// Whether regions are sized by their work in all rounds, and not just at home.
     pub small_pieces: bool,
-    pub polish: bool,
+    /// The cores of all workers together, which wait while the plan is made.
+    pub cores: u32,
 }
 
 impl Request {
@@ -45,30 +44,50 @@ pub struct Draft {
     pub visits: Vec<f64>,
 }
 
-/// Regions carry equal work, as nearly as the data's shape allows. A first tree shows where the blobs
-/// and the cuts are, and so what they cost; a second allows for that.
+/// Where a plan's cuts would be and what they would cost, which is known for a small share of the work of making them.
+pub struct Outline {
+    /// The work of each site at home, and after that.
+    seconds: Vec<f64>,
+    later_seconds: Vec<f64>,
+    /// Whether one connected cloud holds most of the work.
+    pub is_connected: bool,
+}
+
+impl Outline {
+    pub fn new(spec: &JobSpec, terrain: &Terrain, request: &Request, seams: &mut Seams) -> Self {
+        let mut seconds = Vec::from_iter(terrain.sites.iter().map(|site| site.seconds));
+        let weights = Weights { loads: loads(terrain, request, &seconds), later_seconds: Vec::new() };
+        let cuts = grow(terrain, request, seams, &weights).cuts;
+        level_clouds(terrain, &cuts, &mut seconds);
+        let half = 0.5 * seconds.iter().sum::<f64>();
+        Self {
+            later_seconds: later_seconds(spec, terrain, request, &cuts, &seconds),
+            is_connected: cuts.iter().any(|cut| sum(&seconds, &cut.rows) > half),
+            seconds,
+        }
+    }
+
+    /// The share of all work that the cuts would cause.
+    pub fn boundary_share(&self) -> f64 {
+        let later: f64 = self.later_seconds.iter().sum();
+        later / (later + self.seconds.iter().sum::<f64>()).max(f64::MIN_POSITIVE)
+    }
+}
+
+/// Regions carry equal work, as nearly as the data's shape allows.
 pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request, seams: &mut Seams) -> Draft {
-    let home = Vec::from_iter(terrain.sites.iter().map(|site| site.seconds));
-    let mut tree = grow(terrain, request, seams, &loads(terrain, request, &home));
-    let mut seconds = home.clone();
-    level_clouds(terrain, &tree.cuts, &mut seconds);
-    for blob in &tree.blobs {
-        let each = costs::blob_seconds(spec.dim, blob.points);
-        blob.rows.iter().for_each(|&row| seconds[row as usize] = each * terrain.sites[row as usize].points);
-    }
-    let mut weights = match request.small_pieces {
-        true => with_cuts(spec, terrain, request, &tree.cuts, &seconds),
-        false => seconds.clone(),
+    let Outline { seconds, later_seconds, is_connected } = Outline::new(spec, terrain, request, seams);
+    let loads = match request.small_pieces || is_connected {
+        true => {
+            loads(terrain, request, &Vec::from_iter(seconds.iter().zip(&later_seconds).map(|(a, b)| a + b)))
+        }
+        false => loads(terrain, request, &seconds),
     };
-    cap_blobs(request, &tree.blobs, &mut weights);
-    if weights != home {
-        tree = grow(terrain, request, seams, &loads(terrain, request, &weights));
-    }
-    let mut visits = vec![0.0; home.len()];
+    let tree = grow(terrain, request, seams, &Weights { loads, later_seconds });
+    let mut visits = vec![0.0; seconds.len()];
     for cut in &tree.cuts {
-        cut.rows
-            .iter()
-            .for_each(|&row| visits[row as usize] += costs::cut_visits(cut.reach, cut.parts as f64));
+        let each = costs::cut_visits(cut.reach, cut.parts as f64);
+        cut.rows.iter().for_each(|&row| visits[row as usize] += each);
     }
     Draft { plan: deal(tree, request), seconds, visits }
 }
@@ -90,40 +109,33 @@ fn level_clouds(terrain: &Terrain, cuts: &[Cut], seconds: &mut [f64]) {
     }
 }
 
-/// Each site's work in all rounds. The pieces of a dense cluster owe more after `home` than in it, and that
+/// Each site's work after the home search. The pieces of a dense cluster owe more then than at home, and that
 /// part is tied to their node and repeated if it is lost, so they must be smaller than other regions.
-fn with_cuts(spec: &JobSpec, terrain: &Terrain, request: &Request, cuts: &[Cut], home: &[f64]) -> Vec<f64> {
-    let mut work = home.to_vec();
+fn later_seconds(
+    spec: &JobSpec,
+    terrain: &Terrain,
+    request: &Request,
+    cuts: &[Cut],
+    home: &[f64],
+) -> Vec<f64> {
+    let mut later = vec![0.0; home.len()];
     // The more work there is, the larger a region and the fewer the cuts. That settles quickly.
     for _ in 0..3 {
-        let unit = work.iter().sum::<f64>() / f64::from(request.regions);
-        let last = std::mem::replace(&mut work, home.to_vec());
-        // Backwards, so that a whole cloud's charge replaces those of its parts.
-        for Cut { rows, reach, .. } in cuts.iter().rev() {
+        let unit = home.iter().chain(&later).sum::<f64>() / f64::from(request.regions);
+        for Cut { rows, reach, .. } in cuts {
             let points = rows.iter().map(|&row| terrain.sites[row as usize].points).sum();
-            if !request.may_stay_whole(sum(home, rows) / unit, points) {
-                let visits = costs::cut_visits(*reach, (sum(&last, rows) / unit).max(2.0));
-                for &row in rows {
-                    let site = &terrain.sites[row as usize];
-                    let later = site.points * costs::boundary_seconds(spec, site.crowd, visits);
-                    work[row as usize] = home[row as usize] + costs::later_share(Exchange::Direct) * later;
-                }
+            let parts = ((sum(home, rows) + sum(&later, rows)) / unit).max(2.0);
+            let is_whole =
+                request.may_stay_whole(sum(home, rows) / unit, points) && points <= request.region_points;
+            let visits = if is_whole { 0.0 } else { costs::cut_visits(*reach, parts) };
+            for &row in rows {
+                let site = &terrain.sites[row as usize];
+                later[row as usize] =
+                    site.points * Traffic::guess(site.crowd, visits).seconds(spec, Exchange::Sketch);
             }
         }
     }
-    work
-}
-
-/// A blob that may not have all the tiles that its work deserves leaves more regions for the rest.
-fn cap_blobs(request: &Request, blobs: &[Blob], weights: &mut [f64]) {
-    let (regions, total) = (f64::from(request.regions), weights.iter().sum::<f64>());
-    let works: Vec<f64> = blobs.iter().map(|blob| sum(weights, &blob.rows)).collect();
-    let tiles: Vec<f64> =
-        works.iter().map(|work| (regions * work / total).min(request.tiles_max.into())).collect();
-    let unit = (total - works.iter().sum::<f64>()) / (regions - tiles.iter().sum::<f64>());
-    for ((blob, work), tiles) in blobs.iter().zip(works).zip(tiles).filter(|_| unit > 1e-6 * total) {
-        blob.rows.iter().for_each(|&row| weights[row as usize] *= (unit * tiles / work).min(1.0));
-    }
+    later
 }
 
 /// Each site's share of a region's work or of a region's memory, whichever is larger.
@@ -147,22 +159,8 @@ fn loads(terrain: &Terrain, request: &Request, seconds: &[f64]) -> Vec<f64> {
     loads(low).collect()
 }
 
-/// Gives the first regions to tiles, and the others to the bundles.
+/// Deals the bundles to regions, and numbers the cells so that each region's heaviest comes first.
 fn deal(mut tree: Tree, request: &Request) -> Plan {
-    let mut cell_regions = vec![0; tree.cells as usize];
-    let mut taken = 0;
-    for (at, blob) in tree.blobs.iter().enumerate() {
-        let needed = (blob.points / request.region_points).ceil() as u32;
-        let reserved = (tree.blobs.len() - at - 1) as u32 + u32::from(!tree.bundles.is_empty());
-        let tiles = (blob.load.round() as u32)
-            .min(request.tiles_max)
-            .max(needed)
-            .clamp(1, request.regions - taken - reserved);
-        let first = cell_regions.len() as u32;
-        tree.nodes[blob.node].children = (first..first + tiles).map(Child::Cell).collect();
-        cell_regions.extend(taken..taken + tiles);
-        taken += tiles;
-    }
     let (bundles, bins) = match request.taper_for {
         Some(workers) => {
             let regions = taper(tree.bundles, workers);
@@ -171,15 +169,34 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
         }
         None => {
             let loads = Vec::from_iter(tree.bundles.iter().map(|bundle| bundle.load));
-            (tree.bundles, deal_longest_first(&loads, (request.regions - taken) as usize).0)
+            (tree.bundles, deal_longest_first(&loads, request.regions as usize).0)
         }
     };
+    let regions = bins.iter().max().map_or(1, |last| last + 1);
+    let (mut homes, mut principals) = (vec![0; tree.cells as usize], vec![(0, -1.0); regions as usize]);
     for (bundle, bin) in bundles.iter().zip(bins) {
-        bundle.cells.iter().for_each(|&(cell, _)| cell_regions[cell as usize] = taken + bin);
+        for &(cell, load) in &bundle.cells {
+            homes[cell as usize] = bin;
+            if load > principals[bin as usize].1 {
+                principals[bin as usize] = (cell, load);
+            }
+        }
     }
     for (lodger, host) in tree.lodgers {
-        cell_regions[lodger as usize] = cell_regions[host as usize];
+        homes[lodger as usize] = homes[host as usize];
     }
-    let regions = cell_regions.iter().max().map_or(1, |last| last + 1);
-    Plan { nodes: tree.nodes, cell_regions, regions }
+    let mut order = Vec::from_iter(0..tree.cells);
+    order.sort_by_key(|&cell| principals[homes[cell as usize] as usize].0 != cell);
+    let mut numbers = vec![0; order.len()];
+    (0..).zip(&order).for_each(|(number, &cell)| numbers[cell as usize] = number);
+    for child in tree.nodes.iter_mut().flat_map(|node| &mut node.children) {
+        if let Child::Cell(cell) = child {
+            *cell = numbers[*cell as usize];
+        }
+    }
+    Plan {
+        nodes: tree.nodes,
+        cell_regions: order.iter().map(|&cell| homes[cell as usize]).collect(),
+        regions,
+    }
 }

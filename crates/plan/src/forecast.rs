@@ -1,20 +1,20 @@
 //! What a plan will cost: in bytes exchanged, time, memory and disk.
 
+use std::collections::BTreeMap;
+
 use kestrel_task::{Exchange, Forecast, JobSpec};
 
 use crate::bundles::deal_longest_first;
-use crate::costs;
+use crate::costs::{self, Traffic};
 use crate::draft::Draft;
 use crate::plan::Plan;
-use crate::play::{Traffic, play};
+use crate::play::play;
 use crate::stats::grouped;
-use crate::terrain::Terrain;
+use crate::terrain::{Site, Terrain};
+use crate::tuning::prices::*;
+use crate::tuning::*;
 
-/// A region's few probes are pooled with this many that behave as the draft guessed.
-const PRIOR_PROBES: f64 = 12.0;
-/// Even whole clusters have outliers, and neighbours that the sample missed.
-const STRAY_VISITS: f64 = 0.06;
-
+/// A forecast, with what the planner and the scheduler need beside it.
 pub struct Outlook {
     pub forecast: Forecast,
     /// For each region.
@@ -22,180 +22,240 @@ pub struct Outlook {
     pub later_seconds: Vec<f64>,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
-    /// The part of replication that tiles cause by reading each other.
-    pub tiling: f64,
-    /// The share of all work that exists only because there are several regions.
+    /// The part of replication that exists only because there are several regions.
+    pub boundary_replication: f64,
+    /// Likewise, the share of all work.
     pub boundary_share: f64,
+    /// What the prices were multiplied by.
+    pub quantities: BTreeMap<String, f64>,
 }
 
 /// What one region holds and does.
 #[derive(Clone, Default)]
 struct Load {
     points: f64,
-    /// Read from the other tiles of its group.
-    tiled: f64,
-    /// From the draft's cuts. They matter only against other regions'.
-    guessed_visits: f64,
-    guessed_seconds: f64,
-    visits: f64,
-    distances: f64,
-    loans: f64,
+    /// The sampled points that stand for them.
+    sites: f64,
     home_seconds: f64,
-    boundary_seconds: f64,
+    traffic: Traffic,
 }
 
-/// The outlooks of the frugal exchange and of the direct one.
+/// What a plan's regions add up to, whichever exchange they use.
+struct Totals<'a> {
+    spec: &'a JobSpec,
+    terrain: &'a Terrain,
+    loads: Vec<Load>,
+    /// The points that move home.
+    moved: f64,
+    /// The bytes of one packed vector.
+    packed: f64,
+    traffic: Traffic,
+    /// The blocks that shards send to regions.
+    blocks: f64,
+    /// The ordered pairs of regions that have anything to say to each other.
+    borders: f64,
+}
+
+/// The outlooks of the sketch exchange and of the direct one.
 pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2] {
     let plan = &draft.plan;
     let cells = plan.assign(&terrain.vectors);
-    let mut loads = home_loads(spec, terrain, draft, &cells);
-    if loads.len() > 1 {
-        add_traffic(&mut loads, &play(spec, terrain, plan), spec.points as f64);
-    }
-    let packed = packed_bytes(spec, terrain, plan, &cells, |_| true);
-    let tiling = loads.iter().map(|load| load.tiled).sum::<f64>()
-        * packed_bytes(spec, terrain, plan, &cells, |region| loads[region as usize].tiled > 0.0);
-    [Exchange::Sketch, Exchange::Direct].map(|exchange| outlook(spec, &loads, exchange, packed, tiling))
-}
-
-/// `packed` is the bytes of one packed point, and `tiling` all that tiles read from each other.
-fn outlook(spec: &JobSpec, loads: &[Load], exchange: Exchange, packed: f64, tiling: f64) -> Outlook {
-    let (count, total) = (spec.points as f64, |part: fn(&Load) -> f64| loads.iter().map(part).sum::<f64>());
-    let (moved, tiled) = (total(|load| load.points), total(|load| load.tiled));
-    let (visits, loans) = (total(|load| load.visits), total(|load| load.loans));
-    let exchanged = |load: &Load| match exchange {
-        Exchange::Sketch => costs::frugal_bytes(spec, packed, load.visits, load.distances, load.loans),
-        Exchange::Direct => costs::direct_bytes(spec, packed, load.visits, load.distances, load.loans),
-    };
-    let used = total(|load| load.points.min(1.0));
-    // Two regions that meet at all exchange four letters, and a thousand visits or so.
-    let sections = (f64::from(spec.shards) * used).min(moved) + 4.0 * (used * used).min(visits / 1000.0);
-    let scored = if spec.scores.is_some() { loans + tiled.min(moved * spec.k as f64) } else { 0.0 };
-    let written = moved * packed
-        + loads.iter().map(exchanged).sum::<f64>()
-        + count * costs::id_check_bytes(spec)
-        + sections * costs::SECTION_BYTES
-        + scored * costs::SCORING_BYTES;
-    let indexed = if loads.len() > 1 { moved * costs::point_bytes(spec) } else { 0.0 };
-    let open = moved.min(visits) * (costs::point_bytes(spec) + costs::row_bytes(spec));
-    let results = count * costs::row_bytes(spec) * if spec.workers > 1 { 2.0 } else { 1.0 };
-
-    let memory = |load: &Load| {
-        let borrowed = load.loans + load.tiled.min(load.points);
-        costs::task_bytes(spec, load.points, load.visits, borrowed) + costs::MAIL_COPIES * exchanged(load)
-    };
-    let peak = loads.iter().max_by(|a, b| memory(a).total_cmp(&memory(b))).expect("there is a region");
-    let later = |load: &Load| {
-        costs::later_share(exchange) * load.boundary_seconds + costs::BYTE_SECONDS * exchanged(load)
-    };
-    let home_seconds = Vec::from_iter(loads.iter().map(|load| load.home_seconds));
-    let later_seconds = Vec::from_iter(loads.iter().map(later));
-    let (input_bytes, all_later) = (spec.input_bytes().max(1) as f64, later_seconds.iter().sum::<f64>());
-    Outlook {
-        forecast: Forecast {
-            regions: loads.len() as u32,
-            parts: spec.parts.unwrap_or(1),
-            exchange,
-            replication: (written + tiling) / input_bytes,
-            seconds: seconds(spec, &home_seconds, &later_seconds),
-            task_memory_bytes: memory(peak) as u64,
-            disk_bytes: (written + indexed + open + results) as u64,
-        },
-        peak_points: peak.points,
-        tiling: tiling / input_bytes,
-        boundary_share: all_later / (all_later + total(|load| load.home_seconds)).max(f64::MIN_POSITIVE),
-        home_seconds,
-        later_seconds,
-    }
-}
-
-/// Each round waits for its slowest worker.
-fn seconds(spec: &JobSpec, home: &[f64], later: &[f64]) -> f64 {
-    let makespan = |seconds: &[f64]| {
-        deal_longest_first(seconds, spec.workers as usize).1.into_iter().fold(0.0, f64::max)
-    };
-    let routing =
-        spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
-    let home = makespan(&Vec::from_iter(home.iter().map(|seconds| seconds + costs::region_seconds(spec))));
-    costs::fixed_seconds(spec) + (routing + home + makespan(later)) / f64::from(spec.worker_threads.max(1))
-}
-
-/// The probes together give the job's totals. Each region's share of them comes from its own probes,
-/// of which a large job has only one or two, and from the draft's guess.
-fn add_traffic(loads: &mut [Load], traffic: &[Traffic], points: f64) {
-    let by_region = grouped(loads.len(), traffic.iter().map(|probe| (probe.home, probe)));
-    let mut share_out =
-        |part: fn(&Traffic) -> f64, guess: fn(&Load) -> f64, field: fn(&mut Load) -> &mut f64| {
-            let mean = traffic.iter().map(part).sum::<f64>() / traffic.len().max(1) as f64;
-            let guess_scale = mean * points / loads.iter().map(guess).sum::<f64>().max(f64::MIN_POSITIVE);
-            let share = |(load, probes): (&Load, &Vec<&Traffic>)| {
-                let pooled = load.points * probes.iter().copied().map(part).sum::<f64>()
-                    + PRIOR_PROBES * guess_scale * guess(load);
-                pooled / (probes.len() as f64 + PRIOR_PROBES)
-            };
-            let shares: Vec<f64> = loads.iter().zip(&by_region).map(share).collect();
-            let scale = mean * points / shares.iter().sum::<f64>().max(f64::MIN_POSITIVE);
-            loads.iter_mut().zip(shares).for_each(|(load, share)| *field(load) = share * scale);
-        };
-    share_out(|probe| probe.visits, |load| load.guessed_visits, |load| &mut load.visits);
-    share_out(|probe| probe.distances, |load| load.guessed_visits, |load| &mut load.distances);
-    share_out(|probe| probe.loans, |load| load.guessed_visits, |load| &mut load.loans);
-    share_out(|probe| probe.seconds, |load| load.guessed_seconds, |load| &mut load.boundary_seconds);
-}
-
-fn home_loads(
-    spec: &JobSpec,
-    terrain: &Terrain,
-    Draft { plan, seconds, visits }: &Draft,
-    cells: &[u32],
-) -> Vec<Load> {
     let mut loads = vec![Load::default(); plan.regions() as usize];
-    for (((&cell, site), seconds), visits) in cells.iter().zip(&terrain.sites).zip(seconds).zip(visits) {
+    for (row, (&cell, site)) in cells.iter().zip(&terrain.sites).enumerate() {
         let load = &mut loads[plan.region_of(cell) as usize];
-        (load.points, load.home_seconds) = (load.points + site.points, load.home_seconds + seconds);
-        load.guessed_visits += site.points * (visits + STRAY_VISITS);
-        load.guessed_seconds +=
-            site.points * costs::boundary_seconds(spec, site.crowd, visits + STRAY_VISITS);
+        (load.points, load.sites) = (load.points + site.points, load.sites + 1.0);
+        load.home_seconds += draft.seconds[row];
+        load.traffic =
+            load.traffic + Traffic::guess(site.crowd, draft.visits[row] + STRAY_VISITS) * site.points;
     }
-    // A hash deals more evenly than the sample shows.
-    for group in plan.tile_groups() {
-        let tiles = &mut loads[group.start as usize..group.end as usize];
-        let mean = |part: fn(&Load) -> f64| tiles.iter().map(part).sum::<f64>() / group.len() as f64;
-        let (points, home_seconds) = (mean(|tile| tile.points), mean(|tile| tile.home_seconds));
-        tiles.fill(Load {
-            points,
-            home_seconds,
-            tiled: points * (group.len() - 1) as f64,
-            guessed_visits: mean(|tile| tile.guessed_visits),
-            guessed_seconds: mean(|tile| tile.guessed_seconds),
-            ..Load::default()
-        });
-    }
-    loads
+    let probes = if loads.len() > 1 { play(spec, terrain, plan) } else { Vec::new() };
+    let traffic = share_out(&mut loads, &probes, spec.points as f64);
+    let (moved, used) = (terrain.points(), loads.iter().map(|load| load.points.min(1.0)).sum::<f64>());
+    let totals = Totals {
+        spec,
+        terrain,
+        loads,
+        moved,
+        packed: packed_bytes(spec, terrain, plan, &cells),
+        traffic,
+        blocks: (f64::from(spec.shards) * used).min(moved),
+        borders: 1.0 / (1.0 / (used * (used - 1.0)).max(0.0) + VISITS_PER_BORDER / traffic.visits),
+    };
+    [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.outlook(exchange))
 }
 
-/// The bytes of one packed point of these regions, with its id, from packing sampled points as a shard would.
-fn packed_bytes(
-    spec: &JobSpec,
-    terrain: &Terrain,
-    plan: &Plan,
-    cells: &[u32],
-    among: impl Fn(u32) -> bool,
-) -> f64 {
+impl Totals<'_> {
+    fn outlook(&self, exchange: Exchange) -> Outlook {
+        let Self { spec, loads, traffic, .. } = self;
+        let (count, input_bytes) = (spec.points as f64, spec.input_bytes().max(1) as f64);
+        let border_bytes =
+            if exchange == Exchange::Direct { DIRECT_BYTES_PER_BORDER } else { SKETCH_BYTES_PER_BORDER };
+        let scored = if spec.scores.is_some() { SCORING_BYTES_PER_CROSSING * traffic.crossings } else { 0.0 };
+        let crossing = traffic.bytes(spec, exchange, self.packed) + border_bytes * self.borders + scored;
+        let written = MOVED_BYTES_SHARE * self.moved_bytes()
+            + BYTES_PER_BLOCK * self.blocks
+            + ID_CHECK_BYTES_SHARE * self.id_bytes()
+            + crossing;
+
+        let largest = |load: &Load| {
+            let error = ((1.0 - 1.0 / loads.len() as f64) / load.sites.max(1.0)).sqrt();
+            (load.points * (1.0 + SIZE_STANDARD_ERRORS * error)).min(count)
+        };
+        let peak_points = loads.iter().map(largest).fold(0.0, f64::max);
+        let parts = self.parts(peak_points);
+        let home_seconds = Vec::from_iter(loads.iter().map(|load| load.home_seconds));
+        let later_seconds = Vec::from_iter(loads.iter().map(|load| load.traffic.seconds(spec, exchange)));
+        let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
+        Outlook {
+            forecast: Forecast {
+                regions: loads.len() as u32,
+                parts,
+                exchange,
+                replication: written / input_bytes,
+                seconds: self.seconds(&home_seconds, &later_seconds, parts),
+                task_memory_bytes: (peak_points * costs::memory_per_point(spec, parts)) as u64,
+                disk_bytes: (written + self.kept_bytes(parts)) as u64,
+            },
+            peak_points,
+            boundary_replication: crossing / input_bytes,
+            boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
+            quantities: self.quantities(),
+            home_seconds,
+            later_seconds,
+        }
+    }
+
+    /// The points' vectors and ids on their way home.
+    fn moved_bytes(&self) -> f64 {
+        let is_plain = self.spec.stays_in_place(self.loads.len() as u32);
+        self.moved
+            * (self.packed
+                + if is_plain { 8.0 } else { costs::sorted_id_bytes(self.moved / self.blocks.max(1.0)) })
+    }
+
+    /// The ids on their way to be checked.
+    fn id_bytes(&self) -> f64 {
+        let count = self.spec.points as f64;
+        count * costs::sorted_id_bytes(count / f64::from(self.spec.shards.max(1)))
+    }
+
+    /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even
+    /// a job out by themselves, and store their settled rows early if they are searched whole. Parts also save memory.
+    fn parts(&self, peak_points: f64) -> u32 {
+        let (spec, regions) = (self.spec, self.loads.len() as u32);
+        let is_shared = spec.workers > 1 && regions <= PARTED_REGIONS_PER_WORKER_MAX * spec.workers;
+        let wanted =
+            if is_shared { (self.moved / f64::from(regions) / PART_POINTS).round() as u32 } else { 1 };
+        let fits =
+            |&parts: &u32| peak_points * costs::memory_per_point(spec, parts) <= costs::task_memory(spec);
+        spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)
+    }
+
+    /// What regions keep for their own later tasks, and every copy of the result.
+    fn kept_bytes(&self, parts: u32) -> f64 {
+        let (spec, k) = (self.spec, self.spec.list_length() as f64);
+        let indexed = if self.loads.len() > 1 || parts > 1 { self.moved } else { 0.0 };
+        let open = if parts > 1 { self.moved } else { self.traffic.open };
+        let state = indexed * (costs::point_bytes(spec) + 8.0)
+            + open * 4.0 * k
+            + STATE_BYTES_PER_VISIT * self.traffic.visits;
+        let copies = if spec.workers > 1 { 2.0 } else { 1.0 };
+        state + copies * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * k)
+    }
+
+    /// Each round waits for its slowest worker, unless the others can take its parts.
+    fn seconds(&self, home: &[f64], later: &[f64], parts: u32) -> f64 {
+        let spec = self.spec;
+        let makespan = |seconds: &[f64]| {
+            let longest =
+                deal_longest_first(seconds, spec.workers as usize).1.into_iter().fold(0.0, f64::max);
+            let even = seconds.iter().sum::<f64>() / f64::from(spec.workers).min(seconds.len() as f64);
+            if parts > 1 { longest.min(STOLEN_STRAGGLER_RATIO * even) } else { longest }
+        };
+        let routing =
+            spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
+        let home =
+            makespan(&Vec::from_iter(home.iter().map(|seconds| seconds + costs::region_seconds(spec))));
+        let working = (routing + home + makespan(later)) / f64::from(spec.worker_threads.max(1));
+        if spec.workers > 1 {
+            CLUSTER_FIXED_SECONDS + working / CLUSTER_BUSY_SHARE
+        } else {
+            PROCESS_FIXED_SECONDS + working
+        }
+    }
+
+    fn quantities(&self) -> BTreeMap<String, f64> {
+        let Self { spec, traffic, .. } = self;
+        let (k, width) = (spec.list_length() as f64, costs::width(spec));
+        let searched = |cost: fn(f64) -> f64| {
+            width
+                * self
+                    .terrain
+                    .sites
+                    .iter()
+                    .map(|&Site { searches, crowd, .. }| searches * cost(crowd))
+                    .sum::<f64>()
+        };
+        let quantities = [
+            ("points", width * self.moved),
+            ("neighbours", k * self.moved),
+            ("home_depth", searched(f64::sqrt)),
+            ("candidates", searched(|candidates| candidates)),
+            ("moved_bytes", self.moved_bytes()),
+            ("id_bytes", self.id_bytes()),
+            ("blocks", self.blocks),
+            ("borders", self.borders),
+            ("open_neighbours", k * traffic.open),
+            ("visits", traffic.visits),
+            ("visit_sketches", traffic.visits * costs::sketch_width(spec)),
+            ("visit_vector_bytes", traffic.visits * self.packed),
+            ("visit_searches", traffic.visits * width),
+            ("visit_depth", traffic.visit_depth * width),
+            ("holder_vector_bytes", traffic.holders * self.packed),
+            ("crossings", traffic.crossings),
+        ];
+        quantities.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+    }
+}
+
+/// Replaces each region's guessed traffic, and returns the job's. The probes together give that total. Each region's
+/// share of it comes from its own probes, of which a large job has only a few, and from the guess.
+fn share_out(loads: &mut [Load], probes: &[(u32, Traffic)], points: f64) -> Traffic {
+    let total = probes.iter().map(|probe| probe.1).sum::<Traffic>() * (points / probes.len().max(1) as f64);
+    let scale_to_total = |loads: &mut [Load]| {
+        let sum: Traffic = loads.iter().map(|load| load.traffic).sum();
+        let scale = total.zip(sum, |total, sum| if sum > 0.0 { total / sum } else { 0.0 });
+        loads
+            .iter_mut()
+            .for_each(|load| load.traffic = load.traffic.zip(scale, |value, scale| value * scale));
+    };
+    scale_to_total(loads);
+    let by_region = grouped(loads.len(), probes.iter().copied());
+    for (load, own) in loads.iter_mut().zip(by_region) {
+        let pooled = own.iter().copied().sum::<Traffic>() * load.points + load.traffic * PRIOR_PROBES;
+        load.traffic = pooled * (1.0 / (own.len() as f64 + PRIOR_PROBES));
+    }
+    scale_to_total(loads);
+    total
+}
+
+/// The bytes of one packed vector, from packing sampled points as a shard would.
+fn packed_bytes(spec: &JobSpec, terrain: &Terrain, plan: &Plan, cells: &[u32]) -> f64 {
+    let whole = 4.0 * spec.dim as f64;
     if spec.stays_in_place(plan.regions()) {
-        return costs::point_bytes(spec);
+        return whole;
     }
     let message = (spec.points / u64::from(spec.shards.max(1)) / u64::from(plan.regions())).clamp(1, 1024);
-    let homes = cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..).filter(|home| among(home.0));
-    let mut regions = grouped(plan.regions() as usize, homes);
+    let mut regions =
+        grouped(plan.regions() as usize, cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     regions.retain(|rows| !rows.is_empty());
     let (mut bytes, mut weight, step) = (0.0, 0.0, regions.len() / 48 + 1);
     for mut rows in regions.into_iter().step_by(step) {
         let share = rows.len() as f64;
         rows.truncate(message as usize);
         let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| terrain.vectors.vector(row)));
-        bytes += share * (packed.len() as f64 / rows.len() as f64 + costs::sorted_id_bytes(message as usize));
+        bytes += share * packed.len() as f64 / rows.len() as f64;
         weight += share;
     }
-    if weight > 0.0 { bytes / weight } else { costs::point_bytes(spec) }
+    if weight > 0.0 { bytes / weight } else { whole }
 }

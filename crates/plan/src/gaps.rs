@@ -6,7 +6,8 @@ use crate::diagram::{rounded, voronoi_biases};
 use crate::lanes::{Columns, Largest, dot, flat, padded, square, squares};
 
 const PIVOTS_MAX: usize = 1024;
-const ROWS_MAX: usize = 6144;
+/// The most rows that are searched for clusters.
+pub const ROWS_MAX: usize = 6144;
 /// A row is *snug* if its squared distance to its seed is under this share of that to the next seed.
 const SNUG_RATIO: f32 = 0.45;
 /// The best count of seeds is kept for each of these shares of snug rows, in case a laxer one's gaps prove false.

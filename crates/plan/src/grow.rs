@@ -7,34 +7,32 @@ use std::collections::HashMap;
 use kestrel_search::Points;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::balance::Cloud;
+use crate::balance::{Cloud, EXCESS_MAX, Pivots};
 use crate::bundles::{Bundle, gather};
 use crate::diagram::Diagram;
 use crate::draft::Request;
 use crate::frame::Frame;
-use crate::gaps::{Clusters, find_clusters};
-use crate::knot::{fence, find_knot};
+use crate::gaps::{Clusters, ROWS_MAX, find_clusters};
+use crate::knot::{Sphere, fence, find_knot, find_shell};
 use crate::plan::{Child, Node, Rule};
-use crate::polish::polish;
+use crate::refine::{Goal, refine};
 use crate::stats::{grouped, median};
 use crate::terrain::Terrain;
+use crate::{costs, tuning};
 
-const PARTS_MAX: usize = 512;
 const DEPTH_MAX: usize = 64;
-/// When radii are this many times a cloud's greatest standard deviation, nearly every ball crosses any cut.
-const BLOB_REACH: f64 = 1.9;
-/// ... and under this many times, few balls do.
-const POLISHED_REACH: f64 = 0.1;
 /// Fewer say too little about how far a cluster extends.
 const FENCED_SITES_MIN: usize = 64;
-const BLOB_SITES_MIN: usize = 32;
+/// The rows searched for a knot of a twelfth of a cloud, and for a dense core of a two-hundredth.
+const KNOT_ROWS: usize = 256;
+const CORE_ROWS: usize = 4096;
 
-/// Sites that no bound can tell apart, and the node that will deal them to tiles.
-pub struct Blob {
-    pub node: usize,
-    pub rows: Vec<u32>,
-    pub load: f64,
-    pub points: f64,
+/// What each site weighs.
+pub struct Weights {
+    /// Its share of a region's work or of a region's memory, whichever is larger.
+    pub loads: Vec<f64>,
+    /// Its forecast work after the home search, in seconds. Empty for a tree that only shows where the cuts would be.
+    pub later_seconds: Vec<f64>,
 }
 
 /// Walls through a connected cloud, whose points near them will be open.
@@ -50,7 +48,6 @@ pub struct Tree {
     pub nodes: Vec<Node>,
     pub cells: u32,
     pub bundles: Vec<Bundle>,
-    pub blobs: Vec<Blob>,
     /// Each comes before those of its parts.
     pub cuts: Vec<Cut>,
     /// The cell outside each fence, and the cell whose region it joins.
@@ -59,13 +56,16 @@ pub struct Tree {
 
 /// Knots and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
 #[derive(Default)]
-pub struct Seams(HashMap<u64, Option<Parting>>);
+pub struct Seams {
+    large: HashMap<u64, Option<Parting>>,
+    cores: HashMap<u64, Option<Parting>>,
+}
 
 struct Grower<'a> {
     terrain: &'a Terrain,
     request: &'a Request,
     seams: &'a mut Seams,
-    loads: &'a [f64],
+    weights: &'a Weights,
     is_fenced: bool,
     tree: Tree,
 }
@@ -76,13 +76,15 @@ struct Parting {
     parts: Vec<Vec<u32>>,
     /// Whether the walls are so free that the parts need not stay neighbours.
     clean: bool,
+    /// For each part that is known to make a region by itself, its load.
+    settled: Vec<Option<f64>>,
 }
 
-pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, loads: &[f64]) -> Tree {
-    let mut grower = Grower { terrain, request, seams, loads, is_fenced: false, tree: Tree::default() };
-    let (root, bundles) = grower.grow((0..loads.len() as u32).collect(), 0);
+pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, weights: &Weights) -> Tree {
+    let mut grower = Grower { terrain, request, seams, weights, is_fenced: false, tree: Tree::default() };
+    let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
-        grower.tree.nodes.push(Node { rule: Rule::Hash(0), children: vec![root] });
+        grower.tree.nodes.push(Node { rule: Rule::Whole, children: vec![root] });
     }
     Tree { bundles, ..grower.tree }
 }
@@ -95,14 +97,14 @@ impl Grower<'_> {
     }
 
     fn new_node(&mut self) -> usize {
-        self.tree.nodes.push(Node { rule: Rule::Hash(0), children: Vec::new() });
+        self.tree.nodes.push(Node { rule: Rule::Whole, children: Vec::new() });
         self.tree.nodes.len() - 1
     }
 
     /// The load and the points of these rows.
     fn weigh(&self, rows: &[u32]) -> (f64, f64) {
         let points = rows.iter().map(|&row| self.terrain.sites[row as usize].points).sum();
-        (rows.iter().map(|&row| self.loads[row as usize]).sum(), points)
+        (rows.iter().map(|&row| self.weights.loads[row as usize]).sum(), points)
     }
 
     /// An outlier's ball crosses the bisectors of many far clusters, and would ask all their regions. Every
@@ -120,14 +122,8 @@ impl Grower<'_> {
         // Among many cells an outlier finds near points, and the region has little else to do after `home`.
         let varied = bundles.iter().max_by_key(|bundle| bundle.cells.len());
         let host = varied.and_then(|bundle| bundle.cells.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
-        self.tree.nodes[at] = match host {
-            Some(&(host, _)) => {
-                self.tree.lodgers.push((self.tree.cells, host));
-                Node { rule: Rule::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] }
-            }
-            // The cluster is all tiles, and this node just passes its points on.
-            None => Node { rule: Rule::Hash(0), children: vec![inside] },
-        };
+        self.tree.lodgers.push((self.tree.cells, host.expect("a tree has a cell").0));
+        self.tree.nodes[at] = Node { rule: Rule::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] };
         (Child::Node(at as u32), bundles)
     }
 
@@ -136,13 +132,8 @@ impl Grower<'_> {
         if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
-        let Some(Parting { rule, parts, clean }) = self.seam(&rows).or_else(|| self.cut(&rows)) else {
-            let salt = xxh3_64(bytemuck::cast_slice(&vectors.select(&rows).coords)) as u32;
-            let node = self.new_node();
-            self.tree.nodes[node].rule = Rule::Hash(salt);
-            self.tree.blobs.push(Blob { node, rows, load, points });
-            return (Child::Node(node as u32), Vec::new());
-        };
+        let parting = self.seam(&rows).or_else(|| self.core(&rows, load)).or_else(|| self.cut(&rows));
+        let Some(Parting { rule, parts, clean, settled }) = parting else { return self.leaf(load) };
         let mut node = Node { rule, children: Vec::new() };
         if parts.iter().any(|part| part.len() == count) {
             return self.leaf(load);
@@ -151,8 +142,11 @@ impl Grower<'_> {
         let (at, mut bundles, mut places) = (self.new_node(), Vec::new(), Vec::new());
         for (part, rows) in parts.into_iter().enumerate() {
             let needs_fence = clean && !self.is_fenced && matches!(node.rule, Rule::Diagram(_));
-            let (child, grown) =
-                if needs_fence { self.grow_fenced(rows, depth + 1) } else { self.grow(rows, depth + 1) };
+            let (child, grown) = match settled.get(part) {
+                Some(&Some(load)) => self.leaf(load),
+                _ if needs_fence => self.grow_fenced(rows, depth + 1),
+                _ => self.grow(rows, depth + 1),
+            };
             node.children.push(child);
             if let Rule::Diagram(diagram) = &node.rule {
                 grown.iter().for_each(|_| places.extend_from_slice(diagram.pivot(part)));
@@ -163,48 +157,124 @@ impl Grower<'_> {
         (Child::Node(at as u32), if clean { bundles } else { gather(vectors.dim, &bundles, &places) })
     }
 
-    /// Parts these rows around a knot or along gaps, which costs next to nothing.
+    /// Parts these rows around a knot, along gaps, or between scales, which costs next to nothing.
     fn seam(&mut self, rows: &[u32]) -> Option<Parting> {
         let vectors = &self.terrain.vectors;
-        let find = || {
-            if let Some(sphere) = find_knot(vectors, rows) {
-                return Some(Parting::new(Rule::Sphere(sphere), 2, true, vectors, rows));
-            }
+        let along_gaps = || {
             let frame = Frame::around(vectors, rows);
-            let local = frame.place_rows(vectors, rows);
+            let local = frame.place_rows(vectors, &rows[..rows.len().min(ROWS_MAX)]);
             let Clusters { pivots, biases, clean } = find_clusters(vectors.dim, &local)?;
             let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
             Some(Parting::new(rule, biases.len(), clean, vectors, rows))
         };
-        self.seams.0.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
+        let around = |sphere| Parting::around(sphere, vectors, rows);
+        let find = || {
+            let knot = find_knot(vectors, rows, KNOT_ROWS).map(around);
+            knot.or_else(along_gaps).or_else(|| find_shell(vectors, rows).map(around))
+        };
+        self.seams.large.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
     }
 
-    /// Cuts a connected cloud. `None` if no wall through it would prune.
-    fn cut(&mut self, rows: &[u32]) -> Option<Parting> {
-        let Terrain { vectors, sites, .. } = self.terrain;
-        let frame = Frame::around(vectors, rows);
-        let local = frame.place_rows(vectors, rows);
-        let sites = || rows.iter().map(|&row| &sites[row as usize]);
-        let loads: Vec<f64> = rows.iter().map(|&row| self.loads[row as usize]).collect();
-        let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads };
-        let radius = median(sites().map(|site| site.radius * frame.scale)).unwrap_or(0.0);
-        // A site's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
-        let reach = radius.min(cloud.spacing()) / cloud.spread();
-        if reach > BLOB_REACH && rows.len() >= BLOB_SITES_MIN {
+    /// Walls off a dense core that is a small share of a large cloud, but most of a region or more.
+    fn core(&mut self, rows: &[u32], load: f64) -> Option<Parting> {
+        if load < tuning::CORED_LOAD_MIN || rows.len() < 2 * CORE_ROWS {
             return None;
         }
-        let targets = targets(loads.iter().sum(), rows.len());
-        let (mut pivots, mut biases) = cloud.split(&targets);
-        // With few rows for each part, polishing only fits their noise.
-        if self.request.polish && reach > POLISHED_REACH && targets.len() <= (rows.len() / 250).min(64) {
-            let radii: Vec<f32> = sites().map(|site| (site.radius * frame.scale) as f32).collect();
-            polish(&cloud, &radii, &targets, &mut pivots, &mut biases);
+        let vectors = &self.terrain.vectors;
+        let find =
+            || find_knot(vectors, rows, CORE_ROWS).map(|sphere| Parting::around(sphere, vectors, rows));
+        let core = self.seams.cores.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone();
+        core.filter(|core| self.weigh(&core.parts[0]).0 >= tuning::CORE_LOAD_MIN)
+    }
+
+    /// Cuts a connected cloud with one diagram, or only notes that it would.
+    fn cut(&mut self, rows: &[u32]) -> Option<Parting> {
+        let Terrain { vectors, sites, .. } = self.terrain;
+        let loads = Vec::from_iter(rows.iter().map(|&row| self.weights.loads[row as usize]));
+        let targets = self.targets(loads.iter().sum(), rows.len());
+        let (frame, is_dry) = (Frame::around(vectors, rows), self.weights.later_seconds.is_empty());
+        let local =
+            frame.place_rows(vectors, &rows[..rows.len().min(if is_dry { CORE_ROWS } else { usize::MAX })]);
+        let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads[..local.len() / vectors.dim] };
+        let radii = Vec::from_iter(rows.iter().map(|&row| (sites[row as usize].radius * frame.scale) as f32));
+        // A site's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
+        let radius = median(radii.iter().map(|&radius| radius.into())).unwrap_or(0.0).min(cloud.spacing());
+        let reach = (radius / cloud.spread()).min(tuning::REFINED_RADII.end * 2.0);
+        self.tree.cuts.push(Cut { rows: rows.to_vec(), reach, parts: targets.len() });
+        if is_dry {
+            return None;
         }
-        let (pivots, biases) =
-            cloud.level(&targets, &pivots, biases).unwrap_or_else(|| cloud.halve(&targets));
-        self.tree.cuts.push(Cut { rows: rows.to_vec(), reach, parts: biases.len() });
+        let start = cloud.split(&targets);
+        let refined = tuning::REFINED_RADII
+            .contains(&reach)
+            .then(|| self.refine(&cloud, rows, &radii, &targets, &start));
+        let ((pivots, biases), loads) = refined.flatten().unwrap_or_else(|| {
+            (cloud.level(&targets, &start.0, start.1).unwrap_or_else(|| cloud.halve(&targets)), Vec::new())
+        });
         let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
-        Some(Parting::new(rule, biases.len(), false, vectors, rows))
+        let mut parting = Parting::new(rule, biases.len(), false, vectors, rows);
+        // The descent knows where the crossings are, which the sites' own loads do not.
+        let is_settled = |load: f64, rows: &[u32]| {
+            load <= tuning::REFINED_LOAD_MAX
+                && self.weigh(rows).1 <= tuning::REFINED_LOAD_MAX * self.request.region_points
+        };
+        let parts = loads.iter().zip(&targets).zip(&parting.parts);
+        parting.settled = parts
+            .map(|((&load, &target), rows)| is_settled(load / target.max(1.0), rows).then_some(target))
+            .collect();
+        Some(parting)
+    }
+
+    /// Better walls than `start`, and the load of each part. `None` if the job is too short to wait for them, the
+    /// sample too small to show them, or the descent could not hold the loads.
+    fn refine(
+        &self,
+        cloud: &Cloud,
+        rows: &[u32],
+        radii: &[f32],
+        targets: &[f64],
+        start: &Pivots,
+    ) -> Option<(Pivots, Vec<f64>)> {
+        let (parts, sites) = (targets.len(), || rows.iter().map(|&row| &self.terrain.sites[row as usize]));
+        let later: f64 = rows.iter().map(|&row| self.weights.later_seconds[row as usize]).sum();
+        let patience = tuning::REFINING_TIME_SHARE * later / f64::from(self.request.cores);
+        let effort = (patience / costs::refining_seconds(cloud.dim, parts)) as usize;
+        if effort < tuning::REFINING_ROWS_PER_PART_MIN * parts
+            || rows.len() < tuning::REFINED_SAMPLE_PER_PART_MIN * parts
+        {
+            return None;
+        }
+        let goal = Goal {
+            radii,
+            footprints: &Vec::from_iter(sites().map(|site| site.points / self.request.region_points)),
+            targets,
+            crossing_share: tuning::CROSSING_WORK_SHARE * later
+                / (later + sites().map(|site| site.seconds).sum::<f64>()),
+            effort: effort.min(tuning::REFINING_ROWS_FEW_PARTS.max(tuning::REFINING_ROWS_PER_PART * parts)),
+        };
+        let (mut pivots, mut biases) = start.clone();
+        let loads = refine(cloud, &goal, &mut pivots, &mut biases);
+        let excess: f64 = loads.iter().zip(targets).map(|(load, target)| (load - target).max(0.0)).sum();
+        let is_sound = biases.iter().chain(&pivots).all(|value| value.is_finite());
+        (is_sound && excess < EXCESS_MAX * targets.iter().sum::<f64>()).then_some(((pivots, biases), loads))
+    }
+
+    /// The loads of the parts of a connected cloud: whole regions, and a remainder if it cannot be spread over them.
+    fn targets(&self, load: f64, rows: usize) -> Vec<f64> {
+        // A cloud that is most of the job must not take a region that the rest needs.
+        let is_most = load > 0.5 * f64::from(self.request.regions);
+        let whole = if is_most { (load + 0.1).floor() } else { load.round() }.max(1.0) as usize;
+        if whole > tuning::DIAGRAM_PARTS_MAX.min(rows) {
+            let parts = whole.isqrt().clamp(2, rows);
+            let share = |part| ((part + 1) * whole / parts - part * whole / parts) as f64 / whole as f64;
+            return (0..parts).map(|part| load * share(part)).collect();
+        }
+        if (0.9..1.08).contains(&(load / whole as f64)) {
+            return vec![load / whole as f64; whole];
+        }
+        let mut targets = vec![1.0; load as usize];
+        targets.push(load.fract());
+        targets
     }
 }
 
@@ -212,22 +282,10 @@ impl Parting {
     fn new(rule: Rule, count: usize, clean: bool, vectors: &Points, rows: &[u32]) -> Self {
         let node = Node { rule, children: Vec::new() };
         let parts = grouped(count, node.choose(vectors, rows).into_iter().zip(rows.iter().copied()));
-        Self { rule: node.rule, parts, clean }
+        Self { rule: node.rule, parts, clean, settled: Vec::new() }
     }
-}
 
-/// The loads of the parts of a connected cloud: whole regions, and a remainder if it cannot be spread over them.
-fn targets(load: f64, rows: usize) -> Vec<f64> {
-    let whole = load.round().max(1.0) as usize;
-    if whole > PARTS_MAX.min(rows) {
-        let parts = whole.isqrt().clamp(2, rows);
-        let share = |part| ((part + 1) * whole / parts - part * whole / parts) as f64 / whole as f64;
-        return (0..parts).map(|part| load * share(part)).collect();
+    fn around(sphere: Sphere, vectors: &Points, rows: &[u32]) -> Self {
+        Self::new(Rule::Sphere(sphere), 2, true, vectors, rows)
     }
-    if (0.9..1.08).contains(&(load / whole as f64)) {
-        return vec![load / whole as f64; whole];
-    }
-    let mut targets = vec![1.0; load as usize];
-    targets.push(load.fract());
-    targets
 }

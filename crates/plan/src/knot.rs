@@ -3,12 +3,14 @@
 
 use kestrel_search::{Points, squared_distance};
 
+use crate::frame::Frame;
 use crate::lanes::square;
 
-/// Rows tried as the centre, and rows measured from each. The sample is in random order.
-const CENTRES: usize = 16;
-const ROWS_MAX: usize = 256;
-const KNOT_ROWS_MIN: usize = 16;
+/// One row in this many is tried as a knot's centre.
+const CENTRE_STRIDE: usize = 16;
+/// A cloud spans too many scales for one diagram if its middle three fifths of distances from its centre differ this much.
+const SCALES_RATIO: f64 = 12.0;
+const KNOT_ROWS_MIN: usize = 20;
 /// A knot ends where the distance must grow this many times over to take in a twentieth more rows.
 const CONTRAST: f64 = 8.0;
 /// A fence's centre is found from this many rows, in this many steps.
@@ -54,10 +56,10 @@ impl Sphere {
     }
 }
 
-/// The sphere about the largest knot that holds at least a twelfth of the rows, if there is one.
-pub fn find_knot(points: &Points, rows: &[u32]) -> Option<Sphere> {
-    let rows = &rows[..rows.len().min(ROWS_MAX)];
-    let fewest = KNOT_ROWS_MIN.max(rows.len() / 12);
+/// The sphere about the largest knot that holds over [`KNOT_ROWS_MIN`] of the first `count` rows, if there is
+/// one. The sample is in random order.
+pub fn find_knot(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> {
+    let rows = &rows[..rows.len().min(count)];
     let around = |&centre: &u32| {
         let centre = points.vector(centre as usize);
         let mut distances: Vec<f64> =
@@ -66,10 +68,21 @@ pub fn find_knot(points: &Points, rows: &[u32]) -> Option<Sphere> {
         let ends_at = |&at: &usize| {
             distances.get(at + 2 + at / 20).is_some_and(|&next| next > CONTRAST * distances[at])
         };
-        let end = (fewest..distances.len()).find(ends_at)?;
+        let end = (KNOT_ROWS_MIN..distances.len()).find(ends_at)?;
         Some((end, Sphere { centre: centre.to_vec(), radius: 0.4 * CONTRAST * distances[end] }))
     };
-    rows.iter().take(CENTRES).filter_map(around).max_by_key(|knot| knot.0).map(|knot| knot.1)
+    rows.iter().take(count / CENTRE_STRIDE).filter_map(around).max_by_key(|knot| knot.0).map(|knot| knot.1)
+}
+
+/// A sphere that halves these rows, if their distances from their centre span several decades. Few lie near it then,
+/// whereas every flat wall would pass close by the small ones.
+pub fn find_shell(points: &Points, rows: &[u32]) -> Option<Sphere> {
+    let centre = Frame::around(points, rows).centre;
+    let distance = |&row: &u32| squared_distance(&centre, points.vector(row as usize)).sqrt();
+    let mut distances = Vec::from_iter(rows.iter().take(FENCE_ROWS).map(distance));
+    distances.sort_unstable_by(f64::total_cmp);
+    let [low, middle, high] = [2, 5, 8].map(|tenths| distances[distances.len() * tenths / 10]);
+    (rows.len() > KNOT_ROWS_MIN && high > SCALES_RATIO * low).then_some(Sphere { centre, radius: middle })
 }
 
 /// A sphere that holds these rows with a little to spare, by Bădoiu and Clarkson's steps towards the farthest.

@@ -196,8 +196,8 @@ pub struct Largest {
 
 impl Largest {
     #[inline(always)]
-    pub fn new() -> Self {
-        Self { values: Lanes([f32::NEG_INFINITY; LANES]), blocks: Floats::default() }
+    pub const fn new() -> Self {
+        Self { values: Lanes([f32::NEG_INFINITY; LANES]), blocks: Lanes([0.0; LANES]) }
     }
 
     #[inline(always)]

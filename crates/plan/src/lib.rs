@@ -4,7 +4,7 @@
 //! survey.rs    sample every shard; measure a few probes' neighbourhoods
 //! terrain.rs   from those, each sampled point's radius and cost at full scale
 //! grow.rs      cut space into a tree of cells: around knots (knot.rs), along gaps (gaps.rs),
-//!              and last of all evenly (balance.rs, polish.rs)
+//!              and last of all evenly (balance.rs, refine.rs)
 //! draft.rs     weigh the cuts, and pack the cells into regions (bundles.rs)
 //! forecast.rs  play the rounds for the probes (play.rs), and price that (costs.rs)
 //! planner.rs   choose among drafts
@@ -28,13 +28,14 @@ mod lanes;
 mod plan;
 mod planner;
 mod play;
-mod polish;
+mod refine;
 mod scan;
 mod separator;
 mod stats;
 mod storage;
 mod survey;
 mod terrain;
+mod tuning;
 mod view;
 mod visits;
 mod wall;
@@ -56,7 +57,7 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
             let hits = survey::read_hits(&survey, files)?;
-            let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, &hits));
+            let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, &hits))?;
             plan.write(&summary.chosen, files)?;
             facts.plan = Some(summary);
         }

@@ -1,8 +1,7 @@
 //! The plan: a tree that takes each vector to a cell, and the region of each cell.
 
-use std::ops::Range;
-
 use kestrel_search::Points;
+pub(crate) use kestrel_task::messages::Child;
 use rayon::prelude::*;
 
 use crate::diagram::Diagram;
@@ -31,15 +30,8 @@ pub(crate) enum Rule {
     Diagram(Diagram),
     /// The inside, then the outside.
     Sphere(Sphere),
-    /// The children are cells, whose consecutive regions form a tile group. The hash is salted with this
-    /// number, which comes from the sample, so that no set of vectors falls in one child in every job.
-    Hash(u32),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Child {
-    Node(u32),
-    Cell(u32),
+    /// There is only one child. This is the root of a plan that has one cell.
+    Whole,
 }
 
 impl Plan {
@@ -47,7 +39,7 @@ impl Plan {
         self.regions
     }
 
-    /// Cells are numbered from 0, those under one node together.
+    /// Cells are numbered from 0. A region's principal cell has its lowest number, and near cells tend to be adjacent.
     pub fn cells(&self) -> u32 {
         self.cell_regions.len() as u32
     }
@@ -55,23 +47,6 @@ impl Plan {
     #[inline]
     pub fn region_of(&self, cell: u32) -> u32 {
         self.cell_regions[cell as usize]
-    }
-
-    /// The regions, this one included, that share a blob which no bound can prune.
-    /// Each of them must search all the others' points.
-    pub fn tile_group(&self, region: u32) -> Range<u32> {
-        self.tile_groups().find(|group| group.contains(&region)).unwrap_or(region..region + 1)
-    }
-
-    pub(crate) fn tile_groups(&self) -> impl Iterator<Item = Range<u32>> {
-        self.nodes.iter().filter(|node| matches!(node.rule, Rule::Hash(_))).filter_map(|node| {
-            match node.children[0] {
-                Child::Cell(cell) => {
-                    Some(self.region_of(cell)..self.region_of(cell) + node.children.len() as u32)
-                }
-                Child::Node(_) => None,
-            }
-        })
     }
 
     /// The cell of each point: a function of its vector alone, the same on every processor.
@@ -105,24 +80,12 @@ impl Plan {
 
 impl Node {
     pub fn choose(&self, points: &Points, rows: &[u32]) -> Vec<u32> {
-        let tiles = self.children.len() as u64;
-        let tile =
-            |row: u32, salt| (((vector_hash(points.vector(row as usize), salt) >> 32) * tiles) >> 32) as u32;
         match &self.rule {
             Rule::Diagram(diagram) => diagram.choose(points, rows),
             Rule::Sphere(sphere) => {
                 rows.iter().map(|&row| sphere.part(points.vector(row as usize))).collect()
             }
-            Rule::Hash(salt) => rows.iter().map(|&row| tile(row, *salt)).collect(),
+            Rule::Whole => vec![0; rows.len()],
         }
     }
-}
-
-/// Equal for equal vectors: adding zero turns −0.0 into 0.0.
-fn vector_hash(vector: &[f32], salt: u32) -> u64 {
-    vector.chunks(32).fold(u64::from(salt), |seed, values| {
-        let mut bytes = [[0; 4]; 32];
-        bytes.iter_mut().zip(values).for_each(|(bytes, value)| *bytes = (value + 0.0).to_le_bytes());
-        xxhash_rust::xxh3::xxh3_64_with_seed(bytes.as_flattened(), seed)
-    })
 }

@@ -6,36 +6,23 @@ use kestrel_task::JobSpec;
 use libm::pow;
 use rayon::prelude::*;
 
-use crate::costs;
+use crate::costs::Traffic;
 use crate::plan::Plan;
 use crate::terrain::Terrain;
 use crate::visits::Walk;
 
-/// A point borrows whatever lies within this many of its final radii.
-const LOAN_RADII: f64 = 1.045;
 /// Made-up neighbours reach out to this many times k.
 const RANKS_MADE: f64 = 2.4;
 
-/// One probe's traffic with other regions.
-#[derive(Default)]
-pub struct Traffic {
-    pub home: u32,
-    pub visits: f64,
-    /// Their points that lie within its radius at home.
-    pub distances: f64,
-    /// Those that hold one of its neighbours. As many, on average, borrow it.
-    pub loans: f64,
-    pub seconds: f64,
-}
-
-pub fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<Traffic> {
+/// Each probe's region, and its traffic with the others.
+pub fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<(u32, Traffic)> {
     let probes = Vec::from_iter(0..terrain.probes.len() as u32);
     let homes =
         plan.assign(&terrain.survey.sample.select(&probes)).into_iter().map(|cell| plan.region_of(cell));
     let probes: Vec<(usize, u32)> = homes.enumerate().collect();
     let chunks = probes.par_chunks(256).flat_map_iter(|probes| {
         let mut walk = Walk::new(plan, spec.dim);
-        probes.iter().map(move |&(at, home)| play_one(spec, terrain, plan, &mut walk, at, home))
+        probes.iter().map(move |&(at, home)| (home, play_one(spec, terrain, plan, &mut walk, at, home)))
     });
     chunks.collect()
 }
@@ -48,10 +35,9 @@ fn play_one(
     at: usize,
     home: u32,
 ) -> Traffic {
-    let (probe, vector, group) =
-        (&terrain.probes[at], terrain.survey.sample.vector(at), plan.tile_group(home));
+    let (probe, vector, group) = (&terrain.probes[at], terrain.survey.sample.vector(at), home..home + 1);
     if probe.radius == 0.0 || walk.reach(vector, probe.radius, &group).is_empty() {
-        return Traffic { home, ..Traffic::default() };
+        return Traffic::default();
     }
     let (around, ranks) = surround(spec, terrain, at);
     let regions = plan.assign(&around).into_iter().map(|cell| plan.region_of(cell));
@@ -61,17 +47,17 @@ fn play_one(
     let thinning = (around.len() + 1) as f64 / (around.len() - abroad.len() + 1) as f64;
     let visits = walk.reach(vector, probe.radius * pow(thinning, 1.0 / probe.dimension), &group).len() as f64;
     let k = spec.list_length() as f64;
-    let lent = k * pow(LOAN_RADII, probe.dimension);
-    let mut lenders: Vec<u32> = abroad.iter().filter(|near| near.1 <= lent).map(|near| near.0).collect();
-    lenders.sort_unstable();
-    lenders.dedup();
-    Traffic {
-        home,
-        visits: probe.moved * visits,
-        distances: probe.moved * (thinning - 1.0) * lent,
-        loans: probe.moved * lenders.len() as f64,
-        seconds: probe.moved * costs::boundary_seconds(spec, probe.crowd, visits),
-    }
+    let mut holders = Vec::from_iter(abroad.iter().filter(|near| near.1 <= k).map(|near| near.0));
+    holders.sort_unstable();
+    holders.dedup();
+    let traffic = Traffic {
+        open: 1.0,
+        visits,
+        visit_depth: (visits * probe.crowd).sqrt(),
+        holders: holders.len() as f64,
+        crossings: k * (1.0 - 1.0 / thinning),
+    };
+    traffic * probe.moved
 }
 
 /// A probe's made-up neighbours at full scale, and their ranks.

@@ -5,13 +5,14 @@
 //! *probes*, and every shard looks for their neighbours in a *reserve* some thirty times larger.
 
 use kestrel_search::Points;
-use kestrel_task::columns::{F32, F64, U32, joined, list, malformed, spread};
-use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Kind, Result};
+use kestrel_task::messages::{self, Hits, PROBES, Probes, RESERVE, SAMPLE, SURVEY, Vectors};
+use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
 
 use crate::frame::Frame;
-use crate::planner::regions_max;
+use crate::planner::{regions_max, regions_min};
 use crate::scan::nearest;
 use crate::stats::uniform;
+use crate::tuning::{SAMPLED_ROWS_PER_LARGE_REGION, SAMPLED_ROWS_PER_SMALL_REGION};
 
 /// Each probe keeps this many neighbours from the sample.
 const NEIGHBOURS: usize = 24;
@@ -25,7 +26,9 @@ const GLANCED_SHARDS: u32 = 2;
 /// How many points to sample, all shards together.
 fn sample_size(spec: &JobSpec) -> f64 {
     let (regions, points) = (f64::from(regions_max(spec)), spec.points as f64);
-    let ample = if regions == 1.0 { 4096.0 } else { 16384.0 + 192.0 * regions };
+    let large = f64::from(spec.regions.unwrap_or(spec.workers.max(regions_min(spec)))).min(regions);
+    let wanted = (SAMPLED_ROWS_PER_SMALL_REGION * regions).max(SAMPLED_ROWS_PER_LARGE_REGION * large);
+    let ample = if regions == 1.0 { 4096.0 } else { 16384.0 + wanted };
     let affordable = (ample * 32.0 / spec.dim as f64).min(points / 32.0);
     ample.min(affordable.max(1024.0 + 48.0 * regions)).min((1 << 24) as f64 / spec.dim as f64).min(points)
 }
@@ -54,14 +57,11 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let thinning = if stride >= GLIMPSE_STRIDE as f64 { GLIMPSE_STRIDE as f64 } else { 1.0 };
     let points = if thinning > 1.0 { files.glimpse()? } else { files.shard()? };
     let sampled = draw(points.len(), stride / thinning, 2 * u64::from(shard));
-    let write = |kind, rows: &[u32]| {
-        files.write(kind, spread(0, [("vectors", list::<F32>(points.select(rows).coords))]))
-    };
-    write(Kind::Sample, &sampled)?;
+    SAMPLE.write(files, [(0, Vectors(points.select(&sampled).coords))])?;
     if let Some(stride) = reserve_stride(spec) {
         let mut reserve = draw(points.len(), stride / thinning, 2 * u64::from(shard) + 1);
         reserve.retain(|row| sampled.binary_search(row).is_err());
-        write(Kind::Reserve, &reserve)?;
+        RESERVE.write(files, [(0, Vectors(points.select(&reserve).coords))])?;
     }
     Ok(())
 }
@@ -103,19 +103,19 @@ impl Survey {
     }
 
     pub fn read(spec: &JobSpec, files: &dyn Files) -> Result<Self> {
-        let sections = files.read(Kind::Survey, 0)?;
-        let mut survey = Self::of(spec.dim, joined::<F32>(&sections, "vectors")?);
+        let messages::Survey { sample, neighbours } =
+            SURVEY.read_one(files, 0)?.ok_or_else(|| SURVEY.malformed())?;
+        let mut survey = Self::of(spec.dim, sample.0);
         let each = NEIGHBOURS.min(survey.pool().len()).max(1);
-        survey.neighbours =
-            joined::<U32>(&sections, "neighbours")?.chunks(each).map(<[u32]>::to_vec).collect();
-        if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(malformed("survey")) }
+        survey.neighbours = neighbours.chunks(each).map(<[u32]>::to_vec).collect();
+        if survey.neighbours.len() == survey.probes { Ok(survey) } else { Err(SURVEY.malformed()) }
     }
 }
 
 /// The `Survey` stage.
 pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let coords = joined::<F32>(&files.read(Kind::Sample, 0)?, "vectors")?;
-    let mut vectors: Vec<&[f32]> = coords.chunks_exact(spec.dim).collect();
+    let shares = SAMPLE.read(files, 0)?;
+    let mut vectors = Vec::from_iter(shares.iter().flat_map(|(_, share)| share.0.chunks_exact(spec.dim)));
     for last in 1..vectors.len() {
         vectors.swap(last, (uniform(u64::MAX, last as u64) * (last + 1) as f64) as usize);
     }
@@ -126,44 +126,40 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
 
     if let Some(handover) = survey.handover(spec) {
         let limits = found.iter().map(|found| found[handover.min(found.len() - 1)].0);
-        let columns = [
-            ("centre", list::<F32>(survey.frame.centre)),
-            ("scale", list::<F64>(vec![survey.frame.scale])),
-            ("probes", list::<F32>(probes)),
-            ("limits", list::<F32>(limits.collect())),
-        ];
-        files.write(Kind::Probes, spread(0, columns))?;
+        let Frame { centre, scale } = survey.frame;
+        PROBES.write(
+            files,
+            [(0, Probes { centre, scale, vectors: Vectors(probes), limits: limits.collect() })],
+        )?;
     }
     let neighbours = found.iter().flatten().map(|found| found.1 + survey.probes as u32).collect();
-    let columns = [("vectors", list::<F32>(survey.sample.coords)), ("neighbours", list::<U32>(neighbours))];
-    files.write(Kind::Survey, spread(0, columns))
+    SURVEY.write(files, [(0, messages::Survey { sample: Vectors(survey.sample.coords), neighbours })])
 }
 
 /// The `Probe` stage.
 pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let sections = files.read(Kind::Probes, 0)?;
-    let floats = |name| joined::<F32>(&sections, name);
-    let scale = *joined::<F64>(&sections, "scale")?.first().ok_or_else(|| malformed("probes"))?;
-    let frame = Frame { centre: floats("centre")?, scale };
-    let coords = joined::<F32>(&files.read(Kind::Reserve, 0)?, "vectors")?;
+    let Probes { centre, scale, vectors, limits } =
+        PROBES.read_one(files, 0)?.ok_or_else(|| PROBES.malformed())?;
+    let (frame, Vectors(coords)) =
+        (Frame { centre, scale }, RESERVE.read_one(files, 0)?.ok_or_else(|| RESERVE.malformed())?);
     let reserve = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
     let local = frame.place_rows(&reserve, &(0..reserve.len() as u32).collect::<Vec<_>>());
 
-    let found = nearest(spec.dim, &floats("probes")?, &floats("limits")?, &local, 4 * HITS);
+    let found = nearest(spec.dim, &vectors.0, &limits, &local, 4 * HITS);
     let hits =
         (0u32..).zip(&found).flat_map(|(probe, found)| found.iter().map(move |found| (probe, found.0)));
     let (probes, squares): (Vec<u32>, Vec<f32>) = hits.unzip();
-    files.write(Kind::Hits, spread(0, [("probes", list::<U32>(probes)), ("squares", list::<F32>(squares))]))
+    messages::HITS.write(files, [(0, Hits { probes, squares })])
 }
 
 /// For each probe, its distances to the reserve's points nearer than its handover, ascending.
 pub fn read_hits(survey: &Survey, files: &dyn Files) -> Result<Vec<Vec<f64>>> {
-    let sections = files.read(Kind::Hits, 0)?;
-    let distances = joined::<F32>(&sections, "squares")?
+    let hits = messages::HITS
+        .read(files, 0)?
         .into_iter()
-        .map(|square| f64::from(square).sqrt() / survey.frame.scale);
-    let mut hits =
-        crate::stats::grouped(survey.probes, joined::<U32>(&sections, "probes")?.into_iter().zip(distances));
+        .flat_map(|(_, hits)| hits.probes.into_iter().zip(hits.squares));
+    let distances = hits.map(|(probe, square)| (probe, f64::from(square).sqrt() / survey.frame.scale));
+    let mut hits = crate::stats::grouped(survey.probes, distances);
     hits.iter_mut().for_each(|hits| hits.sort_by(f64::total_cmp));
     Ok(hits)
 }

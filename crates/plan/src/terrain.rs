@@ -1,6 +1,7 @@
 //! What the survey says about the data at full scale: each point's radius, and what it costs to search.
 
 use std::collections::HashMap;
+use std::hash::{Hash, Hasher};
 
 use kestrel_search::{Points, squared_distance};
 use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
@@ -9,6 +10,7 @@ use libm::{exp, log};
 use crate::diagram::voronoi_biases;
 use crate::stats::{grouped, median};
 use crate::survey::{HITS, Survey, reserve_stride};
+use crate::tuning::SEARCHED_RADII;
 use crate::{costs, scan};
 
 const DISTRICT_PROBES: usize = 256;
@@ -31,6 +33,8 @@ pub struct Probe {
 pub struct Site {
     /// Those that reach a region.
     pub points: f64,
+    /// The distinct vectors among them.
+    pub searches: f64,
     pub seconds: f64,
     pub radius: f64,
     pub crowd: f64,
@@ -49,6 +53,24 @@ pub struct Terrain {
 /// Distances from a probe, ascending, each with the number of the job's points that it stands for.
 type Profile = Vec<(f64, f64)>;
 
+/// A vector as the key of a map. It is compared by value, since a hash can be made to collide.
+#[derive(PartialEq)]
+struct Key<'a>(&'a [f32]);
+
+/// Vectors are finite.
+impl Eq for Key<'_> {}
+
+impl Hash for Key<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        for values in self.0.chunks(32) {
+            // Adding zero turns −0.0 into 0.0.
+            let mut bits = [0; 32];
+            bits.iter_mut().zip(values).for_each(|(bits, value)| *bits = (value + 0.0).to_bits());
+            bits[..values.len()].hash(hasher);
+        }
+    }
+}
+
 impl Terrain {
     /// The points that reach a region: all but the surplus of repeats.
     pub fn points(&self) -> f64 {
@@ -57,9 +79,8 @@ impl Terrain {
 
     pub fn new(spec: &JobSpec, survey: Survey, hits: &[Vec<f64>]) -> Self {
         let sample = &survey.sample;
-        // The key is the vector itself, since a hash can be made to collide. Adding zero turns −0.0 into 0.0.
-        let key = |row| Vec::from_iter(sample.vector(row).iter().map(|value| (value + 0.0).to_bits()));
-        let mut firsts: HashMap<Vec<u32>, (u32, f64)> = HashMap::with_capacity(sample.len());
+        let key = |row| Key(sample.vector(row));
+        let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
         for row in survey.probes..sample.len() {
             firsts.entry(key(row)).or_insert((row as u32, 0.0)).1 += 1.0;
         }
@@ -90,14 +111,10 @@ impl Terrain {
         let sites = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
             |(&(_, copies), (radius, crowd))| {
                 let points = copies * mass * moved(copies - 1.0);
-                let searched = if copies > 1.0 { 1.0 } else { mass };
-                Site {
-                    points,
-                    seconds: points * costs::home_seconds(spec)
-                        + searched * costs::search_seconds(spec, crowd),
-                    radius,
-                    crowd,
-                }
+                let searches = if copies > 1.0 { 1.0 } else { mass };
+                let seconds =
+                    points * costs::home_seconds(spec) + searches * costs::search_seconds(spec, crowd);
+                Site { points, searches, seconds, radius, crowd }
             },
         );
         Self {
@@ -166,7 +183,7 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
 
 /// A search costs what it cannot prune: about the points within a few radii.
 fn count_crowds(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
-    let reaches: Vec<f64> = probes.iter().map(|probe| costs::SEARCHED_RADII * probe.radius).collect();
+    let reaches: Vec<f64> = probes.iter().map(|probe| SEARCHED_RADII * probe.radius).collect();
     let wide: Vec<u32> = (0..probes.len() as u32)
         .filter(|&at| profiles[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
         .collect();

@@ -154,7 +154,7 @@ impl<'a> Walk<'a> {
                 [child] => Some(child),
                 _ => None,
             },
-            Rule::Hash(_) => None,
+            Rule::Whole => None,
         }
     }
 

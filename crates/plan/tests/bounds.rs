@@ -94,9 +94,7 @@ fn check_visits(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
     let homes = regions_of(plan, points);
     for (row, &home) in homes.iter().enumerate() {
         let mut nearest = vec![f64::INFINITY; plan.regions() as usize];
-        for (other, &region) in
-            homes.iter().enumerate().filter(|(_, region)| !plan.tile_group(home).contains(region))
-        {
+        for (other, &region) in homes.iter().enumerate().filter(|(_, region)| **region != home) {
             let square = squared_distance(points.vector(row), points.vector(other));
             nearest[region as usize] = nearest[region as usize].min(square);
         }
@@ -191,7 +189,7 @@ fn hostile_data_large_enough_for_a_reserve_has_a_finite_forecast() {
         [(Shape::AnyBits, 1.0), (Shape::MixedScales, 1.0), (Shape::Lattice, 1e-44), (Shape::Cloud, 3e38)]
     {
         let points = generate(&Data { shape, dim: 3, count: 1_500_000, offset: 0.0, scale, seed: 2 });
-        let planned = plan_of(&points, 3, 12);
+        let planned = plan_of(&points, 3, 6);
         assert!(planned.files.keys().any(|file| file.0 == kestrel_task::Kind::Hits));
         assert!(
             (planned.summary.chosen.replication + planned.summary.chosen.seconds).is_finite(),

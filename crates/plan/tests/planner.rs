@@ -7,7 +7,7 @@ use std::process::Command;
 
 use kestrel_plan::Plan;
 use kestrel_search::{Index, Kernel, Points, squared_distance};
-use kestrel_task::{Exchange, JobSpec};
+use kestrel_task::{Exchange, JobSpec, TaskError};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
 const DIM: usize = 24;
@@ -124,15 +124,6 @@ fn tight_jitter_is_split_at_its_own_scale() {
 }
 
 #[test]
-fn jitter_too_fine_for_the_survey_is_not_mistaken_for_noise() {
-    let points = points(400_000, |row, dice| match row % 10 {
-        0 => in_cluster(0, 3, 1e-4, dice),
-        _ => in_cluster(1 + row % 97, 3, 0.2, dice),
-    });
-    assert_eq!(plan_of(&points, 20, 200).plan.tile_group(0), 0..1);
-}
-
-#[test]
 fn a_cluster_that_one_worker_can_finish_stays_whole() {
     let points =
         points(600_000, |row, dice| in_cluster(if row % 33 == 0 { 0 } else { row % 97 }, 3, 0.2, dice));
@@ -183,18 +174,18 @@ fn a_pile_of_repeats_weighs_only_what_travels() {
 }
 
 #[test]
-fn full_rank_noise_is_tiled_as_far_as_the_limit_allows() {
-    let points = points(600_000, |row, dice| match row % 10 {
+fn a_cluster_of_noise_is_cut_only_as_finely_as_the_limit_allows() {
+    let points = points(600_000, |row, dice| match row % 3 {
         0 => in_cluster(0, DIM, 1e-3, dice),
         _ => in_cluster(row % 97, 3, 0.2, dice),
     });
-    let tiles = |limit| {
+    let pieces = |limit| {
         let planned = plan_job(&JobSpec { max_replication: limit, ..job(&points, 16) }, &points);
         assert!(planned.summary.chosen.replication <= limit.unwrap_or(f64::INFINITY));
-        planned.plan.tile_group(planned.plan.region_of(planned.plan.assign(&points.select(&[0]))[0])).len()
+        members(&planned.plan, &points).iter().filter(|rows| rows.iter().any(|row| row % 3 == 0)).count()
     };
-    let (limited, free) = (tiles(Some(0.8)), tiles(None));
-    assert!(1 < limited && limited < free, "{limited} and {free} tiles");
+    let (limited, free) = (pieces(Some(1.2)), pieces(None));
+    assert!(1 < limited && limited < free, "{limited} and {free} pieces");
 }
 
 #[test]
@@ -209,17 +200,94 @@ fn distinct_vectors_with_one_hash_are_not_planned_for_as_one() {
 }
 
 #[test]
-fn noise_chosen_for_its_hashes_is_still_dealt_evenly() {
-    let hash = |vector: &Vec<f64>| {
-        let padded: [f32; 32] = std::array::from_fn(|at| vector.get(at).map_or(0.0, |&value| value as f32));
-        xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(&padded))
+fn tight_groups_that_a_sample_takes_for_noise_stay_together() {
+    let points = points(120_000, |row, dice| in_cluster(row % 5000, DIM, 1e-4, dice));
+    let plan = plan_of(&points, 20, 8).plan;
+    assert!(visits(&plan, &points) < 0.1 && fullest_over_mean(&plan, &points) < 1.3);
+}
+
+#[test]
+fn scales_that_span_many_decades_are_cut_as_cheaply_as_one_scale() {
+    let cost = |decades: f64| {
+        let points = points(200_000, |_, dice| {
+            let scale = 10f64.powf(decades * dice.normal());
+            cloud(4, dice).iter().map(|value| value * scale).collect()
+        });
+        let plan = plan_of(&points, 20, 32).plan;
+        assert!(fullest_over_mean(&plan, &points) < 2.0);
+        visits(&plan, &points)
     };
-    let points = points(100_000, |_, dice| {
-        std::iter::repeat_with(|| cloud(DIM, dice)).find(|vector| hash(vector) >> 62 == 0).unwrap()
+    let (wide, plain) = (cost(3.5), cost(0.0));
+    assert!(wide < 3.0 * plain, "{wide} and {plain} visits");
+}
+
+/// Plans a job that is said to be 32 times as large as these points, which round 0 then reads in full.
+fn plan_larger(spec: JobSpec, points: &Points) -> Planned {
+    let spec = JobSpec { points: 32 * points.len() as u64, ..spec };
+    let glimpse = |shard: u32| {
+        points.select(&Vec::from_iter((shard..points.len() as u32).step_by(spec.shards as usize)))
+    };
+    support::run_round_zero(&spec, Source::Glimpses(&glimpse))
+}
+
+#[test]
+fn connected_data_gets_one_convex_region_for_each_node_from_one_draft() {
+    // A fiftieth of it is a dense core, which is too small a share to be seen among a few hundred rows.
+    let points = points(800_000, |row, dice| {
+        cloud(6, dice).iter().map(|x| x * if row % 50 == 0 { 1e-4 } else { 1.0 }).collect()
     });
-    let plan = plan_of(&points, 20, 4).plan;
-    assert_eq!(plan.tile_group(0), 0..4);
-    assert!(fullest_over_mean(&plan, &points) < 1.1);
+    let Planned { plan, summary, .. } = plan_larger(job(&points, 64), &points);
+    assert_eq!((plan.regions(), plan.cells(), summary.alternatives.len()), (64, 64, 1), "{summary:?}");
+    assert!(summary.chosen.parts > 1 && summary.warning.is_none());
+    let is_mixed =
+        |rows: &&Vec<u32>| (1..rows.len() - 5).contains(&rows.iter().filter(|&row| row % 50 == 0).count());
+    assert_eq!(members(&plan, &points).iter().filter(is_mixed).count(), 0);
+}
+
+#[test]
+fn a_long_job_moves_its_walls_to_where_fewer_balls_cross() {
+    // A valley, too narrow to count as a gap, crosses the cloud's long axis at a slant. k-means cuts square across.
+    let points = points(300_000, |_, dice| {
+        let mut vector = cloud(5, dice);
+        vector[0] = 0.95 * vector[0].signum() + 0.4 * dice.normal();
+        vector[1] += 0.5 * vector[0];
+        vector
+    });
+    let crossings = |worker_threads| {
+        let plan = plan_larger(JobSpec { regions: Some(2), worker_threads, ..job(&points, 1) }, &points).plan;
+        assert!(fullest_over_mean(&plan, &points) < 1.4);
+        let asked = |(region, rows): (u32, Vec<u32>)| {
+            plan.visits(region, &points.select(&rows), &vec![0.04; rows.len()]).len()
+        };
+        (0..).zip(members(&plan, &points)).map(asked).sum::<usize>() as f64
+    };
+    let (refined, hurried) = (crossings(1), crossings(100_000));
+    assert!(refined < 0.9 * hurried, "{refined} and {hurried}");
+}
+
+#[test]
+fn a_plan_that_cannot_fit_is_refused_with_what_it_needs_unless_the_user_insists() {
+    let points = points(100_000, |_, dice| cloud(4, dice));
+    let cramped = JobSpec { regions: Some(2), worker_memory_bytes: 8 << 20, ..job(&points, 2) };
+    let full = JobSpec { worker_disk_bytes: Some(1 << 20), ..job(&points, 2) };
+    for (spec, need) in [(cramped, "MiB of memory"), (full, "MiB of disk")] {
+        let Err(TaskError::BadInput(reason)) = support::try_plan_job(&spec, &points) else {
+            panic!("it was not refused")
+        };
+        assert!(reason.contains(need) && reason.contains("--insist"), "{reason}");
+        for spec in [JobSpec { insist: true, ..spec.clone() }, JobSpec { explain: true, ..spec }] {
+            assert!(plan_job(&spec, &points).summary.warning.unwrap().contains(need));
+        }
+    }
+}
+
+#[test]
+fn parts_are_for_large_regions_and_for_memory() {
+    let points = points(200_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
+    let parts = |spec| plan_larger(spec, &points).summary.chosen.parts;
+    assert_eq!(parts(job(&points, 4)), 1);
+    assert_eq!(parts(JobSpec { regions: Some(4), ..job(&points, 4) }), 8);
+    assert!(parts(JobSpec { regions: Some(1), worker_memory_bytes: 7 << 29, ..job(&points, 1) }) > 1);
 }
 
 #[test]
@@ -324,7 +392,7 @@ fn every_kernel_gives_the_same_plan_cells_and_visits() {
     if std::env::var("PRINT_DIGEST").is_ok() {
         let points =
             points(150_000, |row, dice| in_cluster(if row % 2 == 0 { 0 } else { row % 31 }, 7, 0.3, dice));
-        // Said to be larger than it is, so that its walls are polished.
+        // Said to be larger than it is, so that its walls are refined.
         let spec = JobSpec { points: 50_000_000, regions: Some(8), ..job(&points, 1) };
         let glimpse = |shard: u32| points.select(&Vec::from_iter((shard..150_000).step_by(7)));
         let Planned { plan, summary, .. } =

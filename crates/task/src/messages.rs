@@ -8,6 +8,131 @@ use serde::{Deserialize, Serialize};
 use crate::Kind;
 use crate::channel::{Channel, raw};
 
+/// From `sample` to `survey`, under key 0: a shard's share of the sample.
+pub const SAMPLE: Channel<Vectors> = Channel::new(Kind::Sample);
+
+/// From `sample` to the same shard's `probe`, under key 0: a share about thirty times larger, with none of those rows.
+pub const RESERVE: Channel<Vectors> = Channel::new(Kind::Reserve);
+
+/// Vectors without their ids, row by row.
+#[derive(Serialize, Deserialize)]
+pub struct Vectors(#[serde(with = "raw")] pub Vec<f32>);
+
+/// From `survey` to `plan`, under key 0.
+pub const SURVEY: Channel<Survey> = Channel::new(Kind::Survey);
+
+/// The whole sample, in random order. Its first rows are the *probes*, whose neighbourhoods stand for everyone's.
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    /// The sampled vectors.
+    pub sample: Vectors,
+    /// For each probe in turn, the same number of its nearest rows among the others, nearest first.
+    #[serde(with = "raw")]
+    pub neighbours: Vec<u32>,
+}
+
+/// From `survey` to every `probe`, under key 0. There is none if shards keep no reserve.
+pub const PROBES: Channel<Probes> = Channel::new(Kind::Probes);
+
+/// The probes, in the coordinates `(x − centre) × scale`.
+#[derive(Serialize, Deserialize)]
+pub struct Probes {
+    /// The origin of those coordinates.
+    #[serde(with = "raw")]
+    pub centre: Vec<f32>,
+    /// Their scale.
+    pub scale: f64,
+    /// The probes' vectors.
+    pub vectors: Vectors,
+    /// For each probe, the squared distance beyond which the sample already says enough.
+    #[serde(with = "raw")]
+    pub limits: Vec<f32>,
+}
+
+/// From `probe` to `plan`, under key 0.
+pub const HITS: Channel<Hits> = Channel::new(Kind::Hits);
+
+/// The points of one shard's reserve that lie within a probe's limit.
+#[derive(Serialize, Deserialize)]
+pub struct Hits {
+    /// For each such point, the number of its probe.
+    #[serde(with = "raw")]
+    pub probes: Vec<u32>,
+    /// And its squared distance from that probe, in the probes' coordinates.
+    #[serde(with = "raw")]
+    pub squares: Vec<f32>,
+}
+
+/// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::PROTOCOL`].
+pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);
+
+/// One of the plan's two blocks. A task that needs only the second need not fetch the first.
+#[derive(Serialize, Deserialize)]
+pub enum PlanBlock {
+    /// Where each point lives.
+    Tree {
+        /// The root comes first, and every node before its children.
+        nodes: Vec<(Split, Vec<Child>)>,
+        /// The region of each cell.
+        #[serde(with = "raw")]
+        cell_regions: Vec<u32>,
+        /// The number of regions, some of which may have no cell.
+        regions: u32,
+    },
+    /// How the regions work together.
+    Protocol {
+        /// Whether they use the direct exchange, and not the sketch exchange.
+        is_direct: bool,
+        /// The number of parts in each region.
+        parts: u32,
+    },
+}
+
+impl PlanBlock {
+    /// The key of [`PlanBlock::Tree`].
+    pub const TREE: u32 = 0;
+    /// The key of [`PlanBlock::Protocol`].
+    pub const PROTOCOL: u32 = 1;
+}
+
+/// How a node of the plan's tree chooses a child for a vector `x`.
+#[derive(Serialize, Deserialize)]
+pub enum Split {
+    /// There is only one child.
+    Whole,
+    /// The first child is the inside of this sphere, and the second its outside.
+    Sphere {
+        /// The sphere's centre.
+        #[serde(with = "raw")]
+        centre: Vec<f32>,
+        /// Its radius.
+        radius: f64,
+    },
+    /// The child is the one with the highest `pivot · (x − centre) × scale + bias`.
+    Diagram {
+        /// The origin of the diagram's coordinates.
+        #[serde(with = "raw")]
+        centre: Vec<f32>,
+        /// Their scale.
+        scale: f64,
+        /// One pivot for each child, row by row, as the high halves of float32 values.
+        #[serde(with = "raw")]
+        pivots: Vec<u16>,
+        /// One bias for each child.
+        #[serde(with = "raw")]
+        biases: Vec<f32>,
+    },
+}
+
+/// A child in the plan's tree.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Child {
+    /// Another node, by its place in the list.
+    Node(u32),
+    /// A leaf, by its number.
+    Cell(u32),
+}
+
 /// From `route` to `home`, keyed by region.
 pub const POINTS: Channel<RoutedPoints> = Channel::new(Kind::Points);
 

@@ -1,5 +1,7 @@
 //! What every task is told about its job, and the little that it tells the coordinator.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Metric, PileFinding, Scoring};
@@ -26,6 +28,9 @@ pub struct JobSpec {
     /// `None` is no limit.
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
+    /// Run the best plan even if it is forecast not to fit memory or disk.
+    #[serde(default)]
+    pub insist: bool,
     /// Whether to compute outlier scores too, and how.
     #[serde(default)]
     pub scores: Option<Scoring>,
@@ -117,6 +122,9 @@ pub struct PlanSummary {
     pub region_later_seconds: Vec<f32>,
     pub intrinsic_dimension: f64,
     pub repeat_share: f64,
+    /// The totals that the chosen forecast multiplied by its prices, from which `bench/fit_costs.py` fits those prices.
+    #[serde(default)]
+    pub quantities: BTreeMap<String, f64>,
     /// To be shown before any data moves.
     pub warning: Option<String>,
 }

@@ -37,15 +37,15 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
         help="limit on bytes exchanged over input bytes, or inf (default: %(default)s)",
     )
     add("--deadline", type=duration, metavar="TIME", help="plan to finish within this, such as 1h")
+    add("--insist", action="store_true", help="run even if no plan is forecast to fit memory and disk")
     add("--scores", action="store_true", help="add each point's Local Outlier Factor, as the column lof")
     add("--scoring", choices=SCORINGS, help="--scores, with this treatment of duplicates (default: robust)")
 
 
 def job_options(arguments: argparse.Namespace) -> JobOptions:
     scores = arguments.scoring or arguments.scores
-    return JobOptions(
-        arguments.k, arguments.regions, arguments.max_replication, arguments.deadline, scores, arguments.parts
-    )
+    planning = arguments.regions, arguments.max_replication, arguments.deadline
+    return JobOptions(arguments.k, *planning, scores, arguments.parts, arguments.insist)
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:

@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 
 #: Of a node's memory, what is left for tasks beside Python, Ray and the store.
 _TASK_MEMORY_SHARE = 0.8
+#: A disk with less than this share free counts as full.
+_FULL_DISK_SHARE = 0.02
 #: In a cluster this large, coordinating is work enough for a node.
 _NODES_FOR_A_WHOLE_CORE = 200
 #: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
@@ -91,6 +93,9 @@ class Execution:
         config, here = self._context.config, self._context.node
         members = [post.member for name, post in self._roster.posts().items() if name not in excused.tasks]
         nodes = members or [here]
+        # This node's disk stands for all, unless it is full: one full disk must not get every job refused.
+        disk = shutil.disk_usage(here.dir)
+        is_typical = disk.free > _FULL_DISK_SHARE * disk.total
         return {
             **options,
             "dim": snapshot.dim,
@@ -100,7 +105,7 @@ class Execution:
             "workers": len(nodes),
             "worker_threads": min(node.cores for node in nodes),
             "worker_memory_bytes": int(min(node.memory for node in nodes) * _TASK_MEMORY_SHARE),
-            "worker_disk_bytes": shutil.disk_usage(here.dir).free // len(config.nodes_on(here.host)),
+            "worker_disk_bytes": disk.free // len(config.nodes_on(here.host)) if is_typical else None,
         }
 
     def _setup(self, folder: str, spec: dict, snapshot: Snapshot, revision: int) -> dict:

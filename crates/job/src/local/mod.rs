@@ -39,6 +39,8 @@ pub struct Options {
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
     #[serde(default)]
+    pub insist: bool,
+    #[serde(default)]
     pub scores: Option<Scoring>,
     pub threads: usize,
     pub memory_bytes: u64,
@@ -90,6 +92,7 @@ pub fn run(
         parts: options.parts,
         max_replication: options.max_replication,
         deadline_seconds: options.deadline_seconds,
+        insist: options.insist,
         scores: options.scores,
         workers: 1,
         worker_threads: budget.threads as u32,

@@ -87,6 +87,10 @@ pub struct Planned {
 }
 
 pub fn run_round_zero(spec: &JobSpec, source: Source) -> Planned {
+    try_round_zero(spec, source).unwrap()
+}
+
+fn try_round_zero(spec: &JobSpec, source: Source) -> Result<Planned> {
     let shelf = Mutex::new(Shelf::new());
     let graph = Graph::new(spec, None);
     let task = |stage, index| Task { id: TaskId { stage, index }, graph: &graph, shelf: &shelf, source };
@@ -96,14 +100,12 @@ pub fn run_round_zero(spec: &JobSpec, source: Source) -> Planned {
         let width = graph.tasks(stage);
         let busy: Vec<u32> = (0..width).filter(|&at| idle_without.is_none_or(|kind| has(kind, at))).collect();
         let start = ProcessTime::now();
-        let run = |&index: &u32| {
-            kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index)).unwrap().plan
-        };
-        summary = busy.par_iter().filter_map(run).collect::<Vec<_>>().pop();
+        let run = |&index: &u32| kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index));
+        summary = busy.par_iter().map(run).collect::<Result<Vec<_>>>()?.pop().and_then(|facts| facts.plan);
         seconds.push((stage, start.elapsed().as_secs_f64()));
     }
     let plan = Plan::read(&task(Stage::Route, 0)).unwrap();
-    Planned { plan, summary: summary.unwrap(), files: shelf.into_inner().unwrap(), seconds }
+    Ok(Planned { plan, summary: summary.unwrap(), files: shelf.into_inner().unwrap(), seconds })
 }
 
 /// A job on a cluster of one-core nodes of 4 GiB, with default options.
@@ -119,6 +121,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         deadline_seconds: None,
         metric: Default::default(),
         queries: None,
+        insist: false,
         scores: None,
         workers,
         worker_threads: 1,
@@ -130,8 +133,12 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
 
 /// Plans these points, cut into `spec.shards` equal shards.
 pub fn plan_job(spec: &JobSpec, points: &Points) -> Planned {
+    try_plan_job(spec, points).unwrap()
+}
+
+pub fn try_plan_job(spec: &JobSpec, points: &Points) -> Result<Planned> {
     let edge = |shard: u32| (points.len() as u64 * u64::from(shard) / u64::from(spec.shards)) as u32;
-    run_round_zero(
+    try_round_zero(
         spec,
         Source::Shards(&|shard| points.select(&Vec::from_iter(edge(shard)..edge(shard + 1)))),
     )

@@ -95,6 +95,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         deadline_seconds: None,
         metric: Default::default(),
         queries: None,
+        insist: true,
         scores: None,
         workers: 1,
         worker_threads: 1,

@@ -1,0 +1,357 @@
+//! Moves a diagram's walls to where few balls cross them.
+//!
+//! k-means makes parts compact, but what costs bytes is the number of balls that cross a wall. So this runs
+//! stochastic gradient descent on a smooth count of those crossings.
+//!
+//! Left alone, the descent would give every row to one part. So the two halves of a pivot have separate jobs. Its
+//! bias follows its part's load, and nothing else. Its vector follows the gradient, turning its walls about a *hinge*
+//! that lies among them, so that a turn moves little load. What the descent wanted of the bias becomes the part's
+//! *price* (a Lagrange multiplier), and a part whose growth would save crossings is allowed a little more load.
+
+use std::ops::Range;
+
+use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
+
+use crate::balance::Cloud;
+use crate::diagram::rounded;
+use crate::lanes::{Columns, Largest, dot, flat, padded, squares};
+use crate::stats::median;
+use crate::tuning::descent::*;
+
+/// Rows scored together, so that each block of pivots is loaded once for all of them.
+const ROWS: usize = 6;
+/// One over the area under `(1 − t²)⁴`, which makes that a density.
+const KERNEL_HEIGHT: f32 = 1.23;
+
+/// What the descent is asked to do.
+pub struct Goal<'a> {
+    /// Each row's radius, in the cloud's coordinates.
+    pub radii: &'a [f32],
+    /// The load that each row stands for by its memory alone. No part is given less load than its rows' sum.
+    pub footprints: &'a [f64],
+    /// The load that each part should carry.
+    pub targets: &'a [f64],
+    /// The share of all load that is caused by crossings, and falls on the parts on both sides of them.
+    pub crossing_share: f64,
+    /// How many rows the descent may score in all, which sets its time.
+    pub effort: usize,
+}
+
+/// Improves these pivots and biases in place, and returns the load that each part then carries.
+/// The pivots come back as a diagram will hold them.
+pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f32]) -> Vec<f64> {
+    let (dim, rows) = (cloud.dim, cloud.loads.len());
+    let batch = (BATCH_ROWS_PER_PART * biases.len()).max(goal.effort / STEPS_MAX).min(rows);
+    let typical = median(goal.radii.iter().map(|&radius| radius.into())).unwrap_or(0.0) as f32;
+    let width = |radius: &f32| KERNEL_RADII * radius.max(RADIUS_SHARE_MIN * typical + 1e-6);
+    let mut count = Count {
+        cloud,
+        goal,
+        widths: goal.radii.iter().map(width).collect(),
+        mean_load: cloud.loads.iter().sum::<f64>() / rows as f64,
+        prices: vec![0.0; biases.len()],
+        mean: 0.0,
+    };
+    let nearest = Walls::new(dim, pivots, biases).nearest();
+    let mut parts = Vec::from_iter(pivots.chunks_exact(dim).zip(nearest).map(Part::new));
+    let (steps, total) = (goal.effort / batch, goal.targets.iter().sum::<f64>());
+    for step in 0..steps {
+        let sums = count.over(pivots, biases, step * batch..(step + 1) * batch);
+        let (left, fresh) = (1.0 - step as f32 / steps as f32, SMOOTHING.max(1.0 / (step + 1) as f32));
+        count.mean += fresh * (sums.crossings.iter().sum::<f32>() / (2 * batch) as f32 - count.mean);
+        let shares = sums.shares(goal, batch as f64 / rows as f64 * total);
+        for (at, (part, pivot)) in parts.iter_mut().zip(pivots.chunks_exact_mut(dim)).enumerate() {
+            let (price, blocks) = (&mut count.prices[at], at * dim.div_ceil(LANES)..);
+            part.follow_walls(sums.flows[at], flat(&sums.movers[blocks.clone()]), fresh);
+            let wanted = goal.targets[at] / total * f64::from(1.0 + LOAD_PER_PRICE * *price);
+            biases[at] += part.shift((shares[at] - wanted) as f32 * batch as f32, left);
+            biases[at] += part.turn(pivot, flat(&sums.pivots[blocks]), sums.biases[at], left);
+            let error = sums.biases[at] / (part.flow * count.mean).max(f32::MIN_POSITIVE);
+            *price = (*price - PRICE_GAIN * finite(error, 2.0 * PRICE_MAX)).clamp(-PRICE_MAX, PRICE_MAX);
+        }
+        // Only differences of price mean anything.
+        let mean = count.prices.iter().sum::<f32>() / parts.len() as f32;
+        count.prices.iter_mut().for_each(|price| *price -= mean);
+    }
+    // Rounding a pivot is one more turn.
+    let exact = std::mem::take(pivots);
+    *pivots = rounded(&exact);
+    for (at, (bias, part)) in biases.iter_mut().zip(&parts).enumerate() {
+        *bias += dot(&exact[at * dim..][..dim], &part.hinge) - dot(&pivots[at * dim..][..dim], &part.hinge);
+    }
+    count.over(pivots, biases, 0..rows).shares(goal, total).iter().map(|share| share * total).collect()
+}
+
+/// The value within `±most`, or zero if it is not a number.
+fn finite(value: f32, most: f32) -> f32 {
+    if value.is_nan() { 0.0 } else { value.clamp(-most, most) }
+}
+
+/// What the descent remembers of one part.
+struct Part {
+    /// The mean of the rows by its walls.
+    hinge: Vec<f32>,
+    /// The distance to the nearest other pivot at the start, which is the unit of its steps.
+    scale: f32,
+    /// Smoothed [`Sums::flows`].
+    flow: f32,
+    /// The smoothed gradient, its smoothed squared length, and the weight behind that (as in Adam).
+    momentum: Vec<f32>,
+    power: f32,
+    warmth: f32,
+}
+
+impl Part {
+    fn new((pivot, scale): (&[f32], f32)) -> Self {
+        Self {
+            hinge: pivot.to_vec(),
+            scale,
+            flow: 0.0,
+            momentum: vec![0.0; pivot.len()],
+            power: 0.0,
+            warmth: 0.0,
+        }
+    }
+
+    /// Takes in a batch's [`Sums::flows`] and [`Sums::movers`], with a weight of `fresh`.
+    fn follow_walls(&mut self, flow: f32, movers: &[f32], fresh: f32) {
+        self.flow += fresh * (flow - self.flow);
+        for (hinge, sum) in self.hinge.iter_mut().zip(movers) {
+            *hinge += finite(0.5 * fresh * (sum - flow * *hinge) / self.flow, self.scale);
+        }
+    }
+
+    /// The change of bias that sheds some of a surplus of so many rows, when a share `left` of the steps remains.
+    fn shift(&self, surplus: f32, left: f32) -> f32 {
+        -(left + 0.02) * finite(BIAS_GAIN * surplus / self.flow, BIAS_STEP_MAX * self.scale * self.scale)
+    }
+
+    /// Moves the pivot down these derivatives, and returns the change of bias that keeps its score at the hinge.
+    fn turn(&mut self, pivot: &mut [f32], by_pivot: &[f32], by_bias: f32, left: f32) -> f32 {
+        let gradient =
+            Vec::from_iter(by_pivot.iter().zip(&self.hinge).map(|(sum, hinge)| sum - by_bias * hinge));
+        self.momentum.iter_mut().zip(&gradient).for_each(|(mean, value)| *mean = 0.8 * *mean + 0.2 * value);
+        self.power = 0.95 * self.power + 0.05 * dot(&gradient, &gradient);
+        self.warmth = 0.95 * self.warmth + 0.05;
+        let factor = -RATE * left * self.scale * (self.warmth / self.power).sqrt();
+        let turn = Vec::from_iter(self.momentum.iter().map(|mean| finite(mean * factor, self.scale)));
+        pivot.iter_mut().zip(&turn).for_each(|(pivot, turn)| *pivot += turn);
+        -dot(&turn, &self.hinge)
+    }
+}
+
+/// The smooth count of crossings, plus what each row pays for its part.
+struct Count<'a> {
+    cloud: &'a Cloud<'a>,
+    goal: &'a Goal<'a>,
+    /// For each row, the depth beyond which a wall no longer counts.
+    widths: Vec<f32>,
+    mean_load: f64,
+    /// What a row of mean load pays for lying in each part, as a share of `mean`.
+    prices: Vec<f32>,
+    /// The mean count for each row.
+    mean: f32,
+}
+
+impl Count<'_> {
+    /// Adds up these rows, whose numbers wrap around the cloud.
+    fn over(&self, pivots: &[f32], biases: &[f32], rows: Range<usize>) -> Sums {
+        let walls = Walls::new(self.cloud.dim, pivots, biases);
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, walls.sums(simd, self, rows)))
+    }
+}
+
+/// What a batch of rows adds up to, for each part. Each part's vectors fill whole blocks.
+struct Sums {
+    /// The derivatives of the count by the pivot, and by the bias.
+    pivots: Vec<Floats>,
+    biases: Vec<f32>,
+    loads: Vec<f64>,
+    footprints: Vec<f64>,
+    /// Both into the part and out of it.
+    crossings: Vec<f32>,
+    /// The load, in mean rows, that a unit more of bias would attract.
+    flows: Vec<f32>,
+    /// The sum of the rows that would move, each times its flow.
+    movers: Vec<Floats>,
+}
+
+impl Sums {
+    /// Each part's share of the rows' whole `load`, by its work or by its memory, whichever is more.
+    fn shares(&self, goal: &Goal, load: f64) -> Vec<f64> {
+        let sum = |values: &[f64]| values.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+        let crossings = Vec::from_iter(self.crossings.iter().map(|&count| f64::from(count)));
+        let (loads, crossed) = (sum(&self.loads), sum(&crossings));
+        // A handful of crossings says nothing of where the rest are.
+        let weight = goal.crossing_share * crossed / (crossed + crossings.len() as f64);
+        let share = |at: usize| {
+            let work = (1.0 - weight) * self.loads[at] / loads + weight * crossings[at] / crossed;
+            work.max(self.footprints[at] / load)
+        };
+        let shares = Vec::from_iter((0..crossings.len()).map(share));
+        let total = sum(&shares);
+        shares.iter().map(|share| share / total).collect()
+    }
+}
+
+/// A diagram, laid out for the descent.
+struct Walls {
+    columns: Columns,
+    /// The pivots again, each in `width` blocks.
+    pivots: Vec<Floats>,
+    width: usize,
+    biases: Vec<Floats>,
+    /// One over the distance between each two pivots.
+    closeness: Vec<Floats>,
+}
+
+impl Walls {
+    fn new(dim: usize, pivots: &[f32], biases: &[f32]) -> Self {
+        let columns = Columns::from_rows(dim, pivots);
+        let mut closeness = Vec::with_capacity(biases.len() * biases.len().div_ceil(LANES));
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
+            for pivot in pivots.chunks_exact(dim) {
+                for block in columns.blocks() {
+                    let span = simd.root(simd.max(squares(simd, block, pivot), simd.splat(1e-12)));
+                    closeness.push(simd.div(simd.splat(1.0), span));
+                }
+            }
+        }));
+        Self {
+            columns,
+            pivots: pivots.chunks_exact(dim).flat_map(|pivot| padded(pivot.iter().copied(), 0.0)).collect(),
+            width: dim.div_ceil(LANES),
+            biases: padded(biases.iter().copied(), -1e30),
+            closeness,
+        }
+    }
+
+    /// The distance from each pivot to the nearest other.
+    fn nearest(&self) -> Vec<f32> {
+        let rows = self.closeness.chunks_exact(self.biases.len()).enumerate();
+        let nearest = |(own, row): (usize, &[Floats])| {
+            let others = flat(row)[..self.columns.len].iter().enumerate().filter(|other| other.0 != own);
+            1.0 / others.map(|other| *other.1).fold(1e-6, f32::max)
+        };
+        rows.map(nearest).collect()
+    }
+
+    #[inline(always)]
+    fn sums<S: Simd>(&self, simd: S, count: &Count, rows: Range<usize>) -> Sums {
+        let (dim, blocks, parts) = (self.columns.dim, self.biases.len(), self.columns.len);
+        let mut sums = Sums {
+            pivots: vec![Floats::default(); self.pivots.len()],
+            biases: vec![0.0; parts],
+            loads: vec![0.0; parts],
+            footprints: vec![0.0; parts],
+            crossings: vec![0.0; parts],
+            flows: vec![0.0; parts],
+            movers: vec![Floats::default(); self.pivots.len()],
+        };
+        let (mut scores, mut near) = (vec![Floats::default(); ROWS * blocks], Vec::new());
+        let mut vector = vec![Floats::default(); self.width];
+        for first in rows.clone().step_by(ROWS) {
+            let group: [usize; ROWS] = std::array::from_fn(|at| (first + at) % count.widths.len());
+            let vectors = group.map(|row| &count.cloud.local[row * dim..][..dim]);
+            let largest = self.score(simd, vectors, &mut scores);
+            for member in 0..ROWS.min(rows.end - first) {
+                let (row, (own, best)) = (group[member], largest[member].get(simd));
+                let own = own.min(parts - 1);
+                near.clear();
+                for (at, &closeness) in self.closeness[own * blocks..][..blocks].iter().enumerate() {
+                    let depths =
+                        simd.mul(simd.sub(simd.splat(best), scores[member * blocks + at]), closeness);
+                    for lane in set_bits(simd.above(simd.splat(count.widths[row]), depths)) {
+                        let other = at * LANES + lane;
+                        if other != own && other < parts {
+                            near.push(Near { other, depth: depths.0[lane], closeness: closeness.0[lane] });
+                        }
+                    }
+                }
+                sums.loads[own] += count.cloud.loads[row];
+                sums.footprints[own] += count.goal.footprints[row];
+                bytemuck::cast_slice_mut(&mut vector)[..dim].copy_from_slice(vectors[member]);
+                self.add_crossings(simd, count, (row, own, &vector), &near, &mut sums);
+            }
+        }
+        sums
+    }
+
+    /// Fills `scores` with each vector's score against every pivot, and returns the largest of each.
+    #[inline(always)]
+    fn score<S: Simd>(&self, simd: S, vectors: [&[f32]; ROWS], scores: &mut [Floats]) -> [Largest; ROWS] {
+        let mut largest = [const { Largest::new() }; ROWS];
+        for (at, block) in self.columns.blocks().enumerate() {
+            let mut totals = [self.biases[at]; ROWS];
+            for (axis, &pivots) in block.iter().enumerate() {
+                for (total, vector) in totals.iter_mut().zip(vectors) {
+                    *total = simd.fused(pivots, simd.splat(vector[axis]), *total);
+                }
+            }
+            for (member, total) in totals.into_iter().enumerate() {
+                largest[member].offer(simd, at, total);
+                scores[member * self.biases.len() + at] = total;
+            }
+        }
+        largest
+    }
+
+    /// A row at `t` widths from a wall counts `(1 − t²)⁴`. Changing a pivot moves the wall in proportion to the row's
+    /// foot on it, so each crossing adds a multiple of that foot to the derivatives of the wall's two pivots.
+    #[inline(always)]
+    fn add_crossings<S: Simd>(
+        &self,
+        simd: S,
+        count: &Count,
+        (row, own, vector): (usize, usize, &[Floats]),
+        near: &[Near],
+        sums: &mut Sums,
+    ) {
+        let sharpness = 1.0 / count.widths[row];
+        let nearest = near.iter().min_by(|a, b| a.depth.total_cmp(&b.depth)).map(|near| near.other);
+        for &Near { other, depth, closeness } in near {
+            let (t, steepness) = (depth * sharpness, sharpness * closeness);
+            let fall = 1.0 - t * t;
+            let cube = fall * fall * fall;
+            let mut push = 8.0 * t * cube * steepness;
+            // Only the nearest wall can move the row to another part.
+            if nearest == Some(other) {
+                let flow = KERNEL_HEIGHT
+                    * cube
+                    * fall
+                    * steepness
+                    * (count.cloud.loads[row] / count.mean_load) as f32;
+                push -= flow * count.mean * (count.prices[own] - count.prices[other]);
+                for part in [own, other] {
+                    sums.flows[part] += flow;
+                    for (sum, &block) in sums.movers[part * self.width..].iter_mut().zip(vector) {
+                        *sum = simd.fused(block, simd.splat(flow), *sum);
+                    }
+                }
+            }
+            for (part, push) in [(own, -push), (other, push)] {
+                sums.crossings[part] += cube * fall;
+                sums.biases[part] += push;
+            }
+            for (at, &block) in vector.iter().enumerate() {
+                let (own, other) = (own * self.width + at, other * self.width + at);
+                let foot = simd.fused(
+                    simd.sub(self.pivots[other], self.pivots[own]),
+                    simd.splat(depth * closeness),
+                    block,
+                );
+                sums.pivots[other] = simd.fused(foot, simd.splat(push), sums.pivots[other]);
+                sums.pivots[own] = simd.fused(foot, simd.splat(-push), sums.pivots[own]);
+            }
+        }
+    }
+}
+
+/// A wall within a row's width.
+struct Near {
+    /// The part beyond it.
+    other: usize,
+    depth: f32,
+    /// One over the distance between its two pivots.
+    closeness: f32,
+}
