@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::bytes::{ByteFrame, four_bytes, two_bytes, words_in_row};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix};
-use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, gather_tile, halves, pair, vectorised};
+use crate::simd::{
+    Floats, Ints, LANES, Simd, each_half, first_lanes, gather_tile, halves, mean_word, pair, vectorised,
+};
 
 /// Set in an *entry*, which is the position of a vector's first copy, if more copies follow.
 pub(crate) const REPEATED: u32 = 1 << 31;
@@ -24,6 +26,8 @@ pub(crate) struct Cell {
     pub frame: Frame,
     pub positions: Range<u32>,
     has_repeats: bool,
+    /// Whether its groups were cut into leaves across any direction, and not only across its axes.
+    pub is_oblique: bool,
     #[serde(skip)]
     tiles: OnceLock<Tiles>,
 }
@@ -34,7 +38,10 @@ pub(crate) struct Tiles {
     pub width: usize,
     /// How many vectors there are.
     pub count: usize,
+    pub is_oblique: bool,
     entries: Vec<u32>,
+    /// For each group of an oblique cell, the words of its leaves' means, a leaf in each lane.
+    means: Vec<Ints>,
     /// Each [`Tile`] in turn, padded to whole leaves.
     lines: Vec<Ints>,
     /// For each leaf, its vectors in its group's frame, as the kernel's sieve reads them.
@@ -97,14 +104,13 @@ pub(crate) enum Level {
 }
 
 impl Cell {
-    pub fn new(frame: Frame, positions: Range<u32>, has_repeats: bool) -> Self {
-        Self { frame, positions, has_repeats, tiles: OnceLock::new() }
+    pub fn new(frame: Frame, positions: Range<u32>, has_repeats: bool, is_oblique: bool) -> Self {
+        Self { frame, positions, has_repeats, is_oblique, tiles: OnceLock::new() }
     }
 
     /// Built on first use, so that a restored index pays only for the cells that queries touch.
     pub fn tiles<S: Simd>(&self, simd: S, points: Matrix) -> &Tiles {
-        self.tiles
-            .get_or_init(|| vectorised!(simd, Tiles::new(simd, points, &self.frame, self.entries(points))))
+        self.tiles.get_or_init(|| vectorised!(simd, Tiles::new(simd, points, self)))
     }
 
     /// One entry for each distinct vector.
@@ -132,13 +138,16 @@ pub(crate) fn copies(points: Matrix, entry: u32) -> impl Iterator<Item = u32> {
 
 impl Tiles {
     #[inline(always)]
-    fn new<S: Simd>(simd: S, points: Matrix, frame: &Frame, entries: Vec<u32>) -> Self {
+    fn new<S: Simd>(simd: S, points: Matrix, cell: &Cell) -> Self {
+        let (frame, entries) = (&cell.frame, cell.entries(points));
         let (dim, width, count) = (points.dim, points.dim.div_ceil(2), entries.len());
         let leaves = count.div_ceil(LEAF);
         let mut tiles = Self {
             width,
             count,
+            is_oblique: cell.is_oblique,
             entries: Vec::new(),
+            means: Vec::new(),
             lines: Vec::with_capacity(leaves * LEAF_TILES * (Tile::HEADER + width)),
             bytes: Vec::with_capacity(leaves * Self::byte_lines::<S>(width)),
             byte_frames: Vec::new(),
@@ -162,6 +171,9 @@ impl Tiles {
                 tiles.push_tile(simd, bytemuck::cast(lanes), words, real, &mut energies);
             }
             tiles.push_boxes(simd, group, images);
+            if cell.is_oblique {
+                tiles.push_means(images);
+            }
             tiles.push_bytes(simd, group, images);
         }
         let energies = energies.iter().map(|lanes| lanes.0.iter().sum::<f32>() / count as f32).collect();
@@ -212,6 +224,17 @@ impl Tiles {
             self.boxes[Level::Leaf as usize][group * width + at] = leaves;
             let [low, high] = &mut self.boxes[Level::Group as usize][group / LANES * width + at];
             [low.0[group % LANES], high.0[group % LANES]] = box_around(leaves);
+        }
+    }
+
+    #[inline(always)]
+    fn push_means(&mut self, images: &[Ints]) {
+        for at in 0..self.width {
+            let mut means = Ints::default();
+            for (mean, words) in means.0.iter_mut().zip(images.chunks_exact(LEAF_TILES * self.width)) {
+                *mean = mean_word(std::array::from_fn(|part| words[part * self.width + at]));
+            }
+            self.means.push(means);
         }
     }
 
@@ -286,6 +309,11 @@ impl Tiles {
     #[inline(always)]
     pub fn tile(&self, tile: usize) -> Tile<'_> {
         self.group(0).tile(tile, self.width)
+    }
+
+    #[inline(always)]
+    pub fn means(&self, group: usize) -> &[Ints] {
+        &self.means[group * self.width..][..self.width]
     }
 
     #[inline(always)]

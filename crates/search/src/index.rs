@@ -5,7 +5,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED};
-use crate::layout::{Arranged, Matrix, arrange};
+use crate::layout::{Arranged, GROUP, Matrix, arrange};
 use crate::query::{Batch, Join, Partners, Search, Wanted, batch_rows};
 use crate::simd::{Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Points};
@@ -17,7 +17,7 @@ pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 ///
 /// Beside the points themselves (`8 + 4 * dim` bytes each) it holds `3 * dim + 14` bytes for each
 /// distinct vector in a cell that has been searched. Building needs a second copy of the points and
-/// 4 bytes more for each. A search needs its [`Lists`], 16 bytes a query and about 2 MiB a thread,
+/// 4 bytes more for each. A search needs its [`Lists`], 16 bytes a query and up to 6 MiB a thread,
 /// which grows to 30 at the 4,096 dimensions up to which every margin is proved.
 ///
 /// Every method runs on the current rayon pool.
@@ -44,7 +44,7 @@ impl Index {
         let cell = |cell: Arranged| {
             let start = end;
             end += cell.rows.len() as u32;
-            Cell::new(cell.frame, start..end, cell.has_repeats)
+            Cell::new(cell.frame, start..end, cell.has_repeats, cell.is_oblique)
         };
         Some(Self { points, cells: arranged.into_iter().map(cell).collect(), kernel })
     }
@@ -89,6 +89,9 @@ impl Index {
 
     /// As [`Index::self_neighbours`], for a range of positions only. Row 0 of the lists, and the first of
     /// `wanted`, are for the start of the range. Neighbours come from the whole index.
+    ///
+    /// Ranges cost as much in total as one search, except in noise of many dimensions: there a whole search
+    /// uses each pair for both its points, which saves over a third.
     pub fn self_neighbours_in(
         &self,
         positions: Range<usize>,
@@ -105,8 +108,10 @@ impl Index {
             let overlaps = (cell.positions.start as usize) < end && start < cell.positions.end as usize;
             let mut queries = if overlaps { cell.entries(points) } else { Vec::new() };
             queries.retain(|&entry| wanted.among(points, entry).next().is_some());
+            // An oblique cell's queries reach many groups, and a larger batch fetches each less often.
+            let rows_max = if cell.is_oblique { usize::MAX } else { GROUP };
             let batch = |entries: &[u32]| Batch::Own { home, entries: entries.to_vec(), wanted };
-            queries.chunks(batch_rows(k, points.dim)).map(batch).collect::<Vec<_>>()
+            queries.chunks(batch_rows(k, points.dim).min(rows_max)).map(batch).collect::<Vec<_>>()
         };
         let batches = self.cells.par_iter().enumerate().flat_map_iter(batches_of).collect();
         let mut partners = Partners::default();
@@ -129,7 +134,8 @@ impl Index {
         assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
         let queries = Matrix { dim: self.points.dim, coords: queries };
         let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
-        let batches = arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim)));
+        let batches =
+            arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim).min(GROUP)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
     }

@@ -198,6 +198,7 @@ fn searches_across_many_cells_are_exact() {
         check_own_points(shape, 70_000, 24, 20, seed as u64, 200);
         check_foreign_queries(shape, 70_000, 6, 20, seed as u64);
         check_join(shape, 20_000, 5, 20, seed as u64);
+        check_join(shape, 4000, 21, 20, seed as u64);
     }
 }
 
@@ -259,6 +260,44 @@ fn a_neighbour_exactly_on_the_limit_is_found() {
                     &expected,
                     &(dim, kernel),
                 );
+            }
+        }
+    }
+}
+
+/// Where leaves are small clusters and a block's queries are all the same, a plane between them touches the
+/// nearest point, so that only its margin keeps that point.
+#[test]
+fn planes_keep_a_point_exactly_on_the_limit() {
+    for dim in [17, 24, 70] {
+        let mut random = Random(8);
+        let centres = Shape::Noise.points(&mut random, 48 + 100, dim);
+        let mut points = Shape::Noise.points(&mut random, 48 * 64, dim);
+        for (at, value) in points.coords.iter_mut().enumerate() {
+            *value = centres.vector(at / dim % 48)[at % dim] + 0.04 * *value;
+        }
+        let indexes = indexes(&points);
+        let points = indexes[0].1.points();
+        for (number, query) in centres.coords.chunks(dim).enumerate().skip(48) {
+            let squared = |row: usize| squared_distance(query, points.vector(row));
+            let nearest = (0..points.len()).min_by_key(|&row| squared(row).to_bits()).unwrap();
+            let (distance, mut radii) = (squared(nearest).sqrt(), vec![0.01; points.len()]);
+            radii[nearest] = (0.9 * distance) as f32;
+            let ball = match number % 2 {
+                0 => Ball { radius: distance, error: 0.0, reverse_radius_max: 0.0 },
+                _ => Ball {
+                    radius: -1.0,
+                    error: distance - f64::from(radii[nearest]),
+                    reverse_radius_max: distance,
+                },
+            };
+            let (queries, expected) = (query.repeat(70), (&[nearest as u32][..], &[squared(nearest)][..]));
+            for (kernel, index) in &indexes {
+                let matches = index.join(&queries, &[ball; 70], &radii, 9, &|| false).unwrap();
+                let lists = index.neighbours_of(&queries, &[squared(nearest); 70], 3, &|| false).unwrap();
+                for row in 0..70 {
+                    assert_eq!((matches.row(row), lists.row(row)), (Some(expected), expected), "{kernel:?}");
+                }
             }
         }
     }

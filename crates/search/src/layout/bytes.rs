@@ -13,11 +13,14 @@
 //! everything. A longer `q` is given that limit. A value that did wrap may pass, which costs only time.
 //! Halving `|p|²` needs all its bits, so `f` keeps it below 2¹⁶.
 //!
-//! Where a pair serves both its points, the test is `⌊|p|²/2⌋ − q·p + ⌊|q|²/2⌋ ≤ ⌊L/2⌋` with the greater `L`
-//! of the two. Its left side is at least −1, so again a value that should pass cannot have wrapped.
+//! Where points have radii of their own, a point of radius `ρ` must also pass within `ρ + ε`, where `ε` is what
+//! the query adds, rounding included. With `R` the group's longest radius, `(ρ + ε)² ≤ ρ² + E` for
+//! `E = ε(2R + ε)`, which is the query's alone. So the test is
+//! `⌊|p|²/2⌋ − q·p + ⌊(|q|² − E)/2⌋ ≤ max(⌊(L − E)/2⌋, ⌊ρ²/2⌋)`. Its left side is at least `−E/2 − 1`, so while
+//! `E` is well under 2¹⁶ a value that should pass cannot have wrapped. A greater `E` passes everything.
 
 use super::LEAF_TILES;
-use crate::simd::{Ints, Simd, each_byte, each_half, halves, pair};
+use crate::simd::{Floats, Ints, Simd, each_byte, each_half, halves, pair};
 
 /// `f` is a whole number of these parts.
 const FACTOR_UNITS: f32 = 32768.0;
@@ -40,7 +43,7 @@ pub(crate) struct ByteFrame {
 
 /// Two products of `bound` and twice `bound` must fit an `i16` on a narrow kernel.
 #[inline(always)]
-fn bound<S: Simd>() -> i16 {
+pub(crate) fn bound<S: Simd>() -> i16 {
     if S::NARROW_SUMS { 90 } else { 127 }
 }
 
@@ -110,38 +113,57 @@ impl ByteFrame {
         simd.coarsen_pairs(offsets, self.factor, bound::<S>())
     }
 
-    /// The right side of the test, given the limits in squared steps, and `|q|²` and the squared errors
-    /// over `width` words.
+    /// How much rounding adds to the distance from each query, given its squared errors over `width` words.
     #[inline(always)]
-    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, [norms, errors]: [Ints; 2], width: usize) -> Ints {
+    pub fn margins<S: Simd>(&self, simd: S, errors: Ints, width: usize) -> Floats {
         // Each of the two errors was measured to within a part in each coordinate. 0.02 covers the rounding here.
         let unmeasured = 2.0 * (2.0 * width as f32).sqrt();
         let margin = simd.splat((self.errors[width - 1] + unmeasured) / ERROR_UNITS + 0.02);
-        let margins =
-            simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin);
-        let scale = simd.splat(f32::from(self.factor) / FACTOR_UNITS);
-        let reach = simd.mul_add(simd.root(simd.to_floats(limits)), scale, margins);
-        let limits = simd.halve_ints(simd.sub_ints(simd.truncate(simd.mul(reach, reach)), norms));
-        if !S::NARROW_SUMS {
-            return limits;
-        }
-        let most = simd.splat_int(i16::MAX.into());
-        let limits = simd.min_ints(limits, most).as_floats();
-        let limits = simd.if_above(simd.to_floats(norms), simd.splat(65535.0), most.as_floats(), limits);
-        simd.make_pairs(limits.as_ints(), limits.as_ints())
+        simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin)
     }
 
-    /// `⌊L/2⌋` for a leaf's own points, against any query, in the order of their sums.
+    /// The right side of the test, given the limits in squared steps, and `|q|²`.
     #[inline(always)]
-    pub fn limits_of_points<S: Simd>(
+    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, margins: Floats, norms: Ints) -> Ints {
+        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, limits, margins), norms));
+        let wraps = if S::NARROW_SUMS { simd.above(simd.to_floats(norms), simd.splat(65535.0)) } else { 0 };
+        spread_limits(simd, limits, wraps)
+    }
+
+    /// `⌊(|q|² − E)/2⌋` and `⌊(L − E)/2⌋`, where each query adds `errors` steps to radii of at most `longest`.
+    /// Negative steps mean that the radii do not count, so any `E` is right, and one that cancels them is fastest.
+    #[inline(always)]
+    pub fn limits_both_ways<S: Simd>(
         &self,
         simd: S,
-        mut limits: [Ints; LEAF_TILES],
-        width: usize,
-    ) -> [Ints; LEAF_TILES] {
-        let worst = simd.splat_int(2 * width as i32 * (ERROR_UNITS as i32 / 2).pow(2));
-        for limits in &mut limits {
-            *limits = self.limits(simd, *limits, [simd.splat_int(0), worst], width);
+        limits: Ints,
+        margins: Floats,
+        norms: Ints,
+        (errors, longest): (Floats, f32),
+    ) -> [Ints; 2] {
+        let added = simd.mul_add(errors, simd.splat(self.scale()), margins);
+        let extra =
+            simd.mul_add(added, simd.add(added, simd.splat(2.0 * longest * self.scale())), simd.splat(1.0));
+        let cancelling = simd.splat(-(longest * self.scale()).powi(2).min(32_000.0));
+        let extra = simd.if_above(simd.splat(0.0), errors, cancelling, extra);
+        let most = simd.splat(if S::NARROW_SUMS { 65_000.0 } else { 1e9 });
+        let (wraps, extra) = (simd.above(extra, most), simd.truncate(simd.min(extra, most)));
+        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, limits, margins), extra));
+        let norms = simd.halve_ints(simd.sub_ints(norms, extra));
+        [
+            if S::NARROW_SUMS { simd.make_pairs(norms, norms) } else { norms },
+            spread_limits(simd, limits, wraps),
+        ]
+    }
+
+    /// `⌊ρ²/2⌋` for a leaf's points, in the order of their sums, given their radii in steps.
+    #[inline(always)]
+    pub fn limits_of_points<S: Simd>(&self, simd: S, radii: &[Floats]) -> [Ints; LEAF_TILES] {
+        let mut limits = [Ints::default(); LEAF_TILES];
+        for (limits, &radii) in limits.iter_mut().zip(&radii[..LEAF_TILES]) {
+            let radii = simd.mul(radii, simd.splat(self.scale()));
+            *limits =
+                simd.min_ints(simd.halve_ints(simd.truncate(simd.mul(radii, radii))), passing_all(simd));
         }
         if S::NARROW_SUMS {
             let [a, b, c, d] = limits;
@@ -149,6 +171,51 @@ impl ByteFrame {
         }
         limits
     }
+
+    /// Lower bounds on `u · p` in steps, for the `u` in each lane, given the greatest `−u · p` in bytes. The
+    /// group's own points are never clamped, so each is within its rounding error of its bytes.
+    #[inline(always)]
+    pub fn least_products<S: Simd>(
+        &self,
+        simd: S,
+        directions: &[Ints],
+        lengths: Floats,
+        most: Floats,
+    ) -> Floats {
+        let mut centres = simd.splat_int(0);
+        for (&words, &centre) in directions.iter().zip(&self.centre) {
+            centres = simd.dot_pairs(centres, words, simd.splat_int(centre));
+        }
+        let most = simd.mul_add(self.margins(simd, simd.splat_int(0), directions.len()), lengths, most);
+        simd.sub(simd.to_floats(centres), simd.mul(most, simd.splat(self.scale().recip())))
+    }
+
+    /// `L`.
+    #[inline(always)]
+    fn squared_reaches<S: Simd>(&self, simd: S, limits: Ints, margins: Floats) -> Ints {
+        let reaches = simd.mul_add(simd.root(simd.to_floats(limits)), simd.splat(self.scale()), margins);
+        simd.truncate(simd.mul(reaches, reaches))
+    }
+
+    /// `f`.
+    #[inline(always)]
+    pub fn scale(&self) -> f32 {
+        f32::from(self.factor) / FACTOR_UNITS
+    }
+}
+
+/// A right side that every sum meets.
+#[inline(always)]
+fn passing_all<S: Simd>(simd: S) -> Ints {
+    simd.splat_int(if S::NARROW_SUMS { i16::MAX.into() } else { i32::MAX })
+}
+
+/// Right sides as the kernel compares them. Those in `wraps` pass everything.
+#[inline(always)]
+fn spread_limits<S: Simd>(simd: S, limits: Ints, wraps: u16) -> Ints {
+    let most = passing_all(simd);
+    let limits = simd.select(wraps, most.as_floats(), simd.min_ints(limits, most).as_floats()).as_ints();
+    if S::NARROW_SUMS { simd.make_pairs(limits, limits) } else { limits }
 }
 
 /// One lane of signed bytes from two coarsened words.
@@ -177,6 +244,19 @@ fn narrow(tiles: [Ints; 2], bits: impl Fn(i32) -> i32) -> Ints {
     bytemuck::cast(packed)
 }
 
+/// The inverse of [`narrow`], for a whole leaf's signed sums.
+#[inline(always)]
+pub(crate) fn widen(sums: [Ints; 2]) -> [Ints; LEAF_TILES] {
+    let packed: [[[[i16; 8]; 2]; 2]; 2] = bytemuck::cast(sums);
+    let mut tiles = [Ints::default(); LEAF_TILES];
+    for (number, tile) in tiles.iter_mut().enumerate() {
+        for (lane, word) in tile.0.iter_mut().enumerate() {
+            *word = packed[number / 2][lane / 8][number % 2][lane % 8].into();
+        }
+    }
+    tiles
+}
+
 /// A query's bytes, `bound − q` since one side of a product must be unsigned, from its coarsened words.
 /// A narrow kernel takes the first word alone, twice over.
 #[inline(always)]
@@ -190,15 +270,30 @@ pub(crate) fn query_bytes<S: Simd>(simd: S, [first, second]: [Ints; 2]) -> Ints 
     }
 }
 
-/// What the sums with a leaf's points start from: `⌊|p|²/2⌋`, less the `bound·Σp` that the queries' bytes add.
+/// `bound·Σp` for a leaf's points, which a query's bytes add to each product.
+#[inline(always)]
+pub(crate) fn excess<S: Simd, const N: usize>(simd: S, rows: &[[Ints; N]]) -> [Ints; N] {
+    let mut sums = [simd.splat_int(0); N];
+    for row in rows {
+        for (sum, &bytes) in sums.iter_mut().zip(row) {
+            *sum = simd.dot_bytes(*sum, bounds(simd), bytes);
+        }
+    }
+    sums
+}
+
+#[inline(always)]
+fn bounds<S: Simd>(simd: S) -> Ints {
+    simd.splat_int(i32::from(bound::<S>()) * 0x0101_0101)
+}
+
+/// What the sums with a leaf's points start from: `⌊|p|²/2⌋`, less their [`excess`].
 #[inline(always)]
 pub(crate) fn starts<S: Simd, const N: usize>(simd: S, rows: &[[Ints; N]]) -> [Ints; N] {
-    let bounds = simd.splat_int(i32::from(bound::<S>()) * 0x0101_0101);
-    let [mut shifted, mut excess] = [[simd.splat_int(0); N]; 2];
+    let (mut shifted, excess) = ([simd.splat_int(0); N], excess(simd, rows));
     for row in rows {
-        for (part, &bytes) in row.iter().enumerate() {
-            shifted[part] = simd.dot_bytes(shifted[part], each_byte(bytes, bounds, u8::wrapping_add), bytes);
-            excess[part] = simd.dot_bytes(excess[part], bounds, bytes);
+        for (sum, &bytes) in shifted.iter_mut().zip(row) {
+            *sum = simd.dot_bytes(*sum, each_byte(bytes, bounds(simd), u8::wrapping_add), bytes);
         }
     }
     for (sum, &excess) in shifted.iter_mut().zip(&excess) {

@@ -84,6 +84,7 @@ pub(crate) struct Arranged {
     pub frame: Frame,
     pub rows: Vec<u32>,
     pub has_repeats: bool,
+    pub is_oblique: bool,
 }
 
 /// Orders all rows, cell by cell. Exact repeats are adjacent, in ascending order of `rank`.
@@ -122,9 +123,14 @@ fn arrange_distinct<S: Simd>(
         cut
     } else {
         match vectorised!(simd, arrange_cell(simd, matrix, &rows, descent.axes)) {
-            Ok((frame, distinct)) => {
+            Ok((frame, distinct, is_oblique)) => {
                 let rows = repeats.expand(&distinct);
-                return Some(vec![Arranged { frame, has_repeats: rows.len() > distinct.len(), rows }]);
+                return Some(vec![Arranged {
+                    frame,
+                    has_repeats: rows.len() > distinct.len(),
+                    is_oblique,
+                    rows,
+                }]);
             }
             Err(parts) => (parts, None),
         }
@@ -140,14 +146,14 @@ fn arrange_distinct<S: Simd>(
     Some(cells?.into_iter().flatten().collect())
 }
 
-/// The frame and order of a cell, or the parts into which it should be cut instead.
+/// The frame and order of a cell and whether it is oblique, or the parts into which it should be cut instead.
 #[inline(always)]
 fn arrange_cell<S: Simd>(
     simd: S,
     matrix: Matrix,
     rows: &[u32],
     axes: Option<&Axes>,
-) -> Result<(Frame, Vec<u32>), Vec<Vec<u32>>> {
+) -> Result<(Frame, Vec<u32>, bool), Vec<Vec<u32>>> {
     let mut coords = vec![0.0; rows.len() * matrix.dim];
     matrix.copy_rows(simd, rows, &mut coords);
     let cell = Matrix { dim: matrix.dim, coords: &coords };
@@ -157,7 +163,8 @@ fn arrange_cell<S: Simd>(
         return Err(parts.iter().map(original).collect());
     }
     let leading = frame.fit(simd, cell, axes);
-    Ok((frame, original(&kd::order(simd, &leading))))
+    let (order, is_oblique) = kd::order(simd, &leading);
+    Ok((frame, original(&order), is_oblique))
 }
 
 /// Up to `count` of `0..len`, ascending, spread evenly but with no period that data could share.

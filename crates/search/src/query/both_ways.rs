@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use rayon::prelude::*;
 
 use super::Search;
-use super::column::{BATCH_MAX, Column};
-use super::probes::Probes;
+use super::column::Column;
+use super::probes::{Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{sieve_width, squared_steps};
 use super::shortlist::bounds;
@@ -21,7 +21,7 @@ use crate::Lists;
 use crate::cell::{Cell, REPEATED, Tiles, copies};
 use crate::layout::{GROUP, LEAF_TILES};
 use crate::lists::{RowWriter, Stripe};
-use crate::simd::{Floats, Ints, LANES, Simd, first_lanes, set_bits, vectorised};
+use crate::simd::{Floats, LANES, Simd, first_lanes, set_bits, vectorised};
 use crate::squared_distance;
 
 /// What all the threads share.
@@ -54,7 +54,7 @@ pub(super) fn complete<'a, S: Simd>(simd: S, search: Search<'a>, lists: &'a mut 
     let rows = Rows { search, k: lists.k, stripes: lists.stripes(), reaches };
     let batches = search.partners.pairs.iter().flat_map(|&[from, to]| {
         let entries = search.cells[from].tiles(simd, search.points).entries();
-        entries.chunks(BATCH_MAX).map(move |entries| (entries, &search.cells[to]))
+        entries.chunks(GROUP).map(move |entries| (entries, &search.cells[to]))
     });
     // A bridge hands batches out in order.
     batches.par_bridge().try_for_each_init(
@@ -98,17 +98,19 @@ impl Rows<'_> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(rows: &'a Rows<'a>) -> Self {
+    /// Boxed, to keep it off the stack while rayon recurses.
+    #[inline(never)]
+    fn new(rows: &'a Rows<'a>) -> Box<Self> {
         let dim = rows.search.points.dim;
-        Self {
+        Box::new(Self {
             rows,
             queries: Queries::default(),
             probes: Probes::new(dim),
             sieve: Sieve::new(dim.div_ceil(2)),
             tags: Box::new(Column::indices()),
-            sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
+            sieved: vec![[0; LANES]; GROUP * LEAF_TILES / LANES],
             found: Vec::new(),
-        }
+        })
     }
 
     /// Compares some entries with all those of another cell.
@@ -137,18 +139,27 @@ impl<'a> Worker<'a> {
         for (tile, entries) in entries.chunks(LANES).enumerate() {
             probes.limits.set_tile(tile, probes.ruler.limits(simd, self.rows.reaches_of(entries)));
         }
+        let (mut radii, mut longest) = ([Floats::default(); GROUP / LANES], simd.splat(0.0));
+        for (radii, entries) in radii.iter_mut().zip(tiles.entries()[group * GROUP..].chunks(LANES)) {
+            let steps = probes.ruler.bare_steps(simd, self.rows.reaches_of(entries));
+            *radii = simd.add(steps, simd.splat(probes.ruler.margin()));
+            longest = simd.max(longest, *radii);
+        }
+        // The radii have their margin already, so the queries' errors stay zero.
+        let reverse = (&probes.errors, longest.0.into_iter().fold(0.0, f32::max));
         let width = sieve_width::<S>(tiles, probes);
-        self.sieve.load::<S, true>(simd, frame, &probes.words[..width], &probes.limits, entries.len());
+        self.sieve.load::<S, true>(
+            simd,
+            frame,
+            &probes.words[..width],
+            &probes.limits,
+            reverse,
+            entries.len(),
+        );
         let tags = &self.tags.values()[..entries.len().next_multiple_of(S::QUERIES)];
         for leaf in group * LANES..tiles.leaf_count().min((group + 1) * LANES) {
-            let mut limits = [Ints::default(); LEAF_TILES];
-            for (limits, entries) in
-                limits.iter_mut().zip(tiles.entries()[leaf * LEAF_TILES * LANES..].chunks(LANES))
-            {
-                *limits = probes.ruler.limits(simd, self.rows.reaches_of(entries));
-            }
-            let (bytes, coarse) =
-                (tiles.bytes::<S>(leaf, width), frame.limits_of_points(simd, limits, width));
+            let radii = &radii[leaf % LANES * LEAF_TILES..];
+            let (bytes, coarse) = (tiles.bytes::<S>(leaf, width), frame.limits_of_points(simd, radii));
             self.sieve.run::<S, true>(simd, bytes, &coarse, tags, bytemuck::cast_slice_mut(&mut self.sieved));
 
             let count = entries.len() * LEAF_TILES;
@@ -156,7 +167,8 @@ impl<'a> Worker<'a> {
                 for hit in set_bits(simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES)) {
                     let (query, part) = ((chunk * LANES + hit) / LEAF_TILES, hit % LEAF_TILES);
                     let tile = tiles.tile(leaf * LEAF_TILES + part);
-                    let limits = simd.max_ints(limits[part], simd.splat_int(probes.limits.get(query)));
+                    let limits = simd
+                        .max_ints(limits_for(simd, radii[part]), simd.splat_int(probes.limits.get(query)));
                     for lane in set_bits(simd.at_most(squared_steps(simd, tile, probes, query), limits)) {
                         self.found.push([entries[query], tile.entries().0[lane] as u32]);
                     }

@@ -2,6 +2,8 @@
 //!
 //! A query is in each lane, so that a comparison gives just the mask that compresses them to a list.
 
+use bytemuck::Zeroable;
+
 use super::column::Column;
 use super::probes::Probes;
 use crate::cell::{BoxRow, Level, Tiles, box_around, empty_box, widened};
@@ -41,20 +43,52 @@ pub(super) struct Visitors {
     pub count: usize,
     /// The batch's tiles that they came from, and their lanes there.
     pub tiles: Vec<(usize, u16)>,
+    /// These four are as in [`Probes`].
     pub limits: Column,
+    pub forward: Column,
+    pub errors: Column,
     pub words: Vec<Column>,
     queries: Column,
 }
 
 impl Visitors {
     pub fn new(width: usize) -> Self {
-        let words = vec![Column::ZERO; width];
-        Self { count: 0, tiles: Vec::new(), limits: Column::ZERO, words, queries: Column::ZERO }
+        let (words, column) = (Column::zeros(width), Column::zeroed);
+        Self {
+            count: 0,
+            tiles: Vec::new(),
+            limits: column(),
+            forward: column(),
+            errors: column(),
+            words,
+            queries: column(),
+        }
+    }
+
+    /// The [`Tag`]s of a tile of visitors for a leaf.
+    #[inline(always)]
+    pub fn tags<S: Simd>(&self, simd: S, tile: usize, leaf: usize) -> Ints {
+        let numbers =
+            simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES + (leaf << Tag::LEAF_SHIFT)) as i32));
+        simd.make_pairs(numbers, self.queries.tile(tile))
+    }
+
+    /// What moves tags on by some leaves when added to them.
+    #[inline(always)]
+    pub fn leaf_tag<S: Simd>(simd: S, leaves: usize) -> Ints {
+        simd.splat_int((leaves << Tag::LEAF_SHIFT) as i32)
     }
 
     /// Becomes the near queries within their limits of box `lane`, with their first `width` words.
     #[inline(always)]
-    pub fn gather<S: Simd>(&mut self, simd: S, probes: &Probes, boxes: &[BoxRow], lane: usize, width: usize) {
+    pub fn gather<S: Simd, const BOTH_WAYS: bool>(
+        &mut self,
+        simd: S,
+        probes: &Probes,
+        boxes: &[BoxRow],
+        lane: usize,
+        width: usize,
+    ) {
         self.tiles.resize(probes.near.len(), (0, 0));
         let mut reached = 0;
         for &(tile, near) in &probes.near {
@@ -70,6 +104,10 @@ impl Visitors {
             let queries = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
             self.queries.append(simd, count, mask, queries);
             self.limits.append(simd, count, mask, probes.limits.tile(tile));
+            if BOTH_WAYS {
+                self.forward.append(simd, count, mask, probes.forward.tile(tile));
+                self.errors.append(simd, count, mask, probes.errors.tile(tile));
+            }
             for (to, from) in self.words[..width].iter_mut().zip(&probes.words) {
                 to.append(simd, count, mask, from.tile(tile));
             }
@@ -88,13 +126,12 @@ impl Visitors {
             for tile in 0..self.count.div_ceil(LANES) {
                 let gaps: [_; TOGETHER] = squared_gaps(simd, &self.words, tile, boxes, first);
                 let (limits, present) = (self.limits.tile(tile), first_lanes(self.count - tile * LANES));
-                let numbers = simd.splat_int((tile * LANES + (first << Tag::LEAF_SHIFT)) as i32);
-                let mut tag = simd.make_pairs(simd.add_ints(Ints::INDICES, numbers), self.queries.tile(tile));
+                let mut tag = self.tags(simd, tile, first);
                 for leaf in 0..TOGETHER {
                     let mask = present & simd.at_most(gaps[leaf], limits);
                     tags[leaf].append(simd, lens[leaf], mask, tag);
                     lens[leaf] += mask.count_ones() as usize;
-                    tag = simd.add_ints(tag, simd.splat_int(1 << Tag::LEAF_SHIFT));
+                    tag = simd.add_ints(tag, Self::leaf_tag(simd, 1));
                 }
             }
             counts[block] = lens;

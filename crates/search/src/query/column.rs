@@ -1,18 +1,23 @@
 //! One integer for each query of a batch, which can be read by the tile or singly.
 
+use bytemuck::Zeroable;
+
 use crate::simd::{Ints, LANES, Lanes, Simd};
 
 /// The most queries in a batch. A power of two, so that a remainder stands in for a bounds check.
-pub(super) const BATCH_MAX: usize = 1024;
+pub(super) const BATCH_MAX: usize = 4096;
 const TILES_MAX: usize = BATCH_MAX / LANES;
 
 /// The spare tile takes what [`Column::append`] writes past the end, and keeps the same place of
 /// successive columns out of one set of the cache.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Zeroable)]
 pub(super) struct Column([Ints; TILES_MAX + 1]);
 
 impl Column {
-    pub const ZERO: Self = Self([Lanes([0; LANES]); TILES_MAX + 1]);
+    /// `count` columns of zeros. The pages that a small batch never writes cost nothing.
+    pub fn zeros(count: usize) -> Vec<Self> {
+        bytemuck::zeroed_vec(count)
+    }
 
     /// `0, 1, 2, ...`
     pub fn indices() -> Self {
@@ -22,6 +27,18 @@ impl Column {
     #[inline(always)]
     pub fn tile(&self, tile: usize) -> Ints {
         self.0[tile % TILES_MAX]
+    }
+
+    /// Tiles from `first` on, which is a multiple of `N`.
+    #[inline(always)]
+    pub fn tiles<const N: usize>(&self, first: usize) -> &[Ints; N] {
+        &self.0.as_chunks().0[first % TILES_MAX / N]
+    }
+
+    /// The 16 values from `index` on.
+    #[inline(always)]
+    pub fn window(&self, index: usize) -> Ints {
+        Lanes(*self.values()[index % BATCH_MAX..].first_chunk().expect("there is a spare tile"))
     }
 
     #[inline(always)]

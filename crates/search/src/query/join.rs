@@ -1,26 +1,33 @@
 //! The range join: every point within a query's radius, and every point whose own radius holds the query.
 //!
 //! It takes the same way through the cells as a search for neighbours, but its reaches never shrink. A query's
-//! reach into a cell or a group comes from the longer of its own radius and the longest radius there. What is
-//! within reach is only a candidate: [`Ball::matches`] decides, on the contract's distance, so neither the
-//! kernel nor the order of the work can change a result.
+//! reach into a cell or a group comes from the longer of its own radius and the longest radius there; the planes
+//! and the sieve then give each point its own. What passes is only a candidate: [`Ball::matches`] decides, on the
+//! contract's distance, so neither the kernel nor the order of the work can change a result.
 
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
 use super::far::{self, Seeker};
-use super::probes::Probes;
+use super::probes::{ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
 use crate::cell::{Cell, REPEATED, Tiles, copies};
 use crate::layout::{GROUP, Matrix};
-use crate::simd::{Floats, LANES, Simd, prefetch_row, set_bits, vectorised};
+use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
 const UNCHECKED_MAX: usize = 256;
+
+/// Hits are measured this many at a time without a branch, and their candidates handed out afterwards.
+const HITS_AT_ONCE: usize = 64;
+
+/// Candidates: the number of each one's query in the batch, and its entry.
+type Found = [[i32; HITS_AT_ONCE * LANES]; 2];
 
 /// One call's arguments, which all its threads share.
 pub(crate) struct Join<'a> {
@@ -35,7 +42,8 @@ pub(crate) struct Join<'a> {
     cell_radii: Vec<(f32, OnceLock<CellRadii>)>,
 }
 
-/// The longest radius that counts among the copies of each vector of a cell, and in each of its groups.
+/// The radius of each vector of a cell, and the longest that counts in each of its groups. A vector whose copies
+/// have different radii gets minus the longest that counts.
 struct CellRadii {
     tiles: Vec<Floats>,
     groups: Vec<f32>,
@@ -58,9 +66,12 @@ struct Worker<'a> {
     /// The number of the batch's first query.
     first: usize,
     rows: Vec<Row>,
+    found: Found,
     /// For each tile of queries, the parts of their balls, rounded up: radii, errors and reverse radii.
     balls: Vec<[Floats; 3]>,
     reaches: Vec<Floats>,
+    /// A longer radius than this counts for no query of the batch.
+    radius_max: f32,
 }
 
 impl<'a> Join<'a> {
@@ -107,9 +118,17 @@ impl<'a> Join<'a> {
             let mut by_tile = vec![Floats::default(); tiles.count.next_multiple_of(GROUP) / LANES];
             let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
             for (radius, (start, end)) in radii.iter_mut().zip(starts.zip(ends)) {
-                *radius = self.longest_radius(start, end);
+                let of_copies = &self.radii[start as usize..end as usize];
+                *radius = if of_copies.iter().all(|&radius| radius == of_copies[0]) {
+                    if f64::from(of_copies[0]) <= self.radius_max { of_copies[0].max(0.0) } else { 0.0 }
+                } else {
+                    -self.longest_radius(start, end)
+                };
             }
-            let groups = radii.chunks(GROUP).map(|radii| radii.iter().copied().fold(0.0, f32::max)).collect();
+            let groups = radii
+                .chunks(GROUP)
+                .map(|radii| radii.iter().map(|radius| radius.abs()).fold(0.0, f32::max))
+                .collect();
             CellRadii { tiles: by_tile, groups }
         })
     }
@@ -142,17 +161,21 @@ impl<'a> Join<'a> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(join: &'a Join<'a>) -> Self {
-        Self {
+    /// Boxed, to keep it off the stack while rayon recurses.
+    #[inline(never)]
+    fn new(join: &'a Join<'a>) -> Box<Self> {
+        Box::new(Self {
             join,
             queries: Queries::default(),
             probes: Probes::new(join.queries.dim),
             scanner: Scanner::new(join.queries.dim.div_ceil(2)),
             first: 0,
             rows: Vec::new(),
+            found: [[0; HITS_AT_ONCE * LANES]; 2],
             balls: Vec::new(),
             reaches: Vec::new(),
-        }
+            radius_max: 0.0,
+        })
     }
 
     /// The matches of `count` queries from `first` on. `None` if cancelled.
@@ -195,6 +218,7 @@ impl<'a> Worker<'a> {
                 lanes.0[query % LANES] = (part.max(0.0) as f32).next_up();
             }
         }
+        self.radius_max = self.balls.iter().flat_map(|balls| balls[2].0).fold(0.0, f32::max);
         self.reach_for(simd, f32::INFINITY);
         self.queries.fit_hulls(0..self.reaches.len(), &self.reaches);
     }
@@ -223,33 +247,58 @@ impl<'a> Worker<'a> {
         }
         let tiles = cell.tiles(simd, points);
         let radii = join.radii_of(number, tiles);
-        for group in self.scanner.enter(simd, tiles, &self.probes) {
+        vectorised!(simd, {
+            let Probes { near, ruler, forward, errors, .. } = &mut self.probes;
+            for &(tile, _) in &*near {
+                let added = simd.add(ruler.bare_steps(simd, self.balls[tile][1]), simd.splat(ruler.margin()));
+                // A query whose own radius is the longer has no use for the points'.
+                let [radius, _, reverse] = self.balls[tile];
+                errors.set_tile(tile, simd.if_above(reverse, radius, added, simd.splat(ONE_WAY)).as_ints());
+                forward.set_tile(
+                    tile,
+                    limits_for(simd, simd.add(ruler.bare_steps(simd, self.balls[tile][0]), added)),
+                );
+            }
+        });
+        self.scanner.enter(simd, tiles, &self.probes);
+        while let Some(group) = self.scanner.next_group() {
             vectorised!(simd, self.scan_group(simd, tiles, radii, group));
         }
     }
 
     #[inline(always)]
     fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &CellRadii, group: usize) {
-        let Self { join, probes, scanner, rows, balls, .. } = self;
+        let Self { join, probes, scanner, rows, balls, found, .. } = self;
         for &(tile, _) in &probes.near {
             let reaches = reaches(simd, balls[tile], simd.splat(radii.groups[group]));
             probes.limits.set_tile(tile, probes.ruler.limits(simd, reaches));
         }
-        scanner.sieve_group(simd, tiles, probes, group);
+        if !scanner.gather::<S, true>(simd, tiles, probes, group) {
+            return;
+        }
+        let (mut steps, mut longest) = ([simd.splat(0.0); GROUP / LANES], simd.splat(0.0));
+        for (steps, &radii) in steps.iter_mut().zip(&radii.tiles[group * GROUP / LANES..]) {
+            let (zero, most) = (simd.splat(0.0), simd.splat(self.radius_max));
+            let radii =
+                simd.max(simd.if_above(radii, most, zero, radii), simd.min(simd.sub(zero, radii), most));
+            *steps = probes.ruler.bare_steps(simd, radii);
+            longest = simd.max(longest, *steps);
+        }
+        let longest = longest.0.into_iter().fold(0.0, f32::max);
+        vectorised!(simd, scanner.sieve::<S, true>(simd, tiles, group, (&steps, longest)));
+
         let mut abandoned = Vec::new();
-        for hit in 0..scanner.hit_count {
-            let (query, tile) = scanner.hit(hit);
-            let (number, [radius, error, reverse]) = (group * GROUP / LANES + tile, &balls[query / LANES]);
-            let lane = query % LANES;
-            let ball = [simd.splat(radius.0[lane]), simd.splat(error.0[lane]), simd.splat(reverse.0[lane])];
-            let limits = probes.ruler.limits(simd, reaches(simd, ball, radii.tiles[number]));
-            let (tile, row) = (tiles.tile(number), &mut rows[query]);
-            for lane in set_bits(simd.at_most(squared_steps(simd, tile, probes, query), limits)) {
-                row.unchecked.push(tile.entries().0[lane] as u32);
-            }
-            if row.unchecked.len() >= UNCHECKED_MAX {
-                vectorised!(simd, join.check(simd, self.first + query, row));
-                abandoned.extend(join.overflows(row).then_some(query));
+        for first in (0..scanner.hit_count).step_by(HITS_AT_ONCE) {
+            let hits = first..scanner.hit_count.min(first + HITS_AT_ONCE);
+            let count =
+                vectorised!(simd, measure(simd, (tiles, group, &steps), probes, scanner, hits, found));
+            for (&query, &entry) in found[0][..count].iter().zip(&found[1]) {
+                let (query, row) = (query as usize, &mut rows[query as usize]);
+                row.unchecked.push(entry as u32);
+                if row.unchecked.len() >= UNCHECKED_MAX {
+                    vectorised!(simd, join.check(simd, self.first + query, row));
+                    abandoned.extend(join.overflows(row).then_some(query));
+                }
             }
         }
         for query in abandoned {
@@ -257,6 +306,31 @@ impl<'a> Worker<'a> {
             probes.abandon(query);
         }
     }
+}
+
+/// Lists the candidates among some hits in a group, whose points have the given radii in steps, and counts them.
+#[inline(always)]
+fn measure<S: Simd>(
+    simd: S,
+    (tiles, group, radii): (&Tiles, usize, &[Floats]),
+    probes: &Probes,
+    scanner: &Scanner,
+    hits: Range<usize>,
+    [queries, entries]: &mut Found,
+) -> usize {
+    let (width, group, mut count) = (tiles.width, tiles.group(group), 0);
+    specialised!(width in [TUNED_DIM / 2], for hit in hits {
+        let (query, number) = scanner.hit(hit);
+        let (tile, added) = (group.tile(number, width), simd.splat_int(probes.errors.get(query)).as_floats());
+        let reverse = limits_for(simd, simd.max(simd.add(radii[number], added), simd.splat(0.0)));
+        let limits = simd.max_ints(reverse, simd.splat_int(probes.forward.get(query)));
+        let limits = simd.min_ints(limits, simd.splat_int(probes.limits.get(query)));
+        let within = simd.at_most(squared_steps(simd, tile, probes, query), limits);
+        queries[count..][..LANES].fill(query as i32);
+        simd.compress(within, tile.entries(), &mut entries[count..]);
+        count += within.count_ones() as usize;
+    });
+    count
 }
 
 /// How far queries reach for points with the given radii. The factor makes up for the rounding of the sum,

@@ -5,8 +5,8 @@
 //! through the cells from nearest to farthest:
 //!
 //! 1. [`probes`] puts the queries that may reach a cell into the cell's frame, as 16-bit integers.
-//! 2. [`scan`] narrows them down by the [`boxes`] of the cell's groups and leaves, and runs each leaf
-//!    through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
+//! 2. [`scan`] narrows them down by the [`boxes`] of the cell's groups, then by its leaves' boxes or
+//!    [`planes`], and runs each leaf through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
 //! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
 //!    index's own points starts from a [`seed`]. Queries too [`far`] for the frame take another way here.
 //! 4. [`settle`] ranks the few that are still within it at the end, by the contract's arithmetic.
@@ -24,6 +24,7 @@ mod column;
 mod far;
 mod join;
 mod partners;
+mod planes;
 mod probes;
 mod queries;
 mod scan;
@@ -85,7 +86,7 @@ impl Wanted<'_> {
     }
 }
 
-/// How many queries make a batch: a group, unless their state would then overflow the cache.
+/// How many queries may make a batch before their state overflows the cache.
 pub(crate) fn batch_rows(k: usize, dim: usize) -> usize {
     ((1 << 21) / (20 * k + 10 * dim)).next_power_of_two().clamp(4 * LANES, column::BATCH_MAX)
 }
@@ -129,15 +130,17 @@ impl<'a> Search<'a> {
 }
 
 impl<'a> Worker<'a> {
-    fn new(search: Search<'a>) -> Self {
-        Self {
+    /// Boxed, and made in a frame of its own, as it is too large for each level of rayon's recursion to hold.
+    #[inline(never)]
+    fn new(search: Search<'a>) -> Box<Self> {
+        Box::new(Self {
             search,
             queries: Queries::default(),
             probes: Probes::new(search.points.dim),
             scanner: Scanner::new(search.points.dim.div_ceil(2)),
             shortlists: Shortlists::new(search.points, search.ids),
             sieved: Vec::new(),
-        }
+        })
     }
 
     fn answer<S: Simd>(

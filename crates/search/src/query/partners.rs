@@ -33,7 +33,7 @@ impl Partners {
         if k == 0 || cells.iter().filter(|cell| is_large(cell)).count() < 2 {
             return Some(Self::default());
         }
-        let opaque_from = |worker: &mut Worker, home: usize| {
+        let opaque_from = |worker: &mut Box<Worker>, home: usize| {
             if !is_large(&cells[home]) {
                 return Some(Vec::new());
             }

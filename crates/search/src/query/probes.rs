@@ -1,5 +1,7 @@
 //! A batch's queries as one cell sees them.
 
+use bytemuck::Zeroable;
+
 use super::column::Column;
 use super::queries::{Balls, Queries};
 use crate::layout::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
@@ -8,6 +10,8 @@ use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, set_bits, specialised, v
 /// No image of a near query is farther than this from that of a point, in steps. At 4,096 dimensions the
 /// margin takes 66 of the last 100, and the rounding of the test for nearness 3.
 const DISTANCE_MAX: f32 = NEAR_STEPS + RADIUS_STEPS + 100.0;
+/// Added to a point's radius by a query for which such radii do not count.
+pub(super) const ONE_WAY: f32 = -DISTANCE_MAX;
 /// Makes up for rounding in an f32 sum of up to 4,096 squares (2⁻¹²), with plenty to spare.
 const SLACK: f32 = 1.001;
 
@@ -28,6 +32,11 @@ impl Ruler {
         Self { root_scale: frame.root_scale(), root_step: frame.root_scale().recip(), margin: frame.margin() }
     }
 
+    /// What [`Ruler::steps`] adds to [`Ruler::bare_steps`].
+    pub fn margin(self) -> f32 {
+        self.margin
+    }
+
     /// The farthest that the image of a point within reach can be from the query's, in steps.
     #[inline(always)]
     pub fn steps<S: Simd>(self, simd: S, reaches: Floats) -> Floats {
@@ -35,11 +44,16 @@ impl Ruler {
         simd.mul_add(simd.mul(reaches, root_scale), root_scale, simd.splat(self.margin))
     }
 
-    /// The limit for each reach. Whole numbers at most a square are at most its whole part.
+    /// Lengths in steps, with no margin, and no more than any two images are apart.
+    #[inline(always)]
+    pub fn bare_steps<S: Simd>(self, simd: S, lengths: Floats) -> Floats {
+        simd.min(Self { margin: 0.0, ..self }.steps(simd, lengths), simd.splat(DISTANCE_MAX))
+    }
+
+    /// The limit for each reach.
     #[inline(always)]
     pub fn limits<S: Simd>(self, simd: S, reaches: Floats) -> Ints {
-        let steps = simd.min(self.steps(simd, reaches), simd.splat(DISTANCE_MAX));
-        simd.truncate(simd.mul(steps, steps))
+        limits_for(simd, self.steps(simd, reaches))
     }
 
     /// Lower and upper bounds on true distances, given the squared distances between images.
@@ -53,6 +67,13 @@ impl Ruler {
     }
 }
 
+/// The limits for reaches in steps. Whole numbers at most a square are at most its whole part.
+#[inline(always)]
+pub(super) fn limits_for<S: Simd>(simd: S, steps: Floats) -> Ints {
+    let steps = simd.min(steps, simd.splat(DISTANCE_MAX));
+    simd.truncate(simd.mul(steps, steps))
+}
+
 pub(super) struct Probes {
     /// The tiles with queries that may reach the cell, and their lanes. Only these have probes.
     pub near: Vec<(usize, u16)>,
@@ -61,6 +82,10 @@ pub(super) struct Probes {
     pub ruler: Ruler,
     /// A point is out of reach if the squared distance between the images exceeds the query's limit.
     pub limits: Column,
+    /// Only where points have radii of their own, so that `limits` must cover those too: the limits for the
+    /// queries' own radii, and the bits of the steps that each query adds to a point's radius.
+    pub forward: Column,
+    pub errors: Column,
     /// The squared norms of the queries' images, and their words.
     pub norms: Column,
     pub words: Vec<Column>,
@@ -75,9 +100,11 @@ impl Probes {
             near: Vec::new(),
             far: Vec::new(),
             ruler: Ruler::default(),
-            limits: Column::ZERO,
-            norms: Column::ZERO,
-            words: vec![Column::ZERO; dim.div_ceil(2)],
+            limits: Column::zeroed(),
+            forward: Column::zeroed(),
+            errors: Column::zeroed(),
+            norms: Column::zeroed(),
+            words: Column::zeros(dim.div_ceil(2)),
             centred: vec![Floats::default(); dim],
             image: vec![Floats::default(); dim.next_multiple_of(AXES_BLOCK)],
             rounded: vec![Ints::default(); dim.div_ceil(2)],

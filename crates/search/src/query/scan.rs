@@ -9,13 +9,14 @@ use std::ops::Range;
 
 use super::boxes::{Tag, Visitors, nearest_groups};
 use super::column::{BATCH_MAX, Column};
+use super::planes::Planes;
 use super::probes::Probes;
 use super::shortlist::Shortlists;
 use super::sieve::Sieve;
 use crate::cell::{Level, Tile, Tiles};
 use crate::layout::LEAF_TILES;
 use crate::layout::bytes::words_in_row;
-use crate::simd::{Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
+use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
 
 /// Box tests skip trailing words in which leaves lie apart by less than this share of a squared reach.
 const BOX_TAIL: f32 = 0.06;
@@ -27,6 +28,7 @@ const FINDS_WORTH_ABSORBING: usize = 8;
 /// Scratch space for scanning.
 pub(super) struct Scanner {
     visitors: Visitors,
+    planes: Planes,
     sieve: Sieve,
     /// For each leaf of the group in hand, the visitors that may reach it.
     tags: Box<[Column; LANES]>,
@@ -34,13 +36,16 @@ pub(super) struct Scanner {
     sieved: Vec<[u16; LANES]>,
     /// The masks of the whole group that were not empty, numbered as if every leaf had [`BATCH_MAX`] tags.
     hits: Vec<i32>,
+    /// How many of `hits` belong to the group in hand.
     pub hit_count: usize,
     widths: Widths,
+    /// The groups that are still to come in the cell, nearest last.
+    groups: Vec<usize>,
     /// Pairs of a query and a leaf, in the last cell scanned.
     pub leaves_sieved: usize,
 }
 
-/// How many leading words the box tests and the sieve read. Any choice gives the same answers.
+/// How many leading words the box tests read, and the planes and the sieve. Any choice gives the same answers.
 #[derive(Clone, Copy, Default)]
 struct Widths {
     boxes: usize,
@@ -51,35 +56,46 @@ impl Scanner {
     pub fn new(width: usize) -> Self {
         Self {
             visitors: Visitors::new(width),
+            planes: Planes::new(width),
             sieve: Sieve::new(width),
-            tags: Box::new([Column::ZERO; LANES]),
+            tags: bytemuck::zeroed_box(),
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
             hits: Vec::new(),
             hit_count: 0,
             widths: Widths::default(),
+            groups: Vec::new(),
             leaves_sieved: 0,
         }
     }
 
-    /// Starts on a cell, and returns the groups that the probes may reach, nearest first.
-    pub fn enter<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes) -> Vec<usize> {
+    /// Starts on a cell, by listing the groups that the probes may reach.
+    pub fn enter<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes) {
         let sieve = sieve_width::<S>(tiles, probes);
         let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
         (self.widths, self.leaves_sieved) = (Widths { boxes, sieve }, 0);
-        vectorised!(simd, nearest_groups(simd, tiles, probes, boxes))
+        self.groups = vectorised!(simd, nearest_groups(simd, tiles, probes, boxes));
+        self.groups.reverse();
     }
 
-    /// Finds the *hits* in a group: the pairs of a query and a tile that have a point past the sieve.
-    pub fn sieve_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes, group: usize) {
-        let (widths, boxes) = (self.widths, tiles.boxes(Level::Group, group / LANES).0);
+    /// The nearest of the groups that are left.
+    pub fn next_group(&mut self) -> Option<usize> {
+        self.groups.pop()
+    }
+
+    /// Starts on a group. Returns whether any probe reaches its box.
+    pub fn gather<S: Simd, const BOTH_WAYS: bool>(
+        &mut self,
+        simd: S,
+        tiles: &Tiles,
+        probes: &Probes,
+        group: usize,
+    ) -> bool {
+        let boxes = &tiles.boxes(Level::Group, group / LANES).0[..self.widths.boxes];
         vectorised!(
             simd,
-            self.visitors.gather(simd, probes, &boxes[..widths.boxes], group % LANES, widths.sieve)
+            self.visitors.gather::<S, BOTH_WAYS>(simd, probes, boxes, group % LANES, self.widths.sieve)
         );
-        self.hit_count = match self.visitors.count {
-            0 => 0,
-            _ => vectorised!(simd, self.sieve_leaves(simd, tiles, group, widths)),
-        };
+        self.visitors.count > 0
     }
 
     /// The query of a hit, and the number of its tile in the group.
@@ -99,11 +115,12 @@ impl Scanner {
         probes: &mut Probes,
         shortlists: &mut Shortlists,
     ) {
-        for group in self.enter(simd, tiles, probes) {
-            self.sieve_group(simd, tiles, probes, group);
-            if self.hit_count == 0 {
+        self.enter(simd, tiles, probes);
+        while let Some(group) = self.next_group() {
+            if !self.gather::<S, false>(simd, tiles, probes, group) {
                 continue;
             }
+            vectorised!(simd, self.sieve::<S, false>(simd, tiles, group, (&[], 0.0)));
             let mut hits = 0..self.hit_count;
             while let Some(full) = measure(simd, tiles, group, probes, self, &mut hits, shortlists) {
                 tighten(simd, probes, shortlists, full / LANES, 1);
@@ -121,29 +138,69 @@ impl Scanner {
         });
     }
 
-    /// Lists the hits of the visitors in a group, and counts them.
+    /// Lists the *hits* in the group last gathered for: the pairs of a query and a tile with a point past the
+    /// sieve. If `BOTH_WAYS`, it is given the radii of the group's points in steps, and the longest of them.
     #[inline(always)]
-    fn sieve_leaves<S: Simd>(&mut self, simd: S, tiles: &Tiles, group: usize, widths: Widths) -> usize {
-        let ((boxes, present), mut hits) = (tiles.boxes(Level::Leaf, group), 0);
-        let counts = vectorised!(simd, self.visitors.deal(simd, &boxes[..widths.boxes], &mut self.tags));
+    pub fn sieve<S: Simd, const BOTH_WAYS: bool>(
+        &mut self,
+        simd: S,
+        tiles: &Tiles,
+        group: usize,
+        (radii, longest): (&[Floats], f32),
+    ) {
+        let ((boxes, present), widths, mut hits) = (tiles.boxes(Level::Leaf, group), self.widths, 0);
+        let Self { visitors, planes, tags, .. } = self;
+        let by_planes = tiles.is_oblique && visitors.count >= LANES;
+        let counts = if by_planes {
+            vectorised!(
+                simd,
+                planes.deal::<S, BOTH_WAYS>(simd, visitors, (tiles, group, radii), widths.sieve, tags)
+            )
+        } else {
+            vectorised!(simd, visitors.deal(simd, &boxes[..widths.boxes], tags))
+        };
+        self.hit_count = 0;
         let reached = (0..LANES).fold(0, |mask, leaf| mask | u16::from(counts[leaf] > 0) << leaf) & present;
         if reached == 0 {
-            return 0;
+            return;
         }
         let bytes = |leaf: usize| tiles.bytes::<S>(group * LANES + leaf, widths.sieve);
-        let mut ahead = set_bits(reached);
-        prefetch(simd, ahead.next().map_or(&[], bytes));
-        let Visitors { words, limits, count, .. } = &self.visitors;
-        self.sieve.load::<S, false>(simd, tiles.byte_frame(group), &words[..widths.sieve], limits, *count);
+        // Planes have just read all of this group's bytes, and will most likely read all of the next one's.
+        let (next, mut ahead) = match self.groups.last() {
+            Some(&next) if by_planes => (next, set_bits(tiles.boxes(Level::Leaf, next).1)),
+            _ => (group, set_bits(reached)),
+        };
+        let bytes_ahead = |leaf: usize| tiles.bytes::<S>(next * LANES + leaf, widths.sieve);
+        prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
+        let (Visitors { words, limits, forward, errors, count, .. }, frame) =
+            (&self.visitors, tiles.byte_frame(group));
+        let limits = if BOTH_WAYS { forward } else { limits };
+        vectorised!(
+            simd,
+            self.sieve.load::<S, BOTH_WAYS>(
+                simd,
+                frame,
+                &words[..widths.sieve],
+                limits,
+                (errors, longest),
+                *count
+            )
+        );
+
         self.leaves_sieved += counts.iter().take(present.count_ones() as usize).sum::<usize>();
         for leaf in set_bits(reached) {
-            prefetch(simd, ahead.next().map_or(&[], bytes));
+            prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
             // Whatever follows the tags will do as padding: its masks are ignored.
             let tags = &self.tags[leaf].values()[..counts[leaf].next_multiple_of(S::QUERIES)];
-            self.sieve.run::<S, false>(
+            let own_limits = if BOTH_WAYS {
+                frame.limits_of_points(simd, &radii[leaf * LEAF_TILES..])
+            } else {
+                Default::default()
+            };
+            self.sieve.run::<S, BOTH_WAYS>(
                 simd,
                 bytes(leaf),
-                &[],
+                &own_limits,
                 tags,
                 bytemuck::cast_slice_mut(&mut self.sieved),
             );
@@ -151,7 +208,7 @@ impl Scanner {
                 prefetch(simd, tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines());
             }
         }
-        hits
+        self.hit_count = hits;
     }
 
     /// Appends those of a leaf's first `count` masks that are not empty. Returns the tiles that they are for.

@@ -59,6 +59,22 @@ pub(crate) fn halves(word: i32) -> [i32; 2] {
     [i32::from(word as i16), word >> 16]
 }
 
+/// Roughly the mean of each half of the words of four vectors.
+#[inline(always)]
+pub(crate) fn mean_word(vectors: [Ints; 4]) -> i32 {
+    let mut means = Ints::default();
+    for words in vectors {
+        means = each_half(means, words, |mean, half| mean + (half >> 2));
+    }
+    let mut sums = [0; 2];
+    for (half, sum) in sums.iter_mut().enumerate() {
+        for &word in &means.0 {
+            *sum += halves(word)[half];
+        }
+    }
+    pair(sums[0] / LANES as i32, sums[1] / LANES as i32)
+}
+
 /// A mask of the lowest `count` lanes, or of all.
 #[inline(always)]
 pub fn first_lanes(count: usize) -> u16 {
