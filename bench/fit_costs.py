@@ -90,7 +90,7 @@ BYTES = [
             "SKETCH_BYTES_PER_VISIT": "visit_sketches",
             "SKETCH_VECTORS_PER_HOLDER": "holder_vector_bytes",
             "SKETCH_BYTES_PER_CROSSING": "crossings",
-            "SKETCH_BYTES_PER_BORDER": "borders",
+            "BYTES_PER_BORDER": "borders",
         },
     ),
     (
@@ -113,6 +113,7 @@ SECONDS = [
             "HOME_SECONDS_PER_POINT": "points",
             "HOME_SECONDS_PER_NEIGHBOUR": "neighbours",
             "SEARCH_SECONDS_PER_DEPTH": "home_depth",
+            "SEARCH_SECONDS_PER_CANDIDATE": "candidates",
         },
     ),
     (

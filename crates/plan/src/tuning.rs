@@ -150,19 +150,15 @@ pub mod prices {
     /// Bytes of answers for each neighbour in another region.
     pub const SKETCH_BYTES_PER_CROSSING: f64 = 3.5;
     /// Bytes of profiles and headers from one region to another.
-    pub const SKETCH_BYTES_PER_BORDER: f64 = 500.0;
+    pub const BYTES_PER_BORDER: f64 = 500.0;
     /// In the direct exchange: packed vectors sent for each visit.
     pub const DIRECT_VECTORS_PER_VISIT: f64 = 0.52;
     /// Bytes of answers for each neighbour in another region.
     pub const DIRECT_BYTES_PER_CROSSING: f64 = 12.0;
-    /// Bytes of profiles and headers from one region to another.
-    pub const DIRECT_BYTES_PER_BORDER: f64 = 1000.0;
     /// Bytes that scores add for each neighbour in another region.
     pub const SCORING_BYTES_PER_CROSSING: f64 = 5.5;
-    /// Bytes that regions keep on disk for each visit.
-    pub const STATE_BYTES_PER_VISIT: f64 = 65.0;
-    /// Bytes of result files for each neighbour.
-    pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
+    /// And for each pair of regions that meet.
+    pub const SCORING_BYTES_PER_BORDER: f64 = 1000.0;
     /// Seconds to read, assign and pack a point.
     pub const ROUTE_SECONDS_PER_POINT: f64 = 0.5e-6;
     /// Seconds to unpack and index a point, and to start its search.
@@ -179,11 +175,17 @@ pub mod prices {
     pub const SECONDS_PER_VISIT_DEPTH: f64 = 2e-8;
     /// And for each neighbour of an open point.
     pub const SECONDS_PER_OPEN_NEIGHBOUR: f64 = 100e-9;
-    /// The direct exchange's time, as a share of that.
+    /// Seconds that scores add for each neighbour.
+    pub const SCORING_SECONDS_PER_NEIGHBOUR: f64 = 30e-9;
+
+    // Read from reports, or timed, by hand.
+
+    /// Bytes that regions keep on disk for each visit.
+    pub const STATE_BYTES_PER_VISIT: f64 = 65.0;
+    /// Bytes of result files for each neighbour.
+    pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
+    /// The direct exchange's time, as a share of the sketch exchange's.
     pub const DIRECT_TIME_SHARE: f64 = 0.6;
-
-    // Timed by hand.
-
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;
     /// Seconds for one block from a shard to a region, whatever it holds.

@@ -198,3 +198,12 @@ fn hostile_data_large_enough_for_a_reserve_has_a_finite_forecast() {
         check_visits(&planned.plan, &points.select(&Vec::from_iter(0..300))).unwrap();
     }
 }
+
+#[test]
+fn the_bounds_import_none_of_the_planners_guesses() {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/partition")).unwrap() {
+        let path = file.unwrap().path();
+        let source = std::fs::read_to_string(&path).unwrap().replace("crate::partition", "");
+        assert!(!source.contains("crate::") && !source.contains("super::super"), "{path:?}");
+    }
+}

@@ -11,7 +11,7 @@
 //! non-negative weights is another, so the weights may be chosen by any heuristic: they affect how
 //! tight the bound is, never whether it holds. `tilt` absorbs every error that grows with `|δ|`.
 
-use crate::diagram::{length_above, slack};
+use super::diagram::{length_above, slack};
 
 #[derive(Clone, Debug)]
 pub struct Wall {

@@ -21,10 +21,10 @@
 
 use kestrel_search::simd::{Floats, LANES, Simd, first_lanes, set_bits};
 
-use crate::diagram::{Diagram, TINY, length_above, slack};
-use crate::frame::COORDINATE_MAX;
-use crate::lanes::{Largest, flat, square};
-use crate::wall::{Face, Wall};
+use super::diagram::{Diagram, TINY, length_above, slack};
+use super::frame::COORDINATE_MAX;
+use super::lanes::{Largest, flat, square};
+use super::wall::{Face, Wall};
 
 const HORIZON: f64 = COORDINATE_MAX / 4.0;
 /// Faces tried for each part that the bisector fails to rule out.

@@ -3,7 +3,7 @@
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::lanes::{Columns, dot, flat, padded, squares};
+use crate::partition::lanes::{Columns, dot, flat, padded, squares};
 
 /// Rows tried against a block of probes together.
 const ROWS: usize = 8;

@@ -7,17 +7,17 @@ use std::collections::HashMap;
 use kestrel_search::Points;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::balance::{Cloud, EXCESS_MAX, Pivots};
-use crate::bundles::{Bundle, gather};
-use crate::diagram::Diagram;
-use crate::draft::Request;
-use crate::frame::Frame;
-use crate::gaps::{Clusters, ROWS_MAX, find_clusters};
-use crate::knot::{Sphere, fence, find_knot, find_shell};
-use crate::plan::{Child, Node, Rule};
-use crate::refine::{Goal, refine};
-use crate::stats::{grouped, median};
-use crate::terrain::Terrain;
+use super::balance::{Cloud, EXCESS_MAX, Pivots};
+use super::bundles::{Bundle, gather};
+use super::draft::Request;
+use super::gaps::{Clusters, ROWS_MAX, find_clusters};
+use super::refine::{Goal, refine};
+use super::spheres::{fence, find_knot, find_shell};
+use crate::estimate::terrain::Terrain;
+use crate::partition::diagram::Diagram;
+use crate::partition::plan::{Child, Node, Rule, grouped};
+use crate::partition::sphere::Sphere;
+use crate::stats::{frame_around, median};
 use crate::{costs, tuning};
 
 const DEPTH_MAX: usize = 64;
@@ -161,7 +161,7 @@ impl Grower<'_> {
     fn seam(&mut self, rows: &[u32]) -> Option<Parting> {
         let vectors = &self.terrain.vectors;
         let along_gaps = || {
-            let frame = Frame::around(vectors, rows);
+            let frame = frame_around(vectors, rows);
             let local = frame.place_rows(vectors, &rows[..rows.len().min(ROWS_MAX)]);
             let Clusters { pivots, biases, clean } = find_clusters(vectors.dim, &local)?;
             let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
@@ -192,7 +192,7 @@ impl Grower<'_> {
         let Terrain { vectors, sites, .. } = self.terrain;
         let loads = Vec::from_iter(rows.iter().map(|&row| self.weights.loads[row as usize]));
         let targets = self.targets(loads.iter().sum(), rows.len());
-        let (frame, is_dry) = (Frame::around(vectors, rows), self.weights.later_seconds.is_empty());
+        let (frame, is_dry) = (frame_around(vectors, rows), self.weights.later_seconds.is_empty());
         let local =
             frame.place_rows(vectors, &rows[..rows.len().min(if is_dry { CORE_ROWS } else { usize::MAX })]);
         let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads[..local.len() / vectors.dim] };

@@ -12,9 +12,9 @@ use std::ops::Range;
 
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 
-use crate::balance::Cloud;
-use crate::diagram::rounded;
-use crate::lanes::{Columns, Largest, dot, flat, padded, squares};
+use super::balance::Cloud;
+use crate::partition::diagram::rounded;
+use crate::partition::lanes::{Columns, Largest, dot, flat, padded, squares};
 use crate::stats::median;
 use crate::tuning::descent::*;
 

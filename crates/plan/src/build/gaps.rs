@@ -2,8 +2,8 @@
 
 use kestrel_search::simd::{Floats, Kernel, Simd, vectorised, with_simd};
 
-use crate::diagram::{rounded, voronoi_biases};
-use crate::lanes::{Columns, Largest, dot, flat, padded, square, squares};
+use crate::partition::diagram::{rounded, voronoi_biases};
+use crate::partition::lanes::{Columns, Largest, dot, flat, padded, square, squares};
 
 const PIVOTS_MAX: usize = 1024;
 /// The most rows that are searched for clusters.

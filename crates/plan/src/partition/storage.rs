@@ -3,11 +3,11 @@
 use kestrel_task::messages::{PLAN, PlanBlock, Split};
 use kestrel_task::{Exchange, Files, Forecast, Result};
 
-use crate::diagram::Diagram;
-use crate::frame::Frame;
-use crate::knot::Sphere;
-use crate::lanes::flat;
-use crate::plan::{Node, Plan, Rule};
+use super::diagram::Diagram;
+use super::frame::Frame;
+use super::lanes::flat;
+use super::plan::{Node, Plan, Rule};
+use super::sphere::Sphere;
 
 /// The exchange that the plan chose, and the number of parts in a region, without its tree.
 pub fn read_exchange(files: &dyn Files) -> Result<(Exchange, u32)> {

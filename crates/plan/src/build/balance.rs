@@ -1,8 +1,8 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
-use crate::diagram::{rounded, voronoi_biases};
-use crate::lanes::{Columns, Podium, dot, square, widely};
-use crate::scan::nearest;
+use crate::estimate::scan::nearest;
+use crate::partition::diagram::{rounded, voronoi_biases};
+use crate::partition::lanes::{Columns, Podium, dot, square, widely};
 use crate::stats::median;
 use crate::tuning::SHAPING_ROWS_PER_PART;
 

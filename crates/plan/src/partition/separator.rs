@@ -3,8 +3,8 @@
 //! For any plane, the signed distances of `x` on one side and of `y` on the other add up to at most `|x − y|`. That
 //! holds whether or not the plane really separates their regions, so a poor plane costs bytes and never a neighbour.
 
-use crate::lanes::flat;
-use crate::plan::{Child, Plan, Rule};
+use super::lanes::flat;
+use super::plan::{Child, Plan, Rule};
 
 /// Over twice the relative error of a float64 dot product of 4,096 terms.
 const ROUNDING: f64 = 1e-12;

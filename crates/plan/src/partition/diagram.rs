@@ -5,8 +5,8 @@ use std::sync::OnceLock;
 use kestrel_search::simd::Floats;
 use kestrel_search::{Points, squared_distance};
 
-use crate::frame::Frame;
-use crate::lanes::{Columns, dot, flat, padded};
+use super::frame::Frame;
+use super::lanes::{Columns, dot, flat, padded};
 
 /// A point belongs to the pivot with the highest *computed* score, `pivot · local + bias`.
 /// With `bias = −|pivot|² / 2` that is its nearest pivot, rounding apart.

@@ -1,10 +1,12 @@
-//! Spheres. One walls off a tight knot inside a wider cloud, such as a bot inside a merchant: flat walls cannot
-//! do that with few pivots, and one diagram cannot serve two scales in float32. Another *fences* a whole cluster.
+//! Chooses spheres. One walls off a tight knot inside a wider cloud, such as a bot inside a merchant: flat walls cannot
+//! do that with few pivots, and one diagram cannot serve two scales in float32. Another parts a cloud's small scales
+//! from its large ones. A third *fences* a whole cluster.
 
 use kestrel_search::{Points, squared_distance};
 
-use crate::frame::Frame;
-use crate::lanes::square;
+use crate::partition::lanes::square;
+use crate::partition::sphere::Sphere;
+use crate::stats::frame_around;
 
 /// One row in this many is tried as a knot's centre.
 const CENTRE_STRIDE: usize = 16;
@@ -17,45 +19,6 @@ const CONTRAST: f64 = 8.0;
 const FENCE_ROWS: usize = 512;
 const FENCE_STEPS: usize = 24;
 const FENCE_MARGIN: f64 = 1.08;
-/// Covers the gap between a contract distance and the true one, many times over.
-const SLACK: f64 = 1e-9;
-
-/// Part 0 is the inside, and part 1 the outside.
-#[derive(Clone, Debug)]
-pub struct Sphere {
-    pub centre: Vec<f32>,
-    pub radius: f64,
-}
-
-impl Sphere {
-    fn distance(&self, vector: &[f32]) -> f64 {
-        squared_distance(vector, &self.centre).sqrt()
-    }
-
-    /// Whether float32 suffices to tell that a ball is well inside, as nearly all are for a fence. Its error is
-    /// under 2 × 10⁻⁴ of the distance; what underflow loses is under 10⁻²⁰; and an overflow only says no.
-    #[inline(always)]
-    fn surely_holds(&self, centre: &[f32], radius: f64) -> bool {
-        f64::from(square(centre, &self.centre).sqrt()) + radius + 1e-20 < 0.999 * self.radius
-    }
-
-    #[inline(always)]
-    pub fn part(&self, vector: &[f32]) -> u32 {
-        u32::from(!self.surely_holds(vector, 0.0) && self.distance(vector) > self.radius)
-    }
-
-    /// The parts that a ball may reach, by the triangle inequality. Both tests are strict.
-    #[inline(always)]
-    pub fn parts_within(&self, query: &[f32], radius: f64) -> std::ops::Range<usize> {
-        if self.surely_holds(query, radius) {
-            return 0..1;
-        }
-        let away = self.distance(query);
-        let margin = radius + SLACK * (away + self.radius);
-        usize::from(away - self.radius > margin)..2 - usize::from(self.radius - away > margin)
-    }
-}
-
 /// The sphere about the largest knot that holds over [`KNOT_ROWS_MIN`] of the first `count` rows, if there is
 /// one. The sample is in random order.
 pub fn find_knot(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> {
@@ -77,7 +40,7 @@ pub fn find_knot(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> 
 /// A sphere that halves these rows, if their distances from their centre span several decades. Few lie near it then,
 /// whereas every flat wall would pass close by the small ones.
 pub fn find_shell(points: &Points, rows: &[u32]) -> Option<Sphere> {
-    let centre = Frame::around(points, rows).centre;
+    let centre = frame_around(points, rows).centre;
     let distance = |&row: &u32| squared_distance(&centre, points.vector(row as usize)).sqrt();
     let mut distances = Vec::from_iter(rows.iter().take(FENCE_ROWS).map(distance));
     distances.sort_unstable_by(f64::total_cmp);

@@ -1,4 +1,4 @@
-//! Plays the rounds for the probes. Visits are real: the plan's own bounds, at the estimated radius.
+//! Simulates the exchange for the probes. Visits are real: the plan's own bounds, at the estimated radius.
 //! Neighbours are made up, since no sample holds a point's true ones.
 
 use kestrel_search::{Points, squared_distance};
@@ -7,27 +7,27 @@ use libm::pow;
 use rayon::prelude::*;
 
 use crate::costs::Traffic;
-use crate::plan::Plan;
-use crate::terrain::Terrain;
-use crate::visits::Walk;
+use crate::estimate::terrain::Terrain;
+use crate::partition::plan::Plan;
+use crate::partition::visits::Walk;
 
 /// Made-up neighbours reach out to this many times k.
 const RANKS_MADE: f64 = 2.4;
 
 /// Each probe's region, and its traffic with the others.
-pub fn play(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<(u32, Traffic)> {
+pub fn simulate(spec: &JobSpec, terrain: &Terrain, plan: &Plan) -> Vec<(u32, Traffic)> {
     let probes = Vec::from_iter(0..terrain.probes.len() as u32);
     let homes =
         plan.assign(&terrain.survey.sample.select(&probes)).into_iter().map(|cell| plan.region_of(cell));
     let probes: Vec<(usize, u32)> = homes.enumerate().collect();
     let chunks = probes.par_chunks(256).flat_map_iter(|probes| {
         let mut walk = Walk::new(plan, spec.dim);
-        probes.iter().map(move |&(at, home)| (home, play_one(spec, terrain, plan, &mut walk, at, home)))
+        probes.iter().map(move |&(at, home)| (home, traffic_of(spec, terrain, plan, &mut walk, at, home)))
     });
     chunks.collect()
 }
 
-fn play_one(
+fn traffic_of(
     spec: &JobSpec,
     terrain: &Terrain,
     plan: &Plan,

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 
 use kestrel_task::{Exchange, Forecast, JobSpec};
 
-use crate::bundles::deal_longest_first;
+use super::simulate::simulate;
+use crate::build::bundles::deal_longest_first;
+use crate::build::draft::Draft;
 use crate::costs::{self, Traffic};
-use crate::draft::Draft;
-use crate::plan::Plan;
-use crate::play::play;
-use crate::stats::grouped;
-use crate::terrain::{Site, Terrain};
+use crate::estimate::terrain::{Site, Terrain};
+use crate::partition::plan::{Plan, grouped};
 use crate::tuning::prices::*;
 use crate::tuning::*;
 
@@ -68,7 +67,7 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2
         load.traffic =
             load.traffic + Traffic::guess(site.crowd, draft.visits[row] + STRAY_VISITS) * site.points;
     }
-    let probes = if loads.len() > 1 { play(spec, terrain, plan) } else { Vec::new() };
+    let probes = if loads.len() > 1 { simulate(spec, terrain, plan) } else { Vec::new() };
     let traffic = share_out(&mut loads, &probes, spec.points as f64);
     let (moved, used) = (terrain.points(), loads.iter().map(|load| load.points.min(1.0)).sum::<f64>());
     let totals = Totals {
@@ -88,10 +87,10 @@ impl Totals<'_> {
     fn outlook(&self, exchange: Exchange) -> Outlook {
         let Self { spec, loads, traffic, .. } = self;
         let (count, input_bytes) = (spec.points as f64, spec.input_bytes().max(1) as f64);
-        let border_bytes =
-            if exchange == Exchange::Direct { DIRECT_BYTES_PER_BORDER } else { SKETCH_BYTES_PER_BORDER };
-        let scored = if spec.scores.is_some() { SCORING_BYTES_PER_CROSSING * traffic.crossings } else { 0.0 };
-        let crossing = traffic.bytes(spec, exchange, self.packed) + border_bytes * self.borders + scored;
+        let scored = SCORING_BYTES_PER_CROSSING * traffic.crossings + SCORING_BYTES_PER_BORDER * self.borders;
+        let crossing = traffic.bytes(spec, exchange, self.packed)
+            + BYTES_PER_BORDER * self.borders
+            + if spec.scores.is_some() { scored } else { 0.0 };
         let written = MOVED_BYTES_SHARE * self.moved_bytes()
             + BYTES_PER_BLOCK * self.blocks
             + ID_CHECK_BYTES_SHARE * self.id_bytes()
@@ -176,7 +175,13 @@ impl Totals<'_> {
             spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
         let home =
             makespan(&Vec::from_iter(home.iter().map(|seconds| seconds + costs::region_seconds(spec))));
-        let working = (routing + home + makespan(later)) / f64::from(spec.worker_threads.max(1));
+        let lists = if spec.scores.is_some() {
+            self.moved / f64::from(spec.workers).min(later.len() as f64)
+        } else {
+            0.0
+        };
+        let scoring = SCORING_SECONDS_PER_NEIGHBOUR * lists * spec.list_length() as f64;
+        let working = (routing + home + makespan(later) + scoring) / f64::from(spec.worker_threads.max(1));
         if spec.workers > 1 {
             CLUSTER_FIXED_SECONDS + working / CLUSTER_BUSY_SHARE
         } else {

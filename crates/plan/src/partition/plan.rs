@@ -4,9 +4,8 @@ use kestrel_search::Points;
 pub(crate) use kestrel_task::messages::Child;
 use rayon::prelude::*;
 
-use crate::diagram::Diagram;
-use crate::knot::Sphere;
-use crate::stats::grouped;
+use super::diagram::Diagram;
+use super::sphere::Sphere;
 
 /// Where each point lives, and which other regions its neighbours may live in.
 #[derive(Clone, Debug)]
@@ -88,4 +87,13 @@ impl Node {
             Rule::Whole => vec![0; rows.len()],
         }
     }
+}
+
+/// The members of each of `count` groups, given each member's group.
+pub fn grouped<T>(count: usize, members: impl IntoIterator<Item = (u32, T)>) -> Vec<Vec<T>> {
+    let mut groups: Vec<Vec<T>> = (0..count).map(|_| Vec::new()).collect();
+    for (group, member) in members {
+        groups[group as usize].push(member);
+    }
+    groups
 }

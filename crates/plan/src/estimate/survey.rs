@@ -8,10 +8,10 @@ use kestrel_search::Points;
 use kestrel_task::messages::{self, Hits, PROBES, Probes, RESERVE, SAMPLE, SURVEY, Vectors};
 use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
 
-use crate::frame::Frame;
-use crate::planner::{regions_max, regions_min};
-use crate::scan::nearest;
-use crate::stats::uniform;
+use super::scan::nearest;
+use crate::partition::frame::Frame;
+use crate::sizes::{regions_max, regions_min};
+use crate::stats::{frame_around, uniform};
 use crate::tuning::{SAMPLED_ROWS_PER_LARGE_REGION, SAMPLED_ROWS_PER_SMALL_REGION};
 
 /// Each probe keeps this many neighbours from the sample.
@@ -97,7 +97,7 @@ impl Survey {
 
     fn of(dim: usize, coords: Vec<f32>) -> Self {
         let sample = Points { dim, ids: vec![0; coords.len() / dim], coords };
-        let frame = Frame::around(&sample, &(0..sample.len().min(128) as u32).collect::<Vec<_>>());
+        let frame = frame_around(&sample, &(0..sample.len().min(128) as u32).collect::<Vec<_>>());
         let probes = (sample.len() / 16).clamp(256, 4096).min(sample.len() / 4);
         Self { sample, frame, probes, neighbours: Vec::new() }
     }
@@ -159,7 +159,7 @@ pub fn read_hits(survey: &Survey, files: &dyn Files) -> Result<Vec<Vec<f64>>> {
         .into_iter()
         .flat_map(|(_, hits)| hits.probes.into_iter().zip(hits.squares));
     let distances = hits.map(|(probe, square)| (probe, f64::from(square).sqrt() / survey.frame.scale));
-    let mut hits = crate::stats::grouped(survey.probes, distances);
+    let mut hits = crate::partition::plan::grouped(survey.probes, distances);
     hits.iter_mut().for_each(|hits| hits.sort_by(f64::total_cmp));
     Ok(hits)
 }

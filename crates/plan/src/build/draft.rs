@@ -2,11 +2,11 @@
 
 use kestrel_task::{Exchange, JobSpec};
 
-use crate::bundles::{LOAD_MAX, deal_longest_first, taper};
+use super::bundles::{LOAD_MAX, deal_longest_first, taper};
+use super::grow::{Cut, Seams, Tree, Weights, grow};
 use crate::costs::{self, Traffic};
-use crate::grow::{Cut, Seams, Tree, Weights, grow};
-use crate::plan::{Child, Plan};
-use crate::terrain::Terrain;
+use crate::estimate::terrain::Terrain;
+use crate::partition::plan::{Child, Plan};
 
 /// Of one worker's work. A cluster may cost twice its forecast, and its worker has another region queued.
 const WORKER_SHARE_MAX: f64 = 0.35;

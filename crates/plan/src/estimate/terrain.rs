@@ -7,11 +7,13 @@ use kestrel_search::{Points, squared_distance};
 use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
 use libm::{exp, log};
 
-use crate::diagram::voronoi_biases;
-use crate::stats::{grouped, median};
-use crate::survey::{HITS, Survey, reserve_stride};
+use super::scan;
+use super::survey::{HITS, Survey, reserve_stride};
+use crate::costs;
+use crate::partition::diagram::voronoi_biases;
+use crate::partition::plan::grouped;
+use crate::stats::median;
 use crate::tuning::SEARCHED_RADII;
-use crate::{costs, scan};
 
 const DISTRICT_PROBES: usize = 256;
 

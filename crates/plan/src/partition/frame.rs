@@ -2,10 +2,9 @@
 
 use std::array::from_fn;
 
-use kestrel_search::{Points, squared_distance};
+use kestrel_search::Points;
 
-use crate::lanes::{Columns, widely};
-use crate::stats::median;
+use super::lanes::{Columns, widely};
 
 /// Local coordinates are clamped here, so that no sum of 4,096 products of two can overflow.
 pub const COORDINATE_MAX: f64 = (1u64 << 40) as f64;
@@ -18,18 +17,6 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Puts the bulk of these rows about 1 from the origin. A minority of far rows has no say.
-    pub fn around(points: &Points, rows: &[u32]) -> Self {
-        let few: Vec<&[f32]> =
-            rows.iter().step_by(rows.len() / 128 + 1).map(|&row| points.vector(row as usize)).collect();
-        let centre: Vec<f32> = (0..points.dim)
-            .map(|axis| median(few.iter().map(|vector| f64::from(vector[axis]))).unwrap_or(0.0) as f32)
-            .collect();
-        let squares = few.iter().map(|vector| squared_distance(vector, &centre));
-        let scale = median(squares.filter(|&square| square > 0.0)).map_or(1.0, |square| 1.0 / square.sqrt());
-        Self { centre, scale }
-    }
-
     /// Unless clamped, the result is within 2⁻²³ of the exact value relatively, or 2⁻¹⁴⁹ absolutely.
     #[inline(always)]
     fn coordinate(&self, value: f32, centre: f32) -> f32 {

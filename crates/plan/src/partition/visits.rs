@@ -6,9 +6,9 @@ use kestrel_search::Points;
 use kestrel_search::simd::{Kernel, Simd, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::plan::{Child, Node, Plan, Rule};
-use crate::view::View;
-use crate::wall::Wall;
+use super::plan::{Child, Node, Plan, Rule};
+use super::view::View;
+use super::wall::Wall;
 
 /// A region that may hold a point within the radius of a row.
 #[derive(Clone, Copy, Debug, PartialEq)]

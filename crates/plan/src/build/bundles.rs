@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::balance::Cloud;
+use super::balance::Cloud;
 
 /// A cell up to this heavy is left whole.
 pub const LOAD_MAX: f64 = 1.15;

@@ -1,0 +1,46 @@
+//! How large and how many a job's regions may be, from its size and its machines alone.
+
+use kestrel_task::JobSpec;
+
+use crate::costs::{self, task_memory};
+use crate::tuning::*;
+
+/// The most points that fit in one region, if it is searched in as many parts as may be.
+pub fn capacity(spec: &JobSpec) -> f64 {
+    (task_memory(spec) / costs::memory_per_point(spec, spec.parts.unwrap_or(PARTS_MAX))).max(1.0)
+}
+
+/// The same for a region that is searched whole. In a cluster, regions of half that size let a worker fetch for one
+/// task while it computes another.
+pub fn easy_capacity(spec: &JobSpec) -> f64 {
+    let tasks = if spec.workers == 1 { 1.0 } else { 2.0 };
+    (task_memory(spec) / tasks / costs::memory_per_point(spec, spec.parts.unwrap_or(1))).max(1.0)
+}
+
+/// The fewest regions of this capacity that hold so many points. One region's size is certain, so it may be full.
+pub fn regions_for(points: f64, capacity: f64) -> u32 {
+    if points <= capacity { 1 } else { (points / (FILL_MAX * capacity)).ceil() as u32 }
+}
+
+/// The fewest regions that fit memory, if no points are repeats.
+pub fn regions_min(spec: &JobSpec) -> u32 {
+    regions_for(spec.points as f64, capacity(spec))
+}
+
+/// One worker needs only one region. But small ones reuse memory, and overlap each other's serial
+/// steps, which is worth their planning once there would be several. See `journal/one-process.md`.
+fn small_regions(spec: &JobSpec) -> u32 {
+    let count = spec.points.div_ceil(SMALL_REGION_POINTS).min(64) as u32;
+    if count >= 8 { count } else { 1 }
+}
+
+/// The most regions worth trying.
+pub fn regions_max(spec: &JobSpec) -> u32 {
+    // With m regions each, a worker loses about half of one to waiting, and pays the overhead of m.
+    let share = 4.0 * costs::home_seconds(spec) * spec.points as f64 / f64::from(spec.workers);
+    let overhead = costs::region_seconds(spec) + prices::PLANNING_SECONDS * f64::from(spec.workers);
+    let each = ((0.5 * share / overhead).sqrt() as u32).clamp(1, REGIONS_PER_WORKER_MAX);
+    let wanted = if spec.workers == 1 { small_regions(spec) } else { each * spec.workers };
+    let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
+    spec.regions.unwrap_or(wanted.max(regions_for(spec.points as f64, easy_capacity(spec)))).max(1)
+}
