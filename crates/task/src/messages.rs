@@ -366,24 +366,23 @@ pub const SURVIVORS: Channel<Survivors> = Channel::new(Kind::Survivors);
 pub struct Survivors(#[serde(with = "raw")] pub Vec<u8>);
 
 /// What `match` found, for the region's `measure`, keyed by sender.
-pub const MATCHED: Channel<Incoming> = Channel::new(Kind::Matched);
+pub const MATCHED: Channel<Candidates> = Channel::new(Kind::Matched);
 /// What `measure` left, for the region's `answer`, keyed by sender.
-pub const MEASURED: Channel<Incoming> = Channel::new(Kind::Measured);
+pub const MEASURED: Channel<Candidates> = Channel::new(Kind::Measured);
 
 /// Another region's points as their receiver knows them so far, with the local points that they may pair with.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Incoming {
-    /// The centres of their sketches, row by row.
-    #[serde(with = "raw")]
-    pub coords: Vec<f32>,
-    /// All else about each.
+#[derive(Serialize, Deserialize)]
+pub struct Candidates {
+    /// All about each point but its vector.
     pub points: Vec<RemotePoint>,
-    /// The positions of their candidates, end to end.
+    /// For each run of points on one grid, their sketches, or their packed vectors.
+    pub vectors: Vec<Vec<u8>>,
+    /// Wide numbers: the positions of their candidates, each as a signed step from the one before.
     #[serde(with = "raw")]
-    pub candidates: Vec<u32>,
+    pub steps: Vec<u8>,
 }
 
-/// One point of [`Incoming`].
+/// One point of [`Candidates`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct RemotePoint {
     /// The exponent of its grid, or `None` once it is whole.

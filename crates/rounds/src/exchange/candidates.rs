@@ -9,9 +9,10 @@ use std::sync::Mutex;
 use kestrel_codec::{Grid, read_ascending};
 use kestrel_search::{Ball, Index, Matches, ROUND_UP};
 use kestrel_task::Result;
-use kestrel_task::messages::{Incoming, RANKS, Ranks, RemotePoint};
+use kestrel_task::messages::{RANKS, Ranks, RemotePoint};
 use rayon::prelude::*;
 
+use super::incoming::Incoming;
 use super::rule::{NOT_SENT, Rule};
 use super::tuning;
 use crate::Context;

@@ -27,6 +27,7 @@ mod answers;
 mod by_position;
 mod candidates;
 mod finish;
+mod incoming;
 mod levels;
 mod profile;
 mod receive;

@@ -3,15 +3,15 @@
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
 use kestrel_plan::Plan;
 use kestrel_task::messages::{
-    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Incoming, MATCHED, MEASURED, REFINEMENTS,
-    REVERSE_MATCHES, Refinements, RemoteNeighbours, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors,
-    TOLD,
+    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, MATCHED, MEASURED, REFINEMENTS, REVERSE_MATCHES,
+    Refinements, RemoteNeighbours, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors, TOLD,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
 
 use super::answers::{Precision, Ranked};
 use super::candidates::{Block, Extent, Finding, Pass, Receiver};
+use super::incoming::Incoming;
 use super::levels::Levels;
 use super::rule::Border;
 use super::support::read_support;
@@ -32,7 +32,7 @@ pub fn match_sketches(context: Context) -> Result<Facts> {
     receive(context, Pass::Coarse, messages, open_support(context)?, keep, |region, _, found: Kept| {
         if !found.incoming.points.is_empty() {
             replies.push((region, Survivors(write_flags(&found.flags))));
-            kept.push((region, found.incoming));
+            kept.push((region, found.incoming.store(context.spec.dim)));
         }
     })?;
     SURVIVORS.write(context.files, replies)?;
@@ -45,9 +45,7 @@ pub fn measure(context: Context) -> Result<Facts> {
     let (k, dim) = (context.spec.list_length(), context.spec.dim);
     let open = |block: &mut Block, message: &Refinements| {
         for (_, part) in MATCHED.read(context.files, block.region)? {
-            block.incoming.coords.extend(part.coords);
-            block.incoming.points.extend(part.points);
-            block.incoming.candidates.extend(part.candidates);
+            block.incoming.load(dim, part).ok_or_else(|| MATCHED.malformed())?;
         }
         apply_refinements(dim, &mut block.incoming, message).ok_or_else(|| REFINEMENTS.malformed())
     };
@@ -61,7 +59,7 @@ pub fn measure(context: Context) -> Result<Facts> {
                 write_flags(&Vec::from_iter(incoming.points.iter().map(|point| point.is_wanted)));
             let (counts, steps) = (write_numbers(&counts), write_numbers(&steps));
             replies.push((region, Estimates { survivors: write_flags(&flags), are_wanted, counts, steps }));
-            kept.push((region, incoming));
+            kept.push((region, incoming.store(dim)));
         }
     })?;
     ESTIMATES.write(context.files, replies)?;
@@ -72,7 +70,10 @@ pub fn measure(context: Context) -> Result<Facts> {
 /// The `Answer` stage: ranks the candidates of completed points.
 pub fn answer(context: Context) -> Result<Facts> {
     let open = |block: &mut Block, message: &Details| {
-        let measured = MEASURED.read_one(context.files, block.region)?.ok_or_else(|| MEASURED.malformed())?;
+        let (stored, mut measured) = (MEASURED.read_one(context.files, block.region)?, Incoming::default());
+        stored
+            .and_then(|stored| measured.load(context.spec.dim, stored))
+            .ok_or_else(|| MEASURED.malformed())?;
         block.incoming =
             apply_details(context.spec.dim, &measured, message).ok_or_else(|| DETAILS.malformed())?;
         Ok(())

@@ -1,18 +1,15 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
-use kestrel_codec::{
-    Grid, pack, read_flags, read_numbers, read_sketches, unpack, write_ascending, write_flags, write_numbers,
-    write_sketches,
-};
+use kestrel_codec::{Grid, read_flags, read_numbers, write_ascending, write_flags, write_numbers};
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
-    HOME_RADII, Incoming, Outgoing, PART_RADII, RANKS, Radii, Ranks, RemotePoint, SENT, SUPPORT, Support,
-    SupportRun,
+    HOME_RADII, Outgoing, PART_RADII, RANKS, Radii, Ranks, RemotePoint, SENT, SUPPORT, Support, SupportRun,
 };
 use kestrel_task::{Exchange, Facts, Result};
 use rayon::prelude::*;
 
+use super::incoming::{Incoming, read_vectors, write_vectors};
 use super::profile::agree;
 use super::rule::{Border, Rule};
 use super::tuning;
@@ -155,8 +152,7 @@ fn write_support(
         SupportRun {
             count: run.len(),
             grid: grid.map(|grid| grid.exponent),
-            vectors: grid
-                .map_or_else(|| pack(dim, known.chunks_exact(dim)), |grid| write_sketches(dim, grid, &known)),
+            vectors: write_vectors(dim, grid.map(|grid| grid.exponent), &known),
             errors: write_numbers(&errors),
             are_queries: write_flags(&Vec::from_iter(radii.clone().map(|radius| radius != FINAL))),
             radii: write_numbers(&Vec::from_iter(radii.filter(|&radius| radius != FINAL))),
@@ -175,10 +171,7 @@ pub fn read_support(dim: usize, message: &Support, border: &Border) -> Option<In
     let (mut coords, mut points) = (vec![0.0; count * dim], Vec::with_capacity(count));
     for run in &message.runs {
         let known = &mut coords[points.len() * dim..][..run.count * dim];
-        match run.grid {
-            Some(exponent) => read_sketches(&run.vectors, dim, Grid { exponent }, known)?,
-            None => unpack(&run.vectors, dim, known)?,
-        }
+        read_vectors(&run.vectors, dim, run.grid, known)?;
         let are_queries = read_flags(&run.are_queries, run.count);
         let mut radii = read_numbers(&run.radii, are_queries.iter().filter(|&&is| is).count())?.into_iter();
         for ((known, error), is_query) in

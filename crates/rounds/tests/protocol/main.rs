@@ -9,7 +9,7 @@ mod kernels;
 mod shapes;
 
 use kestrel_search::Points;
-use kestrel_task::messages::Incoming;
+use kestrel_task::messages::Candidates;
 use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
 
 use job::{Job, deal, spec};
@@ -72,7 +72,7 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let (whole, job) = (run(&points, 1), run(&points, 12));
     assert_eq!(job.digest(), whole.digest());
     let is_crowded = |(_, batch): &(u32, _)| {
-        job::decode::<Incoming>(batch).points.iter().any(|point| point.candidates.is_none())
+        job::decode::<Candidates>(batch).points.iter().any(|point| point.candidates.is_none())
     };
     assert!(
         job.files(Kind::Matched).any(|(_, file)| file.batches.iter().any(is_crowded)),
