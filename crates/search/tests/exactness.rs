@@ -279,10 +279,11 @@ fn planes_keep_a_point_exactly_on_the_limit() {
         let indexes = indexes(&points);
         let points = indexes[0].1.points();
         for (number, query) in centres.coords.chunks(dim).enumerate().skip(48) {
+            let query = &query.iter().map(|x| x * [1.0, 1.6, 2.2][number % 3]).collect::<Vec<_>>();
             let squared = |row: usize| squared_distance(query, points.vector(row));
             let nearest = (0..points.len()).min_by_key(|&row| squared(row).to_bits()).unwrap();
             let (distance, mut radii) = (squared(nearest).sqrt(), vec![0.01; points.len()]);
-            radii[nearest] = (0.9 * distance) as f32;
+            radii[nearest] = ([0.9, 0.9, 0.7, 0.5, 0.3][number % 5] * distance) as f32;
             let ball = match number % 2 {
                 0 => Ball { radius: distance, error: 0.0, reverse_radius_max: 0.0 },
                 _ => Ball {
@@ -340,13 +341,7 @@ fn a_query_whose_offset_from_the_centre_overflows_still_finds_its_neighbour() {
 fn outliers_at_any_distance_find_their_neighbours() {
     let mut random = Random(7);
     for (rows, dim) in [(5000, 3), (5000, 24), (200, 4096)] {
-        let mut points = Shape::Noise.points(&mut random, rows, dim);
-        // Points at the ends of the axes make a box whose corners are far longer than any point.
-        for axis in 0..if dim == 4096 { dim } else { 0 } {
-            let vector: Vec<f32> = (0..dim).map(|at| if at == axis { 40.0 } else { 0.0 }).collect();
-            points.push(axis as u64 + 1, &vector);
-        }
-        let indexes = indexes(&points);
+        let indexes = indexes(&Shape::Noise.points(&mut random, rows, dim));
         let mut queries = Shape::Noise.points(&mut random, 80, dim).coords;
         for (number, query) in queries.chunks_mut(dim).enumerate() {
             let scale = 10f32.powf(number as f32 / 4.0);

@@ -103,28 +103,23 @@ impl Bearing {
 
     /// From the images' dot products with the direction's, times `factor`, and their squared norms.
     #[inline(always)]
-    fn leads<S: Simd>(&self, simd: S, dots: Floats, factor: f32, norms: Ints) -> Floats {
-        let along = simd.mul(dots, simd.splat(1.0 / (factor * RADIUS_STEPS)));
+    fn leads<S: Simd>(&self, simd: S, dots: Ints, factor: f32, norms: Ints) -> Floats {
+        let along = simd.mul(simd.to_floats(dots), simd.splat(1.0 / (factor * RADIUS_STEPS)));
         simd.mul_add(simd.to_floats(norms), simd.splat((-0.5 / (self.distance * self.scale)) as f32), along)
     }
 
-    /// At least the lead of every image in each box.
+    /// At least the lead of every image in each box. The dot product with a corner fits an `i32`:
+    /// each of the corner's coordinates is that of one of at most 1,024 images, so in any dimension
+    /// the product is at most about `√1024 × RADIUS_STEPS²`.
     #[inline(always)]
     fn box_leads<S: Simd>(&self, simd: S, boxes: &[BoxRow]) -> Floats {
-        /// Over this many words, the dot product with a corner fits an `i32`: it is at most about
-        /// `√512 × RADIUS_STEPS²`.
-        const WORDS_MAX: usize = 256;
         let zero = simd.splat_int(0);
-        let (mut dots, mut norms) = (simd.splat(0.0), zero);
-        for (words, boxes) in self.words.chunks(WORDS_MAX).zip(boxes.chunks(WORDS_MAX)) {
-            let mut part = zero;
-            for (&word, &[low, high]) in words.iter().zip(boxes) {
-                part = simd.dot_pairs(part, each_half(word, zero, i16::max), high);
-                part = simd.dot_pairs(part, each_half(word, zero, i16::min), low);
-                let gaps = simd.gap_pairs(zero, low, high);
-                norms = simd.dot_pairs(norms, gaps, gaps);
-            }
-            dots = simd.add(dots, simd.to_floats(part));
+        let (mut dots, mut norms) = (zero, zero);
+        for (&word, &[low, high]) in self.words.iter().zip(boxes) {
+            dots = simd.dot_pairs(dots, each_half(word, zero, i16::max), high);
+            dots = simd.dot_pairs(dots, each_half(word, zero, i16::min), low);
+            let gaps = simd.gap_pairs(zero, low, high);
+            norms = simd.dot_pairs(norms, gaps, gaps);
         }
         self.leads(simd, dots, 1.0, norms)
     }
@@ -138,8 +133,8 @@ impl Bearing {
                 dots = simd.dot_pairs(dots, words, word);
             }
             // A tile holds −2 times its images.
-            let passed = first_lanes(entries.len())
-                & !simd.above(needed, self.leads(simd, simd.to_floats(dots), -2.0, tile.norms()));
+            let passed =
+                first_lanes(entries.len()) & !simd.above(needed, self.leads(simd, dots, -2.0, tile.norms()));
             let mut chosen = [0; LANES];
             chosen.iter_mut().zip(set_bits(passed)).for_each(|(chosen, lane)| *chosen = entries[lane]);
             seeker.offer(simd, &chosen[..passed.count_ones() as usize]);

@@ -138,6 +138,9 @@ impl<'a> Join<'a> {
     fn check<S: Simd>(&self, simd: S, query: usize, row: &mut Row) {
         let (points, ball) = (self.search.points, &self.balls[query]);
         for entries in row.unchecked.chunks(8) {
+            if self.overflows(row) {
+                break;
+            }
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
             let distances = points.squared_distances(simd, self.queries.row(query as u32), &rows);
