@@ -7,7 +7,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 # Tests of real clusters use several cores each.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build demo demo-cluster test faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test faults ray-faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -19,12 +19,18 @@ demo: build  ## Make card-like data, run a job in one process, check it against 
 demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill one, export, check, stop
 	python -m kestrel.demo --cluster
 
-test: build test-tools  ## Every test, Rust and Python
+demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel did not start, with a worker killed
+	python -m tests.lake.demo
+
+test: build test-tools $(BIN)/versitygw  ## Every test, Rust and Python
 	cargo test --release --locked --workspace --exclude kestrel-python
 	pytest --numprocesses $(TEST_WORKERS)
 
 faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
 	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
+
+ray-faults: build test-tools $(BIN)/versitygw  ## The promise check of `knn --ray`, as root: SEEDS=1-100
+	python -m tests.lake.faults $(or $(SEEDS),1-100)
 
 planted-bugs: build test-tools  ## Show that the promise check catches the bugs planted in a scratch copy
 	python -m tests.faults plant
@@ -51,6 +57,11 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --requirement requirements.lock
 	touch $@
+
+# An S3 server whose conditional writes are atomic. Go 1.21 or later fetches the toolchain that it needs.
+$(BIN)/versitygw: | .venv/installed
+	@scripts/require go:golang-go
+	GOBIN=$(CURDIR)/$(BIN) go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
 
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3

@@ -13,6 +13,7 @@ _HOMES = {
     "__version__": "kestrel._native",
     "connect": "kestrel._client",
     "knn": "kestrel._knn",
+    "knn_on_ray": "kestrel._ray",
     "outliers": "kestrel._outliers",
 }
 

@@ -106,8 +106,15 @@ class Worker:
     """Runs tasks against the stores. Call ``run`` from two threads at once."""
 
     def __init__(
-        self, path: str | PathLike[str], *, node: str, client: StoreClient, threads: int
-    ) -> None: ...
+        self,
+        path: str | PathLike[str],
+        *,
+        node: str,
+        client: StoreClient,
+        threads: int,
+        load_shard: Callable[[int], Blob] | None = None,
+    ) -> None:
+        """With ``load_shard``, shards come from it by number. Its ``InputError`` fails the job."""
     def run(self, assignment_json: str) -> str:
         """Return a receipt as JSON, even for a failure."""
     def cancel(self, folder: str, attempt: int | None = None) -> None:

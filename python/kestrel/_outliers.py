@@ -1,9 +1,7 @@
 """The points with the highest outlier scores, from a folder of results or a committed job."""
 
-import json
 import os
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
@@ -11,6 +9,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.errors import InputError, NotFoundError
+from kestrel.lake import manifest, store
 from kestrel.local import REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
 
@@ -33,23 +32,28 @@ def outliers(folder: str | os.PathLike, top: int = 5000) -> pa.Table:
 
 
 class FolderResult:
-    """A folder that `knn` or `export` wrote, read as a `JobResult` is."""
+    """A folder or a bucket's prefix that `knn` or `export` wrote, read as a `JobResult` is."""
 
     def __init__(self, folder: str | os.PathLike):
-        try:
-            self.report: dict = json.loads(Path(folder, REPORT_NAME).read_text())
-        except (FileNotFoundError, NotADirectoryError):
-            raise NotFoundError(
-                f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote"
-            ) from None
-        self._name, self._files = str(folder), sorted(Path(folder).glob("*.parquet"))
+        self._name, url = str(folder), store.locate(folder)
+        #: What `_report.json` holds.
+        self.report: dict = manifest.read_report(url)
+        if self.report is None:
+            raise NotFoundError(f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote")
+        self._files = manifest.result_files(url, self.report)
+        #: The paths or URLs of its Parquet files, for any other reader.
+        self.files = [file.url for file in self._files]
+
+    def to_arrow(self) -> pa.Table:
+        """All rows, in memory."""
+        return pa.concat_tables(in_parallel(lambda file: _open(file).read(), self._files))
 
     def neighbors(self, point: int):
         """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
         from kestrel.data.results import NeighborList
 
         def find(path) -> np.ndarray:
-            with pq.ParquetFile(path) as file:
+            with _open(path) as file:
                 return np.flatnonzero(file.read(["id"], use_threads=False)["id"].to_numpy() == point)
 
         for path, positions in zip(self._files, in_parallel(find, self._files), strict=True):
@@ -110,14 +114,18 @@ def _best(rows: pa.Table, top: int) -> pa.Table:
     return rows.take(np.lexsort((rows["id"].to_numpy(), -rows["score"].to_numpy()))[:top])
 
 
-def _scores_in(path: Path) -> pa.ChunkedArray:
-    with pq.ParquetFile(path) as file:
+def _open(file: store.Object) -> pq.ParquetFile:
+    return pq.ParquetFile(store.Reader(file) if store.is_url(file.url) else file.url)
+
+
+def _scores_in(path: store.Object) -> pa.ChunkedArray:
+    with _open(path) as file:
         return file.read(["lof"], use_threads=False)["lof"]
 
 
-def _rows_in(path: Path, positions: np.ndarray) -> pa.Table:
+def _rows_in(path: store.Object, positions: np.ndarray) -> pa.Table:
     parts, start = [], 0
-    with pq.ParquetFile(path) as file:
+    with _open(path) as file:
         for group in range(file.num_row_groups):
             stop = start + file.metadata.row_group(group).num_rows
             if len(within := positions[(start <= positions) & (positions < stop)]):

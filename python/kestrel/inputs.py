@@ -6,22 +6,22 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from kestrel import s3
 from kestrel._native import Input
 from kestrel.errors import InputError
+from kestrel.lake import copies
 
 
 @contextlib.contextmanager
 def opened(
     points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
 ) -> Iterator[Input]:
-    """`points` is a path or s3:// URL, a list of them, a matrix, or a table that speaks Arrow."""
+    """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow."""
     vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        with s3.downloaded(paths) as local_paths:
+        with copies.of_inputs(paths, (id_column, vector_column)) as local_paths:
             yield Input.open(local_paths, id_column, vector_column, round_float64, metric=metric)
     else:
         yield from_memory(
@@ -38,13 +38,17 @@ def from_memory(
     points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
 ) -> Input:
     """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
+    matrix, ids = to_arrays(points, ids, id_column, vector_column)
+    values = matrix.reshape(-1).view(np.uint8)
+    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
+
+
+def to_arrays(points, ids=None, id_column="id", vector_column="vector") -> tuple[np.ndarray, tuple | None]:
+    """A matrix of floats, and any ids as uint64 together with the name of the type that they came in."""
     if hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__"):
         points, ids = _from_arrow(points, ids, id_column, vector_column)
     matrix = _float_matrix(points)
-    if ids is not None:
-        ids = _typed_ids(ids, len(matrix))
-    values = matrix.reshape(-1).view(np.uint8)
-    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
+    return matrix, None if ids is None else _typed_ids(ids, len(matrix))
 
 
 def _float_matrix(points) -> np.ndarray:

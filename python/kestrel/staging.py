@@ -10,8 +10,8 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from kestrel import s3
 from kestrel.errors import ConflictError, StorageError
+from kestrel.lake import prefix, store
 from kestrel.parallel import in_parallel
 
 
@@ -22,8 +22,8 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
     It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
     That holds against any end of the process; with `fsync`, against a power cut too.
     """
-    if s3.is_url(out):
-        yield from _stage_for_s3(out)
+    if store.is_url(out):
+        yield from _stage_for_bucket(out)
         return
     out = Path(out)
     _refuse_existing(out)
@@ -36,11 +36,11 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
                     (shutil.rmtree if leftover.is_dir() else os.remove)(leftover)
                 yield stage
                 if fsync:
-                    _sync(*stage.iterdir(), stage)
+                    store.sync(*stage.iterdir(), stage)
                 _refuse_existing(out)
                 stage.rename(out)
                 if fsync:
-                    _sync(out.parent)
+                    store.sync(out.parent)
             except BaseException:
                 shutil.rmtree(stage, ignore_errors=True)
                 raise
@@ -50,14 +50,14 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
 
 
-def _stage_for_s3(url: str) -> Iterator[Path]:
+def _stage_for_bucket(url: str) -> Iterator[Path]:
     """Objects appear one by one, so those that start with `_` go last: the report marks the whole."""
-    s3.refuse_existing(url)
+    prefix.refuse_existing(url)
     with tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
         yield Path(stage)
         rows, last = (sorted(Path(stage).glob(pattern)) for pattern in ("[!_]*", "_*"))
         contents = hashlib.sha256("".join(in_parallel(_describe, rows)).encode()).hexdigest()[:32]
-        with s3.new_prefix(url, contents) as put:
+        with prefix.new_prefix(url, contents) as put:
             for paths in (rows, last):
                 list(in_parallel(lambda path: put(path.name, path), paths))
 
@@ -65,15 +65,6 @@ def _stage_for_s3(url: str) -> Iterator[Path]:
 def _describe(path: Path) -> str:
     with open(path, "rb") as file:
         return f"{path.name} {hashlib.file_digest(file, 'sha256').hexdigest()}\n"
-
-
-def _sync(*paths: Path) -> None:
-    for path in paths:
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def _refuse_existing(out: Path) -> None:

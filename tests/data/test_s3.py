@@ -10,7 +10,8 @@ import boto3
 import kestrel
 import pyarrow.parquet as pq
 import pytest
-from kestrel import errors, s3
+from kestrel import errors
+from kestrel.lake import prefix
 from moto.server import ThreadedMotoServer
 
 
@@ -39,9 +40,9 @@ def bucket(rig):
     server.stop()
 
 
-def objects(bucket, prefix: str) -> dict[str, bytes]:
-    found = (each for each in bucket.objects.filter(Prefix=prefix) if not each.key.endswith("/"))
-    return {each.key.removeprefix(prefix): each.get()["Body"].read() for each in found}
+def objects(bucket, folder: str) -> dict[str, bytes]:
+    found = (each for each in bucket.objects.filter(Prefix=folder) if not each.key.endswith("/"))
+    return {each.key.removeprefix(folder): each.get()["Body"].read() for each in found}
 
 
 def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
@@ -50,11 +51,11 @@ def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
     rig.kestrel("ingest", "cards", "s3://bank/in")
     rig.kestrel("run", "cards", "--job", "nightly", "--k", 3)
     rig.kestrel("export", "nightly", "s3://bank/exported")
-    for prefix in ("local/", "exported/"):
-        files = objects(bucket, prefix)
+    for folder in ("local/", "exported/"):
+        files = objects(bucket, folder)
         assert json.loads(files.pop("_report.json"))["digest"] == digest
         assert sum(pq.read_metadata(io.BytesIO(data)).num_rows for data in files.values()) == 3000
-        rig.kestrel("verify", "s3://bank/in", f"s3://bank/{prefix}")
+        rig.kestrel("verify", "s3://bank/in", f"s3://bank/{folder}")
     with pytest.raises(errors.ConflictError):
         rig.client.result("nightly").export("s3://bank/exported")
 
@@ -77,7 +78,7 @@ def test_a_table_with_a_log_is_refused(rig, bucket, named):
 
 
 def test_a_failed_output_leaves_no_objects(bucket):
-    with pytest.raises(KeyboardInterrupt), s3.new_prefix("s3://bank/half") as put:
+    with pytest.raises(KeyboardInterrupt), prefix.new_prefix("s3://bank/half") as put:
         put("a.parquet", b"a")
         raise KeyboardInterrupt
     assert not objects(bucket, "half/")
@@ -85,7 +86,8 @@ def test_a_failed_output_leaves_no_objects(bucket):
 
 #: Runs a command, and kills it just before it writes its report.
 KILLED = """import contextlib, os, sys
-from kestrel import cli, s3
+from kestrel import cli
+from kestrel.lake import prefix
 
 def dying(new_prefix):
     @contextlib.contextmanager
@@ -95,7 +97,7 @@ def dying(new_prefix):
 
     return wrapped
 
-s3.new_prefix = dying(s3.new_prefix)
+prefix.new_prefix = dying(prefix.new_prefix)
 cli.main(sys.argv[1:])
 """
 
@@ -119,7 +121,7 @@ def test_a_killed_output_can_be_repeated_but_not_mixed_with_another(rig, bucket,
 
 
 def test_a_failed_output_spares_objects_that_it_did_not_write(bucket):
-    with pytest.raises(KeyboardInterrupt), s3.new_prefix("s3://bank/shared") as put:
+    with pytest.raises(KeyboardInterrupt), prefix.new_prefix("s3://bank/shared") as put:
         put("a.parquet", b"a")
         bucket.put_object(Key="shared/theirs.parquet", Body=b"theirs")
         raise KeyboardInterrupt
@@ -127,17 +129,17 @@ def test_a_failed_output_spares_objects_that_it_did_not_write(bucket):
 
 
 def test_two_different_outputs_cannot_share_a_prefix(bucket):
-    with s3.new_prefix("s3://bank/contested"), pytest.raises(errors.ConflictError):
-        s3.new_prefix("s3://bank/contested").__enter__()
+    with prefix.new_prefix("s3://bank/contested"), pytest.raises(errors.ConflictError):
+        prefix.new_prefix("s3://bank/contested").__enter__()
 
 
 @pytest.mark.parametrize("other_ends_first", [True, False])
 def test_a_failed_output_spares_another_writer_of_the_same_result(bucket, other_ends_first):
     name, whole = f"twins-{other_ends_first}", {"a.parquet": b"a", "_report.json": b"{}"}
     url, other = f"s3://bank/{name}", contextlib.ExitStack()
-    with other, pytest.raises(KeyboardInterrupt), s3.new_prefix(url, "result") as put:
+    with other, pytest.raises(KeyboardInterrupt), prefix.new_prefix(url, "result") as put:
         put("a.parquet", b"a")
-        put_other = other.enter_context(s3.new_prefix(url, "result"))
+        put_other = other.enter_context(prefix.new_prefix(url, "result"))
         put_other("a.parquet", b"a")
         other.callback(put_other, "_report.json", b"{}")
         if other_ends_first:

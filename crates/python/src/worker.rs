@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 
 use kestrel_job::protocol::{Assignment, AttemptId};
+use kestrel_job::worker::ShardLoader;
 use kestrel_store::Folder;
+use kestrel_task::TaskError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::store::{StoreClient, on_disk};
+use crate::store::{Blob, StoreClient, on_disk};
 
 /// Long enough for the next task to reuse the last one's memory. Faulting it in again took a tenth of the CPU.
 /// Large blocks stay four times as long.
@@ -19,23 +21,21 @@ struct Worker(kestrel_job::worker::Worker);
 #[pymethods]
 impl Worker {
     #[new]
-    #[pyo3(signature = (path, *, node, client, threads))]
+    #[pyo3(signature = (path, *, node, client, threads, load_shard=None))]
     fn new(
         py: Python<'_>,
         path: PathBuf,
         node: String,
         client: &StoreClient,
         threads: usize,
+        load_shard: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
         let folder = on_disk(py, || Folder::open(path))?;
-        Ok(Self(kestrel_job::worker::Worker::new(
-            node,
-            folder,
-            client.0.clone(),
-            threads,
-            kestrel_rounds::run,
-        )))
+        Ok(Self(
+            kestrel_job::worker::Worker::new(node, folder, client.0.clone(), threads, kestrel_rounds::run)
+                .with_shard_loader(load_shard.map(shard_loader)),
+        ))
     }
 
     fn run(&self, py: Python<'_>, assignment_json: &str) -> PyResult<String> {
@@ -74,6 +74,24 @@ impl Worker {
     fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         self.0.cancel(folder, attempt);
     }
+}
+
+/// Wraps a Python function from a shard's number to a `Blob`. An `InputError` from it fails the job; after
+/// any other error the task is tried again.
+fn shard_loader(load: Py<PyAny>) -> ShardLoader {
+    Box::new(move |index| {
+        Python::attach(|py| {
+            let blob =
+                load.call1(py, (index,)).and_then(|blob| Ok(blob.cast_bound::<Blob>(py)?.get().0.clone()));
+            blob.map_err(|error| {
+                let fatal = py.import("kestrel.errors").and_then(|errors| errors.getattr("InputError"));
+                match fatal.is_ok_and(|fatal| error.is_instance(py, &fatal)) {
+                    true => TaskError::BadInput(error.value(py).to_string()),
+                    false => TaskError::Storage(error.value(py).to_string()),
+                }
+            })
+        })
+    })
 }
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {

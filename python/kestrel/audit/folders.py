@@ -16,20 +16,11 @@ from kestrel.audit.links import check_links, check_neighbors_exist
 from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece, vectors_of
 from kestrel.brute_force import unit_vectors
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.s3 import SUFFIXES
+from kestrel.lake.pinning import RAW_TYPES, SUFFIXES
 
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
-#: The type of the numbers in each format that only its extension tells.
-_RAW_TYPES = {
-    ".fvecs": "<f4",
-    ".bvecs": "u1",
-    ".fbin": "<f4",
-    ".f16bin": "<f2",
-    ".u8bin": "u1",
-    ".i8bin": "i1",
-}
 
 
 @dataclass(frozen=True)
@@ -143,7 +134,7 @@ def _pieces(paths: Sequence[str | os.PathLike], columns: list[str], *optional: s
     for path in (file for given in paths for file in _files(Path(given))):
         with open(path, "rb") as file:
             is_npy = file.read(6) == b"\x93NUMPY"
-        is_matrix = is_npy or path.suffix.lower() in _RAW_TYPES
+        is_matrix = is_npy or path.suffix.lower() in RAW_TYPES
         try:
             found = list(
                 _matrix_pieces(path, rows) if is_matrix else _parquet_pieces(path, columns, optional)
@@ -167,7 +158,7 @@ def _files(path: Path) -> Iterator[Path]:
 
 
 def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
-    if (dtype := _RAW_TYPES.get(path.suffix.lower())) is None:
+    if (dtype := RAW_TYPES.get(path.suffix.lower())) is None:
         matrix = np.load(path, mmap_mode="r")
     elif path.suffix.lower().endswith("vecs"):
         (dim,) = np.fromfile(path, "<u4", 1).tolist()

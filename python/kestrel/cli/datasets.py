@@ -65,15 +65,16 @@ def register(commands) -> None:
 
 
 def ingest(arguments) -> None:
-    from kestrel import _native, s3
+    from kestrel import _native
     from kestrel.data.ingest import ingest
     from kestrel.errors import InputError
+    from kestrel.lake import copies
 
     if not 0 <= arguments.first_id < 2**64:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
     config, etcd = shared.connect(arguments)
     options = arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.first_id
-    with s3.downloaded(arguments.paths) as paths:
+    with copies.of_inputs(arguments.paths, options[:2]) as paths:
         points = _native.Input.open(paths, *options, arguments.metric)
         try:
             show = lambda rows: _status(f"stored {rows:,} of {points.rows:,} points")

@@ -41,7 +41,7 @@ def _connect(arguments):
 
 
 def run(arguments) -> None:
-    from kestrel.cli.progress import Progress, summary
+    from kestrel.cli.progress import JobDisplay, Progress, summary
     from kestrel.jobs import client, records
 
     etcd, patience = _connect(arguments)
@@ -52,7 +52,7 @@ def run(arguments) -> None:
             print(f"job {job.id} is {job.state}")
         return
     with Progress(arguments.quiet) as progress:
-        display = _Display(progress)
+        display = JobDisplay(progress)
         try:
             job = client.follow(etcd, job, patience, display.show, display.wait_behind)
         except KeyboardInterrupt:
@@ -61,35 +61,6 @@ def run(arguments) -> None:
         display.show_plan(job.summary["plan"])
     if not arguments.quiet:
         print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
-
-
-class _Display:
-    def __init__(self, progress) -> None:
-        self._progress = progress
-        self._has_plan = False
-        self._ahead = None
-
-    def show_plan(self, plan: dict | None) -> None:
-        if plan and not self._has_plan:
-            self._has_plan = True
-            self._progress.planned(plan)
-
-    def show(self, state: dict) -> None:
-        self.show_plan(state["plan"])
-        done, tasks = state["rounds"][str(state["round"])]
-        parts = [f"{done}/{tasks} tasks"]
-        if state["seconds_left"] is not None:
-            parts += [f"about {state['seconds_left']:.0f} s left", f"replication {state['replication']:.2f}"]
-        if state["slowest_nodes"]:
-            parts.append(f"slow: {' '.join(state['slowest_nodes'])}")
-        if state["stalled"]:
-            parts.append(f"waiting: {state['stalled']}")
-        self._progress.update(state["round"], done / max(tasks, 1), ", ".join(parts))
-
-    def wait_behind(self, ahead: str) -> None:
-        if ahead != self._ahead:
-            self._ahead = ahead
-            self._progress.note(f"queued behind job {ahead}")
 
 
 def plan(arguments) -> None:

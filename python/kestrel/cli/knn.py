@@ -1,6 +1,10 @@
-"""`kestrel knn`: a whole job in one process, with no services."""
+"""`kestrel knn`: a whole job with no services, in one process or on a Ray cluster that the user has."""
 
+import contextlib
+import io
+import os
 import signal
+import sys
 
 from kestrel.cli import arguments as shared
 
@@ -8,14 +12,15 @@ from kestrel.cli import arguments as shared
 def register(commands) -> None:
     parser = commands.add_parser(
         "knn",
-        help="find every point's neighbours in one process",
+        help="find every point's neighbours in one process, or on your Ray cluster",
         description="Writes the exact k nearest neighbours of every point of INPUT to the new folder OUT.",
     )
     parser.add_argument(
         "input",
         nargs="+",
         metavar="INPUT",
-        help="Parquet, .npy, .fvecs or .fbin files, folders of them, or s3:// URLs",
+        help="Parquet, .npy, .fvecs or .fbin files, folders, globs, or Delta Lake or Iceberg tables; "
+        "each a path, or an s3://, gs:// or az:// URL",
     )
     parser.add_argument("out", metavar="OUT", help="the folder to make; it appears whole or not at all")
     parser.add_argument(
@@ -36,17 +41,75 @@ def register(commands) -> None:
     )
     parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
+    add = parser.add_argument_group(
+        "on Ray", "--threads and --memory are then each worker's, and by default suit the cluster's nodes."
+    ).add_argument
+    add("--ray", metavar="auto|ADDRESS", help="run on this Ray cluster, whose nodes all reach INPUT and OUT")
+    add("--workers", type=int, metavar="N", help="wait for this many (default: as many as fit now)")
+    add("--wait", type=shared.duration, metavar="TIME", help="for workers, before failing (default: 5m)")
+    add("--scratch", metavar="DIR", help="on each node's own disk (default: its temporary folder)")
     parser.set_defaults(run=run)
 
 
 def run(arguments) -> None:
-    from kestrel import _native, local, s3, staging
-    from kestrel.cli.progress import Progress, summary
+    from kestrel.cli.progress import summary
 
     # Being told to stop, or losing the terminal, should leave as little behind as Ctrl-C does.
     for number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(number) == signal.SIG_DFL:
             signal.signal(number, signal.default_int_handler)
+    report = _on_ray(arguments) if arguments.ray else _in_this_process(arguments)
+    if not arguments.quiet:
+        print(f"wrote {arguments.out}\n{summary(report)}")
+
+
+def _on_ray(arguments) -> dict:
+    import logging
+
+    from kestrel.cli.progress import JobDisplay, Progress
+    from kestrel.ray.job import run_job
+    from kestrel.ray.pool import Resources
+    from kestrel.ray.shards import Reading
+
+    def observe(event: dict) -> None:
+        match event:
+            case {"note": text}:
+                progress.note(text)
+            case {"progress": state}:
+                display.show(state)
+
+    # Lost workers are in the report. Ray's account of each runs to many lines.
+    if not os.environ.get("KESTREL_TRACEBACK"):
+        logging.getLogger("kestrel").setLevel(logging.ERROR)
+    wait = Resources.wait_seconds if arguments.wait is None else arguments.wait
+    # Ray prints its news of the cluster on stdout, which is for the summary alone.
+    news = contextlib.redirect_stdout(io.StringIO() if arguments.quiet else sys.stderr)
+    with news, Progress(arguments.quiet) as progress:
+        display = JobDisplay(progress)
+        return run_job(
+            arguments.input,
+            arguments.out,
+            shared.job_options(arguments),
+            address=arguments.ray,
+            resources=Resources(
+                arguments.workers, arguments.threads, arguments.memory, wait, arguments.scratch
+            ),
+            queries=arguments.queries or (),
+            reading=Reading(
+                arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.metric
+            ),
+            observe=observe,
+        )
+
+
+def _in_this_process(arguments) -> dict:
+    from kestrel import _native, local, staging
+    from kestrel.cli.progress import Progress
+    from kestrel.errors import InputError
+    from kestrel.lake import copies
+
+    if given := [name for name in ("workers", "wait", "scratch") if getattr(arguments, name) is not None]:
+        raise InputError(f"--{given[0]} is for a job on Ray; add --ray auto, or leave it out")
 
     def observe(event: dict) -> None:
         match event:
@@ -56,16 +119,16 @@ def run(arguments) -> None:
                 progress.update(number, done / max(tasks, 1), f"{stage} {done}/{tasks}")
 
     options = shared.job_options(arguments)
+    reading = arguments.id_column, arguments.vector_column, arguments.round_float64, 0, arguments.metric
     with (
-        s3.downloaded(arguments.input) as paths,
-        s3.downloaded(arguments.queries or []) as query_paths,
+        copies.of_inputs(arguments.input, reading[:2]) as paths,
+        copies.of_inputs(arguments.queries or [], reading[:2]) as query_paths,
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
-        reading = arguments.id_column, arguments.vector_column, arguments.round_float64, 0, arguments.metric
         points = _native.Input.open(paths, *reading)
         queries = _native.Input.open(query_paths, *reading) if query_paths else None
-        report = local.run_job(
+        return local.run_job(
             points,
             folder,
             options,
@@ -74,5 +137,3 @@ def run(arguments) -> None:
             memory=arguments.memory,
             observe=observe,
         )
-    if not arguments.quiet:
-        print(f"wrote {arguments.out}\n{summary(report)}")

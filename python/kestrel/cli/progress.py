@@ -104,3 +104,34 @@ def summary(report: dict) -> str:
         "digest": report["digest"],
     }
     return "\n".join(f"  {name:<12} {text}" for name, text in lines.items())
+
+
+class JobDisplay:
+    """Shows the states that a schedule reports of its job."""
+
+    def __init__(self, progress) -> None:
+        self._progress = progress
+        self._has_plan = False
+        self._ahead = None
+
+    def show_plan(self, plan: dict | None) -> None:
+        if plan and not self._has_plan:
+            self._has_plan = True
+            self._progress.planned(plan)
+
+    def show(self, state: dict) -> None:
+        self.show_plan(state["plan"])
+        done, tasks = state["rounds"][str(state["round"])]
+        parts = [f"{done}/{tasks} tasks"]
+        if state["seconds_left"] is not None:
+            parts += [f"about {state['seconds_left']:.0f} s left", f"replication {state['replication']:.2f}"]
+        if state["slowest_nodes"]:
+            parts.append(f"slow: {' '.join(state['slowest_nodes'])}")
+        if state["stalled"]:
+            parts.append(f"waiting: {state['stalled']}")
+        self._progress.update(state["round"], done / max(tasks, 1), ", ".join(parts))
+
+    def wait_behind(self, ahead: str) -> None:
+        if ahead != self._ahead:
+            self._ahead = ahead
+            self._progress.note(f"queued behind job {ahead}")

@@ -12,7 +12,7 @@ def register(commands) -> None:
     parser = shared.add_cluster_command(commands, "export", export, "copy a committed result to a new folder")
     parser.add_argument("job", metavar="ID")
     parser.add_argument(
-        "out", metavar="OUT", help="a folder, which appears whole or not at all, or an s3:// URL"
+        "out", metavar="OUT", help="a folder, which appears whole or not at all, or a bucket's URL"
     )
     parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
 
@@ -81,7 +81,6 @@ def neighbors(arguments) -> None:
 def verify(arguments) -> None:
     # The scan has threads of its own. This takes effect only before NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from kestrel import s3
     from kestrel.audit.check import Effort
     from kestrel.errors import InputError
 
@@ -94,12 +93,14 @@ def verify(arguments) -> None:
         verdict = _verify_job(arguments, effort)
     else:
         from kestrel.audit.folders import check_folder
+        from kestrel.lake import copies
 
+        (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
         with (
-            s3.downloaded(arguments.what) as (*inputs, out),
-            s3.downloaded(arguments.queries or []) as queries,
+            copies.of_result(result) as out,
+            copies.of_inputs(paths, columns) as inputs,
+            copies.of_inputs(arguments.queries or [], columns) as queries,
         ):
-            columns = arguments.id_column, arguments.vector_column
             verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick, queries)
     _print_verdict(verdict, arguments.quick)
 

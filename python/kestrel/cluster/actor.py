@@ -32,13 +32,58 @@ JOIN_PATIENCE_SECONDS = 60
 TRIM_SECONDS = 1.0
 
 
+class TaskRunner:
+    """What a schedule's driver calls on a worker of any kind. Its actor needs the concurrency group `control`."""
+
+    _worker: _native.Worker
+
+    def _trim(self, memory: int) -> None:
+        """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
+        self._worker.trim(at_once=_is_short_of_memory(memory))
+        if _is_short_of_memory(memory):
+            self._worker.release(None)
+
+    def run(self, assignment: str) -> str:
+        """Runs one task, from its assignment to its receipt, both in JSON."""
+        return self._worker.run(assignment)
+
+    @ray.method(concurrency_group="control")
+    def cancel(self, folder: str, attempt: int | None = None) -> None:
+        self._worker.cancel(folder, attempt)
+
+    @ray.method(concurrency_group="control")
+    def release(self, folder: str) -> None:
+        """Frees the memory that was kept for the job in `folder`."""
+        self._worker.release(folder)
+
+    @ray.method(concurrency_group="control")
+    def give_up_on(self, peers: list[tuple[str, str, bool]]) -> None:
+        """Frees the tasks that wait for these nodes: (name, address, whether down or only slow)."""
+        for peer in peers:
+            self._worker.give_up_on(*peer)
+
+    @ray.method(concurrency_group="control")
+    def meters(self) -> dict[str, float]:
+        """The CPU time that it has had so far, the time for which its tasks have wanted it, and whether one
+        of them is waiting for another node."""
+        return {
+            "cpu_seconds": time.process_time(),
+            "computing_seconds": self._worker.computing_seconds(),
+            "is_waiting": self._worker.is_waiting(),
+        }
+
+
+def _is_short_of_memory(memory: int) -> bool:
+    return Process.of(os.getpid()).private_bytes > memory / 2
+
+
 @ray.remote(
     num_cpus=0,
     max_concurrency=CALLS_MAX,
     concurrency_groups={"control": 1, "visits": 1},
     enable_task_events=False,
 )
-class NodeWorker:
+class NodeWorker(TaskRunner):
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
         """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
         config = Config.load(config_path)
@@ -81,53 +126,14 @@ class NodeWorker:
             raise ConflictError(f"{node.name} or the head of Ray has changed meanwhile")
         etcd.patience = PATIENCE_SECONDS
         context = Context(config, node, etcd, session)
-        keep_running("trim", lambda: self._trim(node), context.stop, pause=TRIM_SECONDS)
+        keep_running("trim", lambda: self._trim(node.memory), context.stop, pause=TRIM_SECONDS)
         services.serve_in_worker(context)
         return joined.revision
-
-    def _trim(self, node: Node) -> None:
-        """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
-        self._worker.trim(at_once=_is_short_of_memory(node))
-        if _is_short_of_memory(node):
-            self._worker.release(None)
-
-    def run(self, assignment: str) -> str:
-        """Runs one task, from its assignment to its receipt, both in JSON."""
-        return self._worker.run(assignment)
 
     @ray.method(concurrency_group="visits")
     def visit(self, function, *arguments):
         """Calls `function(config, node, *arguments)` here, beside this node's files."""
         return function(self._config, self._node, *arguments)
-
-    @ray.method(concurrency_group="control")
-    def cancel(self, folder: str, attempt: int | None = None) -> None:
-        self._worker.cancel(folder, attempt)
-
-    @ray.method(concurrency_group="control")
-    def release(self, folder: str) -> None:
-        """Frees the memory that was kept for the job in `folder`."""
-        self._worker.release(folder)
-
-    @ray.method(concurrency_group="control")
-    def give_up_on(self, peers: list[tuple[str, str, bool]]) -> None:
-        """Frees the tasks that wait for these nodes: (name, address, whether down or only slow)."""
-        for peer in peers:
-            self._worker.give_up_on(*peer)
-
-    @ray.method(concurrency_group="control")
-    def meters(self) -> dict[str, float]:
-        """The CPU time that it has had so far, the time for which its tasks have wanted it, and whether one
-        of them is waiting for another node."""
-        return {
-            "cpu_seconds": time.process_time(),
-            "computing_seconds": self._worker.computing_seconds(),
-            "is_waiting": self._worker.is_waiting(),
-        }
-
-
-def _is_short_of_memory(node: Node) -> bool:
-    return Process.of(os.getpid()).private_bytes > node.memory / 2
 
 
 def _tether(node: Process, session: Session) -> None:

@@ -9,7 +9,7 @@ import shutil
 import time
 from collections.abc import Sequence
 
-from kestrel.cluster import credentials
+from kestrel.cluster import credentials, ray_launch
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect
@@ -38,6 +38,7 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
     sites = _sites(config)
     nodes = [config.node(name) for name in only or config.nodes]
     nodes = [node for node in nodes if not ((found := sites[node.host].find(node.name)) and found.paused)]
+    ray_launch.require_version(config)
     if not config.settings.etcd_endpoints:
         find_binary(config)
         if not any(EtcdDisk(config, host.name).report().generation for host in config.control_hosts):

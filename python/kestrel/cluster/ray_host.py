@@ -25,6 +25,7 @@ class RayHost:
     def __init__(self, site: Site, etcd: Etcd, stop: threading.Event) -> None:
         self._site, self._etcd, self._stop = site, etcd, stop
         self._settings = site.config.settings
+        ray_launch.require_version(site.config)
         self._env = ray_launch.environment(site)
         self._head = Mirror(etcd, HEAD_KEY)
 

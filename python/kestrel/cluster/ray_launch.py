@@ -2,12 +2,13 @@
 
 `ray start` adds two Python agents and a log monitor to each host, which cost more than the raylet and a worker
 together. Kestrel needs none of them, so it starts the two binaries itself. Their flags
-are not a public interface, which is why Ray's version is pinned.
+are not a public interface, which is why a managed cluster needs one version of Ray.
 """
 
 from __future__ import annotations
 
 import base64
+import importlib.metadata
 import importlib.util
 import json
 import os
@@ -17,8 +18,11 @@ import shutil
 import sys
 from pathlib import Path
 
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.processes import Process, Site, as_flags
 
+RAY_VERSION = "2.61"
 NAMESPACE_PREFIX = "kestrel-"
 #: Points never pass through Ray, and a task's description is small.
 OBJECT_STORE_BYTES = 80 << 20
@@ -102,6 +106,15 @@ def host_resource(host: str) -> str:
 
 def session_name(epoch: int) -> str:
     return f"session_{epoch}"
+
+
+def require_version(config: Config) -> None:
+    """Raises `ConfigError` if this cluster is to start a Ray whose flags may be other than those below."""
+    found = importlib.metadata.version("ray")
+    if not config.settings.ray_address and not found.startswith(f"{RAY_VERSION}."):
+        raise ConfigError(
+            f"a managed cluster needs Ray {RAY_VERSION}, not {found}: install kestrel-knn[cluster]"
+        )
 
 
 def _package() -> Path:

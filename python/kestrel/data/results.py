@@ -11,13 +11,14 @@ from collections.abc import Callable, Iterator, Sequence
 from functools import cached_property
 from typing import TYPE_CHECKING, NamedTuple
 
-from kestrel import _native, s3
+from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
 from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile
 from kestrel.data.reading import SealedFolder
 from kestrel.errors import NotFoundError
+from kestrel.lake import prefix, store
 from kestrel.local import ENGINE_ID_TYPE, REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
 from kestrel.staging import staged_folder
@@ -161,10 +162,14 @@ class JobResult:
     def export(self, out: str | os.PathLike, *, fsync: bool = False) -> None:
         """Writes the new folder `out`, as `kestrel knn` would have. It appears whole or not at all.
 
-        On `s3://` the objects appear one by one, and `_report.json` last. Repeating a killed export completes it.
+        In a bucket the objects appear one by one, and `_report.json` last. Repeating a killed export completes it.
         """
         files = self._files
-        with s3.new_prefix(out, self.record.folder) if s3.is_url(out) else _new_folder(out, fsync) as put:
+        with (
+            prefix.new_prefix(out, self.record.folder)
+            if store.is_url(out)
+            else _new_folder(out, fsync) as put
+        ):
             for _ in in_parallel(lambda file: put(file.name, self._fetch(file)), files):
                 pass
             put(REPORT_NAME, (json.dumps(self.report, indent=2) + "\n").encode())

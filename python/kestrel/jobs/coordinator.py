@@ -10,9 +10,11 @@ import contextlib
 import logging
 import os
 import threading
+from functools import partial
 
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
+from kestrel.cluster.membership import Membership
 from kestrel.errors import KestrelError, UnavailableError
 from kestrel.jobs import records
 from kestrel.jobs.execution import Execution
@@ -53,7 +55,7 @@ def serve(context: Context) -> None:
 class _Coordinator:
     def __init__(self, context: Context, leadership: Leadership) -> None:
         self._context, self._leadership = context, leadership
-        self._roster = Roster(context)
+        self._roster = Roster(context.config.store_client(), partial(Membership, context.etcd))
         self._execution = Execution(context, leadership, self._roster)
         self._has_left = False
         self._answering: set[str] = set()

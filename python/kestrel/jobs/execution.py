@@ -26,13 +26,13 @@ from kestrel.jobs.roster import Roster
 log = logging.getLogger(__name__)
 
 #: Of a node's memory, what is left for tasks beside Python, Ray and the store.
-_TASK_MEMORY_SHARE = 0.8
+TASK_MEMORY_SHARE = 0.8
 #: A disk with less than this share free counts as full.
 _FULL_DISK_SHARE = 0.02
 #: In a cluster this large, coordinating is work enough for a node.
 _NODES_FOR_A_WHOLE_CORE = 200
 #: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
-_ATTEMPTS_PER_TURN = 10**7
+ATTEMPTS_PER_TURN = 10**7
 #: How often a job that stands still asks whether repair has moved its shards.
 _RELOCATE_SECONDS = 2.0
 #: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
@@ -104,7 +104,7 @@ class Execution:
             "shards": len(snapshot.shards),
             "workers": len(nodes),
             "worker_threads": min(node.cores for node in nodes),
-            "worker_memory_bytes": int(min(node.memory for node in nodes) * _TASK_MEMORY_SHARE),
+            "worker_memory_bytes": int(min(node.memory for node in nodes) * TASK_MEMORY_SHARE),
             "worker_disk_bytes": disk.free // len(config.nodes_on(here.host)) if is_typical else None,
         }
 
@@ -123,7 +123,7 @@ class Execution:
             "folder": folder,
             "spec": spec,
             "shards": shards,
-            "first_attempt": revision * _ATTEMPTS_PER_TURN,
+            "first_attempt": revision * ATTEMPTS_PER_TURN,
             "stall_seconds": self._context.config.settings.stall_seconds,
             "plan_only": False,
         }
@@ -229,6 +229,12 @@ def _explain(failure: dict, snapshot: Snapshot) -> str:
                 f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back and run the "
                 "job again, or drop the batch, ingest it again, and run under a new job id"
             )
+    return explain(failure)
+
+
+def explain(failure: dict) -> str:
+    """Words a failure of the schedule that concerns no shard in particular."""
+    match failure:
         case {"task": {"Malformed": what}}:
             return f"a task met a malformed {what}; this is a bug"
         case {"task": {"BadInput": reason}} | {"stuck": reason}:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from ray.actor import ActorHandle
 
-from kestrel.cluster.context import Context
+from kestrel import _native
 from kestrel.cluster.membership import Member, Membership
 from kestrel.cluster.workers import Workers
 
@@ -60,8 +60,14 @@ def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
 
 
 class Roster:
-    def __init__(self, context: Context) -> None:
-        self.store = context.config.store_client()
+    def __init__(
+        self,
+        store: _native.StoreClient,
+        watch_members: Callable[[Callable[[], None]], Membership],
+        find_workers: Callable[[Membership], Workers] = Workers,
+    ) -> None:
+        """`watch_members` is given what to call at each change. The roster closes what it returns."""
+        self.store, self._find_workers = store, find_workers
         self._lock = threading.Lock()
         self._members_changed, self._ping_now = threading.Event(), threading.Event()
         self._closed = False
@@ -75,7 +81,7 @@ class Roster:
         #: A limit on silence, and when it was set.
         self._raised = (0.0, 0.0)
         self._membership: Membership | None = None
-        self._membership = Membership(context.etcd, self._on_members)
+        self._membership = watch_members(self._on_members)
         self._on_members()
         for loop in (self._find_actors, self._ping_the_answering, self._ping_the_silent):
             threading.Thread(target=loop, name=loop.__name__, daemon=True).start()
@@ -132,7 +138,7 @@ class Roster:
 
     def _find_actors(self) -> None:
         """On a thread of its own, since Ray blocks while its head is away."""
-        workers = Workers(self._membership)
+        workers = self._find_workers(self._membership)
         while not self._closed:
             self._members_changed.wait(_IDLE_INTERVAL_SECONDS)
             self._members_changed.clear()

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_task::{FileId, Graph, TaskError, TaskId};
+use kestrel_task::{FileId, Graph, Kind, TaskError, TaskId};
 
 use super::estimate::Estimates;
 use super::lineage::Contradiction;
@@ -167,6 +167,11 @@ impl Schedule {
             if let Some(file) = self.lineage.file_mut(id) {
                 std::iter::once(attempt.node).chain(mirror).for_each(|node| file.add_holder(node));
             }
+        }
+        if self.setup.is_external && receipt.read.iter().any(|read| read.kind == Kind::Shard) {
+            // The worker has cached the shard, so the shard's later tasks had best run there.
+            let shard = self.lineage.file_mut(FileId { kind: Kind::Shard, index: attempt.task.index });
+            shard.into_iter().for_each(|shard| shard.add_holder(attempt.node));
         }
         self.idle_seconds = 0.0;
         for name in &receipt.unreachable {

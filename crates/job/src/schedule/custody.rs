@@ -211,11 +211,16 @@ impl Schedule {
 
     fn confirmed_holders(&self, id: FileId, file: &File) -> Vec<NodeId> {
         let holders = file.holders.iter().copied().filter(|node| self.nodes.is_readable(*node));
-        holders.filter(|node| self.custody.confirmed.contains(&(id, *node))).collect()
+        holders
+            .filter(|node| self.setup.is_external || self.custody.confirmed.contains(&(id, *node)))
+            .collect()
     }
 
     /// With no task left, asks every holder to vouch for its results, and commits when enough have.
     pub(super) fn confirm_and_commit(&mut self) {
+        if self.setup.is_external {
+            return self.commit();
+        }
         let asked: BTreeSet<_> = self
             .custody
             .chores

@@ -16,6 +16,8 @@ pub struct File {
     pub holders: Vec<NodeId>,
     /// Nodes that held it until it was deleted there as no longer needed.
     pub freed_from: Vec<NodeId>,
+    /// It can be read from an object store, and so is never lost.
+    pub is_external: bool,
 }
 
 impl File {

@@ -22,6 +22,10 @@ pub struct Setup {
     pub poll_seconds: f64,
     /// Stop as soon as the plan is known.
     pub plan_only: bool,
+    /// The input lies in an object store, and the driver will move the results there. So every worker can
+    /// read every shard, a shard's holders merely have it cached, and one copy of a result is enough.
+    #[serde(default)]
+    pub is_external: bool,
 }
 
 /// A shard or a result.

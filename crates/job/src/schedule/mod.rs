@@ -85,6 +85,7 @@ impl Schedule {
         let mut nodes = Nodes::default();
         let shard = |stored: &StoredFile| {
             let mut file = File::new(stored.bytes, stored.checksum.clone(), stored.rows);
+            file.is_external = setup.is_external;
             stored.nodes.iter().for_each(|name| file.add_holder(nodes.id(name)));
             file
         };
@@ -274,7 +275,9 @@ impl Schedule {
     fn stall_reason(&self) -> String {
         let cause = if !self.nodes.ids().any(|node| self.nodes.can_work(node)) {
             "no node is able to run tasks"
-        } else if !self.nodes.span_hosts(self.nodes.ids().filter(|node| self.nodes.can_store(*node))) {
+        } else if !self.setup.is_external
+            && !self.nodes.span_hosts(self.nodes.ids().filter(|node| self.nodes.can_store(*node)))
+        {
             "results need two hosts, and only one is able to store them"
         } else {
             "a file that the job needs cannot be read"

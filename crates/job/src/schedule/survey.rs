@@ -105,7 +105,9 @@ impl Lineage {
         self.skip_idle_tasks();
         let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); self.kind_count()];
         for kind in self.graph().kinds() {
-            let is_lost = |file: &File| !file.holders.iter().any(|node| is_readable[*node as usize]);
+            let is_lost = |file: &File| {
+                !file.is_external && !file.holders.iter().any(|node| is_readable[*node as usize])
+            };
             let is_missed = kind.class() == Class::Result;
             let files = self.files(kind).filter(|(_, file)| is_lost(file));
             lost[kind as usize] = files.map(|(id, _)| Loss { index: id.index, is_missed }).collect();

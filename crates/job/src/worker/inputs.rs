@@ -6,16 +6,18 @@ use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 use kestrel_search::Points;
-use kestrel_store::{Checksum, ErrorKind, Held, Name, Sections, StoreError};
+use kestrel_store::{Checksum, Durability, ErrorKind, Held, Name, Sections, StoreError};
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, glimpse_rows};
 
-use super::{Attempt, malformed_assignment};
+use super::{Attempt, ShardLoader, malformed_assignment};
 use crate::protocol::{NodeId, Read, Source};
 
 /// A few for each of a few jobs.
 const PLANS_KEPT: usize = 8;
 /// A shard's footer takes about 200 bytes for each 4 MiB of points.
 const FOOTER_BYTES_MAX: usize = 256 << 10;
+/// Stands for the object store where a holder is asked for. No node has this number.
+const OBJECT_STORE: NodeId = NodeId::MAX;
 
 /// What an attempt has moved, and what it has learnt of other nodes.
 #[derive(Default)]
@@ -72,16 +74,36 @@ impl Attempt<'_> {
         let shard = shard.ok_or_else(|| TaskError::Malformed("assignment: it has no shard".into()))?;
         let file = FileId { kind: Kind::Shard, index: self.assignment.task.index };
         let name = Name::new(&shard.path).map_err(malformed_assignment)?;
-        let checksum = Some(shard.checksum.parse().map_err(malformed_assignment)?);
         let dim = self.assignment.spec.dim;
         let rows = if glimpse { glimpse_rows(shard.rows as usize) } else { shard.rows as usize };
         let head = glimpse.then(|| kestrel_tables::shard_head_bytes(dim, rows));
-        let bytes = self.read_blob(file, &name, checksum, &shard.holders, head)?;
+        let bytes = match &self.worker.shard_loader {
+            Some(loader) => self.load_shard(loader, &name)?,
+            None => {
+                let checksum = Some(shard.checksum.parse().map_err(malformed_assignment)?);
+                self.read_blob(file, &name, checksum, &shard.holders, head)?
+            }
+        };
         let points = kestrel_tables::decode_shard_head(bytes, if glimpse { rows as u64 } else { u64::MAX })?;
         if (points.len(), points.dim) != (rows, dim) {
             return Err(TaskError::Malformed(format!("{name}: its rows are not those that were recorded")));
         }
         Ok(points)
+    }
+
+    /// The task's shard, from this node's cache or else from the object store.
+    fn load_shard(&self, loader: &ShardLoader, name: &Name) -> Result<Bytes> {
+        let (holder, bytes) = match self.worker.folder.read_blob(name, None) {
+            Ok(cached) => (self.assignment.node, Bytes::from(cached)),
+            Err(_) => {
+                let bytes = self.fetching(Kind::Shard, || loader(self.assignment.task.index))?;
+                // A shard that cannot be cached is merely loaded again.
+                let _ = self.worker.folder.write_blob(name, &bytes, Durability::Scratch);
+                (OBJECT_STORE, bytes)
+            }
+        };
+        self.count(Kind::Shard, holder, bytes.len() as u64);
+        self.take_turn().map(|()| bytes)
     }
 
     pub(super) fn read_result(&self, kind: Kind) -> Result<Option<Bytes>> {

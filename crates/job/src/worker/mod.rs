@@ -40,6 +40,9 @@ const TASK_NICENESS: i32 = 10;
 /// What the tasks do: `kestrel_rounds::run`, outside this crate's tests.
 pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<Facts>;
 
+/// Reads the shard of this number from an object store, and encodes it as a cluster would store it.
+pub type ShardLoader = Box<dyn Fn(u32) -> Result<Bytes> + Send + Sync>;
+
 /// Call [`Self::run`] from two threads or so: one task then computes while another moves its files.
 pub struct Worker {
     node: String,
@@ -47,6 +50,7 @@ pub struct Worker {
     client: Client,
     threads: usize,
     program: Program,
+    shard_loader: Option<ShardLoader>,
     attempts: Attempts,
     plans: PlanCache,
     cache: Cache,
@@ -64,12 +68,18 @@ impl Worker {
             client,
             threads,
             program,
+            shard_loader: None,
             attempts,
             plans,
             cache: Cache::default(),
             core: Core::new(threads),
             peer_waits: AtomicU32::new(0),
         }
+    }
+
+    /// A worker that gets shards from `loader`, not from other nodes, and caches them on its own disk.
+    pub fn with_shard_loader(self, loader: Option<ShardLoader>) -> Self {
+        Self { shard_loader: loader, ..self }
     }
 
     /// Every failure, a panic included, comes back in the receipt.

@@ -307,6 +307,7 @@ impl<'a> World<'a> {
             stall_seconds: STALL_SECONDS,
             poll_seconds: POLL_SECONDS,
             plan_only: false,
+            is_external: false,
         };
         let (mut receipts, mut files) = (Vec::new(), Vec::new());
         for node in 0..self.machines.all.len() {

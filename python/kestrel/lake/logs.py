@@ -1,0 +1,69 @@
+"""Recognises Delta Lake, Iceberg and Hudi tables, which must not be read as folders of Parquet.
+
+Such a table keeps deleted and rewritten rows in its files, and only its log says which rows are live.
+"""
+
+import os
+import re
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from kestrel.errors import InputError
+
+#: For each format, the folder of a table that holds its log, a pattern for the files that prove it, and a remedy.
+_LOGS = {
+    "Delta Lake": ("_delta_log", r".+", "name that folder itself, to read its live rows"),
+    "Iceberg": (
+        "metadata",
+        r"v?\d[^/]*\.metadata\.json(\.gz)?",
+        "name the metadata file that its catalog points to, to read its live rows",
+    ),
+    "Hudi": (".hoodie", r".+", "read it with its own library, and give Kestrel those rows as plain Parquet"),
+}
+LOG_FOLDERS = [folder for folder, _, _ in _LOGS.values()]
+
+
+def find(files: Iterable[str]) -> Iterator[tuple[str, str]]:
+    """Those of `files` that are in a table's log, each after the folder of its table."""
+    return ((table, file) for file in files for table, _ in _tables_proved_by(file))
+
+
+def refuse_logs(root: str, files: Iterable[str]) -> None:
+    """Raises `InputError` if any of `files`, whose paths are relative to `root`, is in a table's log."""
+    for file in files:
+        for table, kind in _tables_proved_by(file):
+            raise InputError(
+                f"{os.path.join(root, table).rstrip('/')} is a table of {kind}, whose Parquet files also "
+                f"hold deleted rows; {_LOGS[kind][2]}"
+            )
+
+
+def _tables_proved_by(file: str) -> Iterator[tuple[str, str]]:
+    """A table in a folder that readers skip, because its name starts with `_` or `.`, does no harm."""
+    for kind, (folder, proof, _) in _LOGS.items():
+        if found := re.fullmatch(rf"((?:[^_./][^/]*/)*){re.escape(folder)}/{proof}", file):
+            yield found[1], kind
+
+
+def refuse_logs_above(paths: Iterable[str | os.PathLike]) -> None:
+    """Raises `InputError` if any of these local files or folders is a part of a table."""
+    for parent in {parent for path in paths for parent in Path(os.path.realpath(path)).parents}:
+        refuse_logs(str(parent), _log_files(parent))
+
+
+def refuse_local_tables(paths: Iterable[str | os.PathLike]) -> None:
+    """Raises `InputError` if any of these files or folders is a table, holds one, or is a part of one."""
+    resolved = [os.path.realpath(path) for path in paths]
+    refuse_logs_above(resolved)
+    for path in resolved:
+        for folder, children, _ in os.walk(path, followlinks=True):
+            refuse_logs(folder, _log_files(folder))
+            children[:] = [child for child in children if child[0] not in "_."]
+
+
+def _log_files(table: str | Path) -> Iterator[str]:
+    for folder in LOG_FOLDERS:
+        try:
+            yield from (f"{folder}/{name}" for name in os.listdir(os.path.join(table, folder)))
+        except OSError:
+            continue

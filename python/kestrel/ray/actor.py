@@ -1,0 +1,174 @@
+"""A worker of one job on the user's Ray: an actor that runs tasks and serves its own scratch over Flight."""
+
+from __future__ import annotations
+
+import os
+import secrets
+import shutil
+import subprocess
+import tempfile
+import threading
+from pathlib import Path
+from typing import NamedTuple
+
+import ray
+
+from kestrel import _native
+from kestrel.cluster.actor import CALLS_MAX, TRIM_SECONDS, TaskRunner
+from kestrel.cluster.config import allow_many_connections
+from kestrel.cluster.secrets import SERVER_NAME
+from kestrel.cluster.services import keep_running
+from kestrel.errors import InputError
+from kestrel.lake import store
+from kestrel.lake.manifest import Output
+from kestrel.local import ENGINE_ID_TYPE
+from kestrel.ray.shards import JobInput
+
+#: How many result files a worker holds in memory at once, on their way to the store.
+_UPLOADS_MAX = 2
+
+
+class Credential(NamedTuple):
+    """What lets one job's driver and workers, and nobody else, use its scratch. It is never written to a disk."""
+
+    job: str
+    token: str
+    authority: str
+    certificate: str
+    key: str
+
+    @staticmethod
+    def new(job: str) -> Credential:
+        """The authority's key is dropped, so no other certificate can ever be signed."""
+        authority, authority_key = _native.new_authority()
+        identity = _native.new_identity(authority_key, [SERVER_NAME])
+        return Credential(job, secrets.token_hex(32), authority, *identity)
+
+    def client(self) -> _native.StoreClient:
+        """A client for the job's stores."""
+        allow_many_connections()
+        return _native.StoreClient(cluster=self.job, token=self.token, ca_pem=self.authority)
+
+
+class Briefing(NamedTuple):
+    """What every worker of a job is told."""
+
+    version: str
+    credential: Credential
+    input: JobInput
+    output: Output
+    threads: int
+    memory: int
+    #: The folder for scratch on each node, or None for its temporary folder.
+    scratch: str | None
+    #: The workers whose files a store offers to relay, should they be on its node.
+    peers: list[str]
+
+
+class ScratchFile(NamedTuple):
+    """A file that a task wrote, and the workers that hold it, as (name, address)."""
+
+    path: str
+    checksum: str
+    holders: list[tuple[str, str]]
+
+
+@ray.remote(
+    max_concurrency=CALLS_MAX,
+    concurrency_groups={"control": 1, "uploads": _UPLOADS_MAX, "life": 1},
+    enable_task_events=False,
+)
+class JobWorker(TaskRunner):
+    """Belongs to the driver, so Ray ends it when the driver ends."""
+
+    def start(self, name: str, briefing: Briefing) -> dict:
+        """Checks that it can read the input and write the output, and then serves. Returns where it is."""
+        if briefing.version != _native.__version__:
+            raise InputError(
+                f"it has Kestrel {_native.__version__}, and the driver {briefing.version}; install one version"
+            )
+        _check_access(name, briefing)
+        credential, address = briefing.credential, ray.util.get_node_ip_address()
+        root = Path(briefing.scratch or tempfile.gettempdir(), f"kestrel-{credential.job}")
+        _remove_at_exit(root / name)
+        self._name, self._briefing, self._client = name, briefing, credential.client()
+        self._folder = _native.StoreFolder(root / name)
+        host = f"[{address}]" if ":" in address else address
+        self._server = _native.StoreServer(
+            root / name,
+            listen=f"{host}:0",
+            node=name,
+            cluster=credential.job,
+            write_token=credential.token,
+            read_token=secrets.token_hex(32),
+            ca_pem=credential.authority,
+            cert_pem=credential.certificate,
+            key_pem=credential.key,
+            threads=min(briefing.threads + 1, 4),
+            neighbours={peer: root / peer for peer in briefing.peers},
+        )
+        self._server.set_serving(True)
+        self._worker = _native.Worker(
+            root / name,
+            node=name,
+            client=self._client,
+            threads=briefing.threads,
+            load_shard=briefing.input.load,
+        )
+        keep_running("trim", lambda: self._trim(briefing.memory), threading.Event(), pause=TRIM_SECONDS)
+        return {
+            "host": ray.get_runtime_context().get_node_id(),
+            "endpoint": f"{host}:{self._server.port}",
+            "pid": os.getpid(),
+            "dir": str(root / name),
+            "disk_free_bytes": shutil.disk_usage(root).free,
+        }
+
+    @ray.method(concurrency_group="life")
+    def live(self) -> None:
+        """Never returns. The call fails when the actor dies, which is how the driver hears of that."""
+        threading.Event().wait()
+
+    @ray.method(concurrency_group="uploads")
+    def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None) -> int:
+        """Writes a file of the result to the store, as its readers want it. Returns its size."""
+        data, id_type = self._fetch(rows), self._briefing.input.id_type
+        if scores:
+            data = _native.attach_scores(data, self._fetch(scores))
+        if id_type != ENGINE_ID_TYPE:
+            data = _native.cast_ids(data, id_type)
+        _native.failpoint("upload.before")
+        store.put(f"{self._briefing.output.url}/{name}", data)
+        return len(data)
+
+    def _fetch(self, file: ScratchFile) -> bytes:
+        try:
+            return self._folder.get(file.path, file.checksum)
+        except _native.StoreError:
+            return self._client.get(file.holders, file.path, file.checksum)
+
+
+def _check_access(name: str, briefing: Briefing) -> None:
+    first, output = briefing.input.points.files[0].object, briefing.output
+    if not store.is_url(first.url) and not store.head(first.url):
+        raise InputError(
+            f"it cannot see {first.url}; put the input in a bucket, or on a disk that all nodes share"
+        )
+    store.read(first, 0, 1)
+    if not store.is_url(output.url) and not store.below(output.url):
+        raise InputError(f"it cannot see {output.url}; write to a bucket, or to a disk that all nodes share")
+    store.put(output.probe_url(name), b"")
+
+
+def _remove_at_exit(folder: Path) -> None:
+    """Has `folder` removed when this process ends, however it ends, and its parent too if that is then empty.
+
+    Ray ends an actor without running any of its code, and kills its children. So a detached shell waits for the
+    end of a pipe that only this process holds.
+    """
+    reading, _held_open = os.pipe()
+    script = 'exec 3<&0; (read -r _ <&3; rm -rf -- "$1"; rmdir -- "$2") &'
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    command = ["sh", "-c", script, "kestrel-scratch", folder, folder.parent]
+    subprocess.run(command, stdin=reading, start_new_session=True, check=True, **quiet)
+    os.close(reading)

@@ -1,0 +1,193 @@
+"""The driver of a job on the user's Ray, from pinning the input to the commit."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+import hashlib
+import json
+import logging
+import os
+import time
+from collections.abc import Callable, Iterator, Sequence
+
+import ray
+
+from kestrel import _native
+from kestrel.errors import InputError, JobFailedError, UnavailableError
+from kestrel.jobs.driver import Driver, Excused
+from kestrel.jobs.execution import ATTEMPTS_PER_TURN, TASK_MEMORY_SHARE, explain
+from kestrel.jobs.roster import Roster
+from kestrel.lake import store
+from kestrel.lake.manifest import Output
+from kestrel.options import JobOptions
+from kestrel.ray.actor import Briefing, Credential
+from kestrel.ray.pool import Pool, Resources, Shape, worker_name
+from kestrel.ray.shards import JobInput, PinnedInput, Reading
+from kestrel.ray.uploads import upload_results
+
+#: The folder of the job's files in each worker's scratch.
+_FOLDER = "job"
+_PROGRESS_SECONDS = 0.2
+#: How often a schedule may be taken up again because results were lost on their way to the store.
+_TURNS_MAX = 16
+
+
+def run_job(
+    paths: Sequence[str | os.PathLike],
+    out: str | os.PathLike,
+    options: JobOptions,
+    *,
+    address: str = "auto",
+    resources: Resources,
+    reading: Reading,
+    queries: Sequence[str | os.PathLike] = (),
+    observe: Callable[[dict], None] = lambda event: None,
+) -> dict:
+    """Commits the result to `out`, unless the same job already has, and returns the report that stands there.
+
+    `observe` is given `{"note": text}` now and then, and often `{"progress": state}`, as a cluster publishes it.
+    """
+    started = time.monotonic()
+    source = JobInput(
+        PinnedInput(paths, reading), PinnedInput(queries, reading) if queries else None, options
+    )
+    output = Output(store.locate(out))
+    # Only what decides the answer is part of the key. The plan and the number of workers do not.
+    answer = [[each.fingerprint() for each in source.inputs], options.k, options.scores]
+    job_key = hashlib.sha256(json.dumps(answer).encode()).hexdigest()[:32]
+    if report := output.committed(job_key):
+        observe({"note": "this job had already committed"})
+        return report
+    try:
+        output.begin()
+        with _connected(address):
+            shape = resources.shape(sum(each.rows for each in source.inputs))
+            observe({"note": f"asking Ray for {shape}"})
+            run = _Run(source, output, shape, resources, observe, started)
+            finished = run.compute(options, is_needless=lambda: bool(output.committed(job_key)))
+        for each in source.inputs:
+            each.require_unchanged()
+    except BaseException:
+        output.abandon()
+        raise
+    if not finished:
+        return output.committed(job_key)
+    report, sizes = finished
+    facts = {
+        "job_key": job_key,
+        "inputs": [name for each in source.inputs for name in each.names],
+        "id_type": source.id_type,
+    }
+    return output.commit(report | facts | {"seconds": time.monotonic() - started}, sizes)
+
+
+@dataclasses.dataclass
+class _Run:
+    """One driver's try at a job, up to but not including the commit."""
+
+    source: JobInput
+    output: Output
+    shape: Shape
+    resources: Resources
+    observe: Callable[[dict], None]
+    #: When the job began, by the monotonic clock.
+    started: float
+
+    def compute(self, options: JobOptions, is_needless: Callable[[], bool]) -> tuple[dict, dict] | None:
+        """The report and the size of each file that is in the store, or None if a rival has committed first."""
+        shape, credential = self.shape, Credential.new(self.output.run)
+        self.source.cut(shape.workers)
+        # Twice as many names cover the replacements too. A store that lacks a name merely does not relay for it.
+        peers = [worker_name(number) for number in range(2 * shape.workers)]
+        sizes = shape.threads, shape.memory
+        briefing = Briefing(
+            _native.__version__, credential, self.source, self.output, *sizes, self.resources.scratch, peers
+        )
+        with contextlib.closing(Pool(briefing, shape)) as pool:
+            pool.muster(self.resources, is_needless)
+            if is_needless():
+                return None
+            setup = self._setup(options, pool)
+            with contextlib.closing(Roster(credential.client(), pool.watch, lambda _: pool)) as roster:
+                return self._take_turns(roster, setup)
+
+    def _setup(self, options: JobOptions, pool: Pool) -> dict:
+        source, row_bytes = self.source, 8 + 4 * self.source.points.dim
+        spec = dataclasses.asdict(options) | {
+            **source.spec(),
+            "workers": len(pool.members()) or self.shape.workers,
+            "worker_threads": self.shape.threads,
+            "worker_memory_bytes": int(self.shape.memory * TASK_MEMORY_SHARE),
+            "worker_disk_bytes": pool.disk_bytes() or None,
+        }
+        shards = [
+            {"path": f"input/{index}", "bytes": rows * row_bytes, "checksum": "", "rows": rows, "nodes": []}
+            for index, rows in enumerate(source.shard_rows)
+        ]
+        return {
+            "folder": _FOLDER,
+            "spec": spec,
+            "shards": shards,
+            "stall_seconds": self.resources.wait_seconds,
+            "plan_only": False,
+            "is_external": True,
+        }
+
+    def _take_turns(self, roster: Roster, setup: dict) -> tuple[dict, dict]:
+        """Runs the schedule, and has the results uploaded. If some are lost before that, a new schedule reads
+        the workers' receipts, as a new coordinator would, and makes only what is missing."""
+        uploaded: dict[str, int] = {}
+        for turn in range(_TURNS_MAX):
+            seconds = time.monotonic() - self.started
+            first_attempt = {"first_attempt": turn * ATTEMPTS_PER_TURN}
+            driver = Driver(roster, setup | first_attempt, seconds, Excused(set(), set()))
+            if turn:
+                what = "results were lost before they were stored, and are made again"
+                driver.tell("fault", {"time": seconds, "node": None, "what": what})
+                driver.inherit()
+            files = self._drive(driver, roster)
+            if sizes := upload_results(roster, self.output, files, uploaded):
+                return json.loads(driver.schedule.report(driver.now())), sizes
+        raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
+
+    def _drive(self, driver: Driver, roster: Roster) -> list[dict]:
+        """The files of the result, once the schedule has them all."""
+        shown_at, plan = 0.0, None
+        with contextlib.closing(driver.steps()) as steps:
+            for _ in steps:
+                roster.keep_pace(driver.schedule.round(), driver.now())
+                if driver.ending or driver.now() > shown_at + _PROGRESS_SECONDS:
+                    shown_at, plan = driver.now(), plan or json.loads(driver.schedule.plan() or "null")
+                    self.observe({"progress": json.loads(driver.schedule.progress()) | {"plan": plan}})
+        match driver.ending:
+            case {"do": "commit", "files": files}:
+                return files
+            case {"failure": {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}}:
+                where = ", and in ".join(dict.fromkeys(map(self.source.describe, shards)))
+                raise InputError(f"id {repeated} appears twice, in {where}; give each point its own id")
+            case {"failure": {"task": {"BadInput": reason}}}:
+                raise InputError(reason)
+        raise JobFailedError(explain(driver.ending["failure"]))
+
+
+@contextlib.contextmanager
+def _connected(address: str) -> Iterator[None]:
+    """Uses the caller's connection to Ray if there is one, and otherwise makes one and ends it."""
+    if "://" in address or (address == "auto" and "://" in os.environ.get("RAY_ADDRESS", "")):
+        raise InputError(
+            "the driver must reach the workers directly: run it on a node of the cluster, or under "
+            "`ray job submit`, with `auto` or the head's HOST:PORT for an address"
+        )
+    if ray.is_initialized():
+        yield
+        return
+    try:
+        ray.init(address, log_to_driver=False, logging_level=logging.ERROR)
+    except (ConnectionError, RuntimeError, ValueError) as error:
+        reason = str(error).strip().partition("\n")[0]
+        raise UnavailableError(f"cannot connect to Ray at {address}: {reason}") from None
+    try:
+        yield
+    finally:
+        ray.shutdown()

@@ -1,0 +1,229 @@
+"""A job's workers: how many to ask Ray for, starting them, and replacing those that die."""
+
+from __future__ import annotations
+
+import itertools
+import logging
+import math
+import queue
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import ray
+from ray.actor import ActorHandle
+
+from kestrel import units
+from kestrel.cluster.membership import Member
+from kestrel.errors import InputError, KestrelError, UnavailableError
+from kestrel.local import MEMORY_MIN
+from kestrel.ray.actor import Briefing, JobWorker
+
+log = logging.getLogger(__name__)
+
+#: Wider workers make for fewer regions, and so copy less; narrower ones lose less work when one dies.
+_THREADS_MAX = 4
+#: For a cluster that has no worker node yet, to be told to its autoscaler.
+_MEMORY_PER_THREAD = 2 << 30
+#: By default a worker is started only for this many points, which take about as long to search as it takes to start.
+_POINTS_PER_THREAD_MIN = 50_000
+#: How long to wait for the others once one worker is up, if the user asked for no number. They may join later.
+_STRAGGLER_SECONDS = 20.0
+#: The pause before replacing a worker that never came up, since its node may fail the next one too.
+_RETRY_SECONDS = 2.0
+
+
+class Shape(NamedTuple):
+    """How many workers a job has, and what each reserves."""
+
+    workers: int
+    threads: int
+    memory: int
+
+    def __str__(self) -> str:
+        each = f"{units.format_count(self.threads, 'CPU')} and {units.format_bytes(self.memory)}"
+        return f"{units.format_count(self.workers, 'worker')} of {each}"
+
+
+@dataclass(frozen=True)
+class Resources:
+    """What the user asks of Ray. What is None is chosen to suit the cluster."""
+
+    workers: int | None = None
+    threads: int | None = None
+    memory: int | None = None
+    #: How long the job may be without the workers that it needs, at its start or later.
+    wait_seconds: float = 300.0
+    scratch: str | None = None
+
+    def __post_init__(self):
+        for name in ("workers", "threads"):
+            if getattr(self, name) is not None and getattr(self, name) < 1:
+                raise InputError(f"{name} is {getattr(self, name)}: choose 1 or more, or leave it out")
+        if self.memory is not None and self.memory < MEMORY_MIN:
+            given, least = map(units.format_bytes, (self.memory, MEMORY_MIN))
+            raise InputError(f"memory is {given}: allow {least} or more")
+
+    def shape(self, points: int) -> Shape:
+        """By default, as many workers as fit in what is free now, each small enough for any node."""
+        offers = (node["Resources"] for node in ray.nodes() if node["Alive"])
+        nodes = [(offer["CPU"], offer.get("memory", 0)) for offer in offers if offer.get("CPU", 0) >= 1]
+        narrowest = int(min((cpus for cpus, _ in nodes), default=1))
+        threads = self.threads or max(range(1, _THREADS_MAX + 1), key=lambda n: (narrowest // n * n, n))
+        per_thread = min((memory // cpus for cpus, memory in nodes), default=_MEMORY_PER_THREAD)
+        memory = self.memory or max(MEMORY_MIN, int(per_thread) * threads)
+        free = ray.available_resources()
+        room = sum(min(cpus // threads, node_memory // memory) for cpus, node_memory in nodes)
+        vacancies = min(free.get("CPU", 0) // threads, free.get("memory", 0) // memory)
+        # If another job has everything, this one will have the cluster's room when its turn comes.
+        fitting = min(room, vacancies or room, math.ceil(points / _POINTS_PER_THREAD_MIN / threads))
+        return Shape(self.workers or max(1, int(fitting)), threads, memory)
+
+
+class Pool:
+    """Keeps `shape.workers` actors asked for. To the `Roster` it is both the membership and the workers."""
+
+    def __init__(self, briefing: Briefing, shape: Shape):
+        self._briefing, self._shape = ray.put(briefing), shape
+        self._names = map(worker_name, itertools.count())
+        #: Every actor that has been asked for and has not died, whether or not it has found a node.
+        self._actors: dict[str, ActorHandle] = {}
+        self._members: dict[str, Member] = {}
+        self._disks_free: dict[str, int] = {}
+        #: Why a worker could not start, if the others are likely to fare no better.
+        self._refusal: KestrelError | None = None
+        self._on_change: Callable[[], None] = lambda: None
+        #: Work for the pool's own thread, since Ray's callbacks must not call Ray. None ends it.
+        self._inbox: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve, name="pool", daemon=True)
+        self._is_closed = False
+        for _ in range(shape.workers):
+            self._inbox.put(self._launch)
+        self._thread.start()
+
+    def members(self) -> dict[str, Member]:
+        """The workers that are up. The dictionary is replaced at each change, never altered."""
+        return self._members
+
+    def current(self) -> dict[str, tuple[Member, ActorHandle]]:
+        """The same, each with its actor."""
+        members, actors = self._members, self._actors.copy()
+        return {name: (member, actors[name]) for name, member in members.items() if name in actors}
+
+    def watch(self, on_change: Callable[[], None]) -> Pool:
+        """Has `on_change` called, from another thread, after each change of `members`."""
+        self._on_change = on_change
+        return self
+
+    def disk_bytes(self) -> int:
+        """The least that a worker may expect of its node's disk."""
+        members = self._members.values()
+        hosts = [member.host for member in members]
+        return min((self._disks_free[each.name] // hosts.count(each.host) for each in members), default=0)
+
+    def muster(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
+        """Waits for the workers, which an autoscaler may have to find nodes for, or until `is_needless`."""
+        deadline, asked_at = time.monotonic() + resources.wait_seconds, time.monotonic()
+        while len(self._members) < self._shape.workers:
+            now = time.monotonic()
+            if self._refusal:
+                raise self._refusal
+            if self._members and not resources.workers:
+                deadline = min(deadline, now + _STRAGGLER_SECONDS)
+                if now > deadline:
+                    return
+            elif now > deadline:
+                raise UnavailableError(self._shortage(resources.wait_seconds))
+            if now > asked_at + _RETRY_SECONDS:
+                asked_at = now
+                if is_needless():
+                    return
+            time.sleep(0.02)
+
+    def close(self) -> None:
+        """Gives every worker's CPUs and memory back to Ray."""
+        if not self._is_closed:
+            self._is_closed = True
+            self._inbox.put(None)
+            self._thread.join()
+            for actor in self._actors.values():
+                ray.kill(actor)
+
+    def _shortage(self, seconds: float) -> str:
+        whole = ray.cluster_resources()
+        return (
+            f"too few CPUs or too little memory: after {seconds:.0f} s Ray has started {len(self._members)} of "
+            f"{self._shape}, and has {whole.get('CPU', 0):.0f} CPUs and "
+            f"{units.format_bytes(int(whole.get('memory', 0)))} in all; add nodes, ask for less, or raise --wait"
+        )
+
+    def _serve(self) -> None:
+        while (work := self._inbox.get()) and not self._is_closed:
+            try:
+                work()
+            except Exception:
+                log.exception("cannot manage the workers")
+
+    def _when_done(self, call: ray.ObjectRef, handle: Callable[[str, Future], None], name: str) -> None:
+        call.future().add_done_callback(lambda reply: self._inbox.put(lambda: handle(name, reply)))
+
+    def _launch(self) -> None:
+        name, shape = next(self._names), self._shape
+        options = {"num_cpus": shape.threads, "memory": shape.memory, "scheduling_strategy": "SPREAD"}
+        actor = self._actors[name] = JobWorker.options(**options).remote()
+        self._when_done(actor.start.remote(name, self._briefing), self._on_start, name)
+
+    def _on_start(self, name: str, reply: Future) -> None:
+        if error := reply.exception():
+            log.warning("%s did not start: %s", name, error)
+            self._refusal = _refusal(error) or self._refusal
+            ray.kill(self._actors.pop(name))
+            retry = threading.Timer(_RETRY_SECONDS, self._inbox.put, [self._launch])
+            retry.daemon = True
+            retry.start()
+            return
+        place = reply.result()
+        self._disks_free[name] = place.pop("disk_free_bytes")
+        sizes = {"cores": self._shape.threads, "memory": self._shape.memory}
+        # A name is never used twice, so each has one incarnation.
+        member = Member(
+            name, **place, **sizes, config="", incarnation=1, worker=name, worker_pid=place["pid"]
+        )
+        self._members = self._members | {name: member}
+        self._on_change()
+        self._when_done(self._actors[name].live.remote(), self._on_death, name)
+
+    def _on_death(self, name: str, reply: Future) -> None:
+        log.warning("%s was lost: %s", name, reply.exception())
+        self._members = {other: member for other, member in self._members.items() if other != name}
+        # An actor that Ray merely cannot reach must not keep its reservation.
+        ray.kill(self._actors.pop(name))
+        self._on_change()
+        self._launch()
+
+
+def worker_name(number: int) -> str:
+    """Workers are numbered in the order in which they are asked for."""
+    return f"worker{number}"
+
+
+def _refusal(error: BaseException) -> KestrelError | None:
+    """What to tell the user of a worker that did not start, unless it merely died."""
+    cause = getattr(error, "cause", None)
+    if isinstance(cause, KestrelError):
+        return type(cause)(f"a worker cannot start: {cause}")
+    if isinstance(cause, OSError):
+        return UnavailableError(
+            f"a worker cannot start: {cause}; check its node, or choose another --scratch"
+        )
+    if missing := [
+        line for line in str(error).splitlines() if "No module named" in line or "ImportError" in line
+    ]:
+        return UnavailableError(
+            f"a worker cannot import Kestrel ({missing[-1].strip()}); install kestrel-knn on every node of the "
+            "Ray cluster, or name it in the job's runtime environment"
+        )
+    return None

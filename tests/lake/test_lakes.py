@@ -1,0 +1,215 @@
+"""Globs, Delta Lake and Iceberg tables, and what a commit needs of a store. Ray plays no part here."""
+
+import json
+import struct
+import uuid
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import kestrel
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from kestrel import errors
+from kestrel.lake import store
+from kestrel.lake.manifest import Output
+from kestrel.ray.shards import PinnedInput, Reading
+from pyiceberg import manifest
+from pyiceberg.catalog.memory import InMemoryCatalog
+from pyiceberg.typedef import Record
+from pyroaring import BitMap
+
+VECTORS = np.random.default_rng(0).standard_normal((6000, 3), np.float32)
+
+
+def rows(start: int, stop: int) -> pa.Table:
+    return pa.table({"id": np.arange(start, stop), "vector": list(VECTORS[start:stop])})
+
+
+def assert_reads(path, ids, **columns) -> None:
+    """Both one process and a job's workers find exactly these points at `path`."""
+    ids = np.array(sorted(ids))
+    found = kestrel.knn(str(path), 3, **columns)
+    assert found.report["digest"] == kestrel.knn(VECTORS[ids], 3, ids=ids).report["digest"]
+    source = PinnedInput([str(path)], Reading(**columns))
+    shards = (pa.BufferReader(bytes(source.load(shard))) for shard in range(len(source.cut(workers=3))))
+    loaded = pa.concat_tables(map(pq.read_table, shards)).sort_by("id")
+    assert loaded["id"].to_pylist() == ids.tolist()
+    assert np.array_equal(loaded["vector"].to_pylist(), VECTORS[ids])
+
+
+@pytest.fixture(params=["disk", "s3"])
+def publish(request):
+    """Gives the path or URL under which a local folder is to be read."""
+    if request.param == "disk":
+        return str
+    return lambda folder: request.getfixturevalue("s3").upload(folder, folder.name)
+
+
+def test_a_glob_selects_partitions(tmp_path, publish):
+    for day in range(4):
+        (folder := tmp_path / f"in/day={day}/_old").mkdir(parents=True)
+        pq.write_table(rows(1000 * day, 1000 * day + 1000), folder.parent / "a b.parquet", row_group_size=300)
+        pq.write_table(rows(0, 10), folder / "a.parquet")
+    root = publish(tmp_path / "in")
+    assert_reads(f"{root}/day=[13]", [*range(1000, 2000), *range(3000, 4000)])
+    assert_reads(f"{root}/**/a*.parquet", range(4000))
+    with pytest.raises(errors.NotFoundError, match="holds no"):
+        kestrel.knn(f"{root}/*.parquet")
+
+
+def test_a_delta_table_is_read_at_a_version(tmp_path, publish):
+    table = rows(0, 4000).append_column("day", pa.array(["a b", "c=d%"] * 2000))
+    write_deltalake(tmp_path / "t", table, partition_by="day")
+    DeltaTable(tmp_path / "t").delete("id < 500")
+    url = publish(tmp_path / "t")
+    assert_reads(url, range(500, 4000))
+    assert_reads(f"{url}@v0", range(4000))
+    with pytest.raises(errors.InputError, match="is a table of Delta Lake"):
+        kestrel.knn(f"{url}/day=*")
+
+
+def test_features_may_be_columns_of_a_table(tmp_path):
+    write_deltalake(tmp_path, pa.table({"id": range(6000), **dict(zip("cba", VECTORS.T, strict=True))}))
+    assert_reads(tmp_path, range(6000), vector_column="c,b,a")
+
+
+def test_matrices_of_every_layout_are_numbered_as_one(tmp_path, publish):
+    (folder := tmp_path / "in").mkdir()
+    np.save(folder / "a.npy", np.asfortranarray(VECTORS[:1500], ">f8"))
+    np.column_stack([np.full(1500, 3, "<u4"), VECTORS[1500:3000].view("<u4")]).tofile(folder / "b.fvecs")
+    (folder / "c.fbin").write_bytes(struct.pack("<II", 3000, 3) + VECTORS[3000:].tobytes())
+    assert_reads(publish(folder), range(6000))
+
+
+def _z85(data: bytes) -> str:
+    alphabet = "0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ.-:+=^!/*?&<>()[]{}@%$#"
+    words = struct.unpack(f">{len(data) // 4}I", data)
+    return "".join(alphabet[word // 85**power % 85] for word in words for power in range(4, -1, -1))
+
+
+def test_deletion_vectors_and_renamed_columns_of_a_delta_table_are_honoured(tmp_path, publish):
+    """The library writes neither, so the log is written here, as the protocol describes it."""
+    (log := tmp_path / "t/_delta_log").mkdir(parents=True)
+    data, deleted = tmp_path / "t/a b.parquet", [0, 1, 1023, 1024, 2000, 3999]
+    pq.write_table(rows(0, 5000).rename_columns(["col-1", "col-2"]), data, row_group_size=1024)
+    bitmap = struct.pack("<IQI", 1681511377, 1, 0) + BitMap(deleted).serialize()
+    name = uuid.uuid4()
+    framed = b"\1" + struct.pack(">I", len(bitmap)) + bitmap + struct.pack(">I", zlib.crc32(bitmap))
+    (tmp_path / f"t/deletion_vector_{name}.bin").write_bytes(framed)
+    vector = {"storageType": "u", "pathOrInlineDv": _z85(name.bytes), "offset": 1}
+    vector |= {"sizeInBytes": len(bitmap), "cardinality": len(deleted)}
+    types = {"id": "long", "vector": {"type": "array", "elementType": "float", "containsNull": True}}
+    fields = [
+        {"name": column, "type": kind, "nullable": True}
+        | {
+            "metadata": {
+                "delta.columnMapping.id": number,
+                "delta.columnMapping.physicalName": f"col-{number}",
+            }
+        }
+        for number, (column, kind) in enumerate(types.items(), 1)
+    ]
+    features = dict.fromkeys(("readerFeatures", "writerFeatures"), ("deletionVectors", "columnMapping"))
+    file = {"path": "a%20b.parquet", "size": data.stat().st_size, "modificationTime": 0, "dataChange": True}
+    actions = {
+        "protocol": {"minReaderVersion": 3, "minWriterVersion": 7, **features},
+        "metaData": {
+            "id": str(name),
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": json.dumps({"type": "struct", "fields": fields}),
+            "partitionColumns": [],
+            "configuration": {"delta.columnMapping.mode": "name", "delta.columnMapping.maxColumnId": "2"},
+        },
+        "add": file | {"partitionValues": {}, "deletionVector": vector, "stats": '{"numRecords":5000}'},
+    }
+    (log / f"{0:020}.json").write_text("\n".join(json.dumps(dict([each])) for each in actions.items()))
+    assert_reads(publish(tmp_path / "t"), set(range(5000)) - set(deleted))
+
+
+def _delete_by_position(table, data_file: str, positions: list[int], folder: Path) -> None:
+    """Commits a file of position deletes, as Spark would. The library has no call for that."""
+    path = folder / "deletes.parquet"
+    pq.write_table(pa.table({"file_path": [data_file] * len(positions), "pos": positions}), path)
+    deletes = manifest.DataFile.from_args(
+        content=manifest.DataFileContent.POSITION_DELETES,
+        file_path=str(path),
+        file_format=manifest.FileFormat.PARQUET,
+        partition=Record(),
+        record_count=len(positions),
+        file_size_in_bytes=path.stat().st_size,
+    )
+    deletes.spec_id = 0
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(manifest.ManifestWriterV2, "content", lambda _: manifest.ManifestContent.DELETES)
+        with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+            append.append_data_file(deletes)
+
+
+@pytest.mark.parametrize("where", ["disk", "s3"])
+def test_an_iceberg_table_is_read_at_a_snapshot_with_its_deletes(tmp_path, request, where):
+    settings = {"warehouse": f"file://{tmp_path}"}
+    if where == "s3":
+        endpoint = request.getfixturevalue("s3").env["AWS_ENDPOINT_URL"]
+        settings = {"warehouse": "s3://lake/warehouse", "s3.endpoint": endpoint, "s3.region": "us-east-1"}
+    catalog = InMemoryCatalog("lake", **settings)
+    catalog.create_namespace("bank")
+    table = catalog.create_table("bank.cards", rows(0, 1).schema)
+    table.append(rows(0, 4000))
+    first, (task,) = table.metadata_location, table.scan().plan_files()
+    table.append(rows(4000, 6000))
+    table.delete("id >= 5000")
+    _delete_by_position(table, task.file.file_path, [0, 7, 3999], tmp_path)
+    table.update_schema().rename_column("vector", "embedding").commit()
+    live = set(range(5000)) - {0, 7, 3999}
+    assert set(table.scan().to_arrow()["id"].to_pylist()) == live
+    assert_reads(table.metadata_location, live, vector_column="embedding")
+    assert_reads(first, range(4000))
+    with pytest.raises(errors.InputError, match="name the metadata file"):
+        kestrel.knn(table.location())
+
+
+@pytest.fixture(params=["disk", "s3"])
+def folder(request, tmp_path) -> str:
+    if request.param == "s3":
+        request.getfixturevalue("s3")
+    return "s3://lake/out" if request.param == "s3" else str(tmp_path / "out")
+
+
+def test_one_of_many_writers_creates_an_object(folder):
+    contents = [bytes([writer]) * 200_000 for writer in range(12)]
+    with ThreadPoolExecutor(len(contents)) as pool:
+        for race in range(30):
+            url = f"{folder}/{race}"
+            winners = list(pool.map(store.create, [url] * len(contents), contents))
+            assert sum(winners) == 1 and store.read(store.head(url)) == contents[winners.index(True)]
+
+
+@pytest.mark.parametrize("then", [b"other", b"", None])
+def test_only_the_pinned_version_is_read(folder, then):
+    store.put(url := f"{folder}/a", b"first version")
+    pinned = store.head(url)
+    assert [pinned] == store.below(folder) and store.read(pinned, 6) == b"version"
+    store.delete(url) if then is None else store.put(url, then)
+    with pytest.raises(errors.InputError, match="was changed or removed"):
+        store.read(pinned, 6)
+
+
+def test_of_two_runs_that_both_reach_the_commit_only_one_is_left(folder):
+    runs = first, second = Output(folder), Output(folder)
+    for run in runs:
+        run.begin()
+        store.put(f"{folder}/{run.file_name('a.parquet')}", b"a")
+    with pytest.raises(errors.NotFoundError):
+        kestrel.outliers(folder)
+    report = first.commit({"job_key": "same"}, {first.file_name("a.parquet"): 1})
+    # The loser's file arrives after the winner has swept, so that only the conditional write stands in its way.
+    store.put(f"{folder}/{second.file_name('a.parquet')}", b"a")
+    assert second.commit({"job_key": "same"}, {second.file_name("a.parquet"): 1}) == report
+    assert [found.url.rpartition("/")[2] for found in store.below(folder)] == [
+        "_report.json",
+        *report["files"],
+    ]
