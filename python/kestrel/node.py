@@ -6,8 +6,8 @@ import logging
 import os
 import signal
 
-from kestrel import _native
-from kestrel.cluster import etcd_members, metrics, web
+from kestrel import _native, monitoring
+from kestrel.cluster import etcd_members, web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config, allow_many_connections, write_durably
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
@@ -53,7 +53,10 @@ class NodeProcess:
         confine(config, node.name)
         self._etcd = connect(config, patience=3)
         self._store = self._open_store()
-        page = {"/metrics": lambda _: metrics.render(site, node, self._store, self._serving)}
+        page = {
+            "/metrics": lambda _: monitoring.node_metrics(site, node, self._store, self._serving),
+            "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd),
+        }
         web.serve(site, node.name, (node.address, node.metrics_port), page)
         keep_running("keeper", self._watch_keeper, self._stop)
         try:

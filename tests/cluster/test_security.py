@@ -134,7 +134,7 @@ def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):
     for port, path in [(host.port, "/catalog"), (host.port, "/etcd-mark"), (node.metrics_port, "/metrics")]:
         assert [get(port, path, token)[0] for token in (None, stranger.token)] == [401, 401]
     page = get(node.metrics_port, "/metrics", config.secrets.read_token)[1]
-    assert 'kestrel_worker_up{node="host0-0",host="host0"} 1\n' in page
+    assert 'kestrel_worker_up{host="host0",node="host0-0"} 1.0\n' in page
 
 
 def test_flight_lets_only_the_full_token_write(cluster, stranger):

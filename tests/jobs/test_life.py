@@ -9,9 +9,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import _native, errors
-from kestrel.cluster import etcd
+from kestrel.cluster import etcd, web
 from kestrel.jobs import client, records
 from kestrel.options import JobOptions
+from prometheus_client.parser import text_string_to_metric_families
 
 
 @pytest.fixture(scope="module")
@@ -193,3 +194,19 @@ def test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free(cl
         client.submit(submitter, "raced", "fleeting", JobOptions())
     ingest_ids(cluster, tmp_path, "fleeting", "next", range(200))
     cluster.kestrel("run", "fleeting", "--job=raced")
+
+
+def test_an_airflow_run_id_names_a_job_and_a_batch_and_prometheus_sees_the_job(cluster, tmp_path):
+    run_id = "manual__2027-01-01T02:00:00.123456+00:00"
+    ingest_ids(cluster, tmp_path, "nightly", run_id, range(100))
+    cluster.kestrel("run", "nightly", "--job", run_id, "--k", 3)
+    cluster.kestrel("verify", run_id)
+    node = next(iter(cluster.config.nodes.values()))
+    page = web.fetch(cluster.config, (node.address, node.metrics_port), "/metrics/cluster", timeout=60)
+    samples = [sample for family in text_string_to_metric_families(page) for sample in family.samples]
+    ours = {(s.name, s.labels.get("state")): s.value for s in samples if s.labels.get("job_id") == run_id}
+    assert (ours["kestrel_job_state", "committed"], ours["kestrel_job_state", "running"]) == (1, 0)
+    assert ours["kestrel_job_replication", None] == job(cluster, run_id)["replication"]
+    assert {"kestrel_files_short_of_copies", "kestrel_etcd_member_healthy"} <= {s.name for s in samples}
+    assert "kestrel_etcd_up 1.0" in page
+    cluster.kestrel("delete", run_id)

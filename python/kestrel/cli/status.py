@@ -4,7 +4,6 @@ import argparse
 import json
 
 from kestrel.cli.arguments import add_cluster_option
-from kestrel.errors import UnavailableError
 from kestrel.units import format_seconds
 
 #: In a larger cluster, the table has only the nodes that need attention.
@@ -24,29 +23,12 @@ def register(commands) -> None:
 
 
 def _run(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import etcd, membership, status
+    from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
-    from kestrel.data import catalog, orphans
-    from kestrel.data.health import short_of_copies
-    from kestrel.jobs.records import overview
+    from kestrel.monitoring import cluster_state
 
     config = Config.load(arguments.cluster)
-    client = etcd.connect(config, patience=3)
-    try:
-        members = membership.members(client)
-    except UnavailableError as error:
-        raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
-    state = status.describe(config, client, members)
-    draining = catalog.draining(client)
-    for node in state["nodes"]:
-        node["draining"] = node["name"] in draining
-    short = short_of_copies(client, members)
-    state |= {
-        "short_of_copies": len(short),
-        "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
-        "orphans": orphans.folders(client),
-        "jobs": overview(client),
-    }
+    state = cluster_state(config, etcd.connect(config, patience=3))
     print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
 
 

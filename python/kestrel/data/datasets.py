@@ -11,6 +11,8 @@ from kestrel.data.manifest import Batch, Manifest
 from kestrel.errors import ConflictError, InputError, NotFoundError
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+#: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
+_RUN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+~-]{0,249}")
 # Each batch takes three of a transaction's 128 operations.
 _DROPS_AT_ONCE = 40
 
@@ -28,9 +30,10 @@ class Dataset:
 
 
 def check_name(kind: str, name: str) -> None:
-    if not _NAME.fullmatch(name):
+    pattern, length, marks = (_NAME, 64, "._-") if kind == "dataset" else (_RUN_NAME, 250, "._-:+~")
+    if not pattern.fullmatch(name):
         raise InputError(
-            f"{name!r} cannot name a {kind}; use up to 64 letters, digits, '.', '_' and '-', "
+            f"{name!r} cannot name a {kind}; use up to {length} letters, digits and any of '{marks}', "
             "starting with a letter or a digit"
         )
 
