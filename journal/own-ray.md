@@ -34,6 +34,12 @@ That is `obstore`: Arrow's file systems have neither a conditional write nor a c
 - The Versity gateway 1.8 locks the name. Twelve writers raced for each of 30 names, and one won each time (`tests/lake/test_lakes.py`). It needs Go to build.
 - `fake-gcs-server` refuses the uploads that `obstore` makes, so GCS is untested. Azurite worked at once.
 
+## What the promise check found
+
+Seed 25 cut the store off for a few seconds just before the commit, and the job failed, with an explicit error. The guess that `obstore` repeats every
+request that times out was wrong: it does not repeat a conditional write, whose repeat may be refused because of the first. The commit reads the
+report back in any case, so Kestrel now repeats that write itself.
+
 ## Not measured
 
 Time against `ingest` and `run` on separate machines, and anything beyond four nodes. A managed cluster still starts Ray's binaries itself

@@ -1,10 +1,13 @@
 """Globs, Delta Lake and Iceberg tables, and what a commit needs of a store. Ray plays no part here."""
 
 import json
+import signal
 import struct
+import threading
 import uuid
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 from pathlib import Path
 
 import kestrel
@@ -196,6 +199,16 @@ def test_only_the_pinned_version_is_read(folder, then):
     store.delete(url) if then is None else store.put(url, then)
     with pytest.raises(errors.InputError, match="was changed or removed"):
         store.read(pinned, 6)
+
+
+@pytest.mark.parametrize("operation", ["create", "delete"])
+def test_a_request_that_goes_unanswered_is_repeated(s3, monkeypatch, operation):
+    monkeypatch.setattr(store, "_REQUEST_TIME_MAX", timedelta(seconds=1))
+    store.put("s3://lake/delete", b"a")
+    s3.process.send_signal(signal.SIGSTOP)
+    threading.Timer(2.5, s3.process.send_signal, [signal.SIGCONT]).start()
+    store.create("s3://lake/create", b"a") if operation == "create" else store.delete("s3://lake/delete")
+    assert bool(store.head(f"s3://lake/{operation}")) == (operation == "create")
 
 
 def test_of_two_runs_that_both_reach_the_commit_only_one_is_left(folder):

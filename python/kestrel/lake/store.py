@@ -11,7 +11,8 @@ import io
 import os
 import re
 import secrets
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
 from typing import NamedTuple
@@ -80,12 +81,24 @@ def create(url: str, data: bytes | Path) -> bool:
 
     False may also mean that this very call succeeded, and was repeated because the answer was lost.
     """
-    return _backend(url).write(url, data, may_replace=False)
+    return _persistently(lambda: _backend(url).write(url, data, may_replace=False))
 
 
 def delete(url: str) -> None:
     """Removes an object, if it exists."""
-    _backend(url).delete(url)
+    _persistently(lambda: _backend(url).delete(url))
+
+
+def _persistently(request: Callable):
+    """Repeats a request that times out. The library will not do that for one whose repeat may get another answer."""
+    deadline = time.monotonic() + _RETRIES["retry_timeout"].total_seconds()
+    while True:
+        try:
+            return request()
+        except UnavailableError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(1.0)
 
 
 class Reader(io.RawIOBase):
