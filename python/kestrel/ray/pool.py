@@ -6,6 +6,7 @@ import itertools
 import logging
 import math
 import queue
+import statistics
 import threading
 import time
 from collections.abc import Callable
@@ -119,10 +120,12 @@ class Pool:
         return self
 
     def disk_bytes(self) -> int:
-        """The least that a worker may expect of its node's disk."""
+        """A typical worker's share of its node's free space. One full disk must not get the job refused."""
         members = self._members.values()
         hosts = [member.host for member in members]
-        return min((self._disks_free[each.name] // hosts.count(each.host) for each in members), default=0)
+        return statistics.median_high(
+            [self._disks_free[each.name] // hosts.count(each.host) for each in members] or [0]
+        )
 
     def muster(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
         """Waits for the workers, which an autoscaler may have to find nodes for, or until `is_needless`."""
