@@ -1,152 +1,201 @@
 #!/usr/bin/env python3
-"""What each treatment of duplicates does to the top outliers, and what --scores costs in one process.
+"""How well each score ranks known outliers, and what --scores costs in one process.
 
-    .venv/bin/python bench/outlier_scores.py --points 4e6 --seed 0
+    bench/outlier_scores.py planted FOLDER...   # Parquet, with outliers' ids in _planted/*.txt
+    bench/outlier_scores.py merchants --seed 1  # made here, with outliers of both kinds
+    bench/outlier_scores.py real DATA           # DATA holds the .rda files of R's mlbench; needs pyreadr
+    bench/outlier_scores.py noise FOLDER        # how much of the top 1,000 last-bit noise changes
+    bench/outlier_scores.py cost FOLDER --job-option=--regions=64
 
-The two formulas that Kestrel offers come from the engine, and are checked against NumPy. The others are
-computed here from the same lists. For the cost on a cluster, give main_job.py --job-option=--scores.
+Every score comes from the engine. For the cost on a cluster, give main_job.py --job-option=--scores.
 """
 
 import argparse
 import json
-import resource
-import shutil
 import statistics
 import subprocess
 import sys
 import tempfile
-import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import kestrel
 import numpy as np
 import pyarrow.parquet as pq
-from kestrel import cards
+from kestrel.options import SCORINGS
 
-K = 20
-SPREAD_FLOOR = 1e-10
-
-
-def make_points(folder: Path, rows: int, seed: int) -> None:
-    """Writes the parts, and the ids of the frauds where `read_points` looks for them."""
-    cards.write(folder, rows, parts=1, seed=seed)
-    world, frauds = cards.Cards(seed), []
-    for start in range(0, rows, cards.BLOCK_ROWS):
-        ids, _, is_fraud = world.draw(start, min(start + cards.BLOCK_ROWS, rows))
-        frauds += ids[is_fraud].tolist()
-    (folder / "_planted").mkdir()
-    (folder / "_planted/ids.txt").write_text("\n".join(map(str, frauds)))
+DIM = 24
+#: For each world: the dimensions of a merchant, its noise in all others, how many groups of near-duplicates
+#: there are, and the powers of ten between which their sizes lie.
+WORLDS = {
+    "sheets": ((3, 10), 0.02, 3000, (-7, -2)),
+    "flat sheets": ((2, 4), 0.002, 3000, (-7, -2)),
+    "full-rank blobs": ((23, 25), 0.02, 3000, (-7, -2)),
+    "loose groups": ((3, 10), 0.02, 3000, (-2.5, -1.5)),
+    "mostly groups": ((3, 10), 0.02, 20_000, (-3.5, -2.5)),
+}
 
 
-def read_points(folder: Path) -> tuple[np.ndarray, np.ndarray]:
-    """The vectors in the order of their ids, so that ties fall as in a job, and the planted rows."""
-    table = pq.read_table(folder).sort_by("id")
-    planted = [int(word) for path in folder.glob("_planted/*.txt") for word in path.read_text().split()]
-    vectors = table["vector"].combine_chunks().flatten().to_numpy().reshape(len(table), -1)
-    return vectors, np.searchsorted(table["id"].to_numpy(), np.array(planted, np.uint64))
+def print_row(*cells: object) -> None:
+    print("| " + " | ".join(map(str, cells)) + " |", flush=True)
 
 
-def treatments(vectors: np.ndarray) -> tuple[dict[str, np.ndarray], np.ndarray]:
-    """Every point's score under each treatment, and with each vector kept only once."""
-    rows = np.ascontiguousarray(vectors + np.float32(0)).view(f"V{4 * vectors.shape[1]}").ravel()
-    _, firsts, copy_of = np.unique(rows, return_index=True, return_inverse=True)
-    distinct = kestrel.knn(vectors[firsts], K, scores="scikit-learn")
-    reference, distinct_radii = distinct.lof[copy_of], distinct.distances[copy_of, -1]
-    del distinct
-    found = kestrel.knn(vectors, K, scores="robust")
-    neighbors = found.neighbors.view(np.int64)
+def print_header(*cells: str) -> None:
+    print_row(*cells)
+    print("|---" * len(cells) + "|")
 
-    def spreads(radii: np.ndarray) -> np.ndarray:
-        return np.maximum(found.distances, radii[neighbors]).mean(axis=1, dtype=np.float64)
 
-    def ratios(spread: np.ndarray) -> np.ndarray:
-        return (spread + SPREAD_FLOOR)[:, None] / (spread + SPREAD_FLOOR)[neighbors]
+def run_job(folder: Path, options: list[str], top: int = 0) -> tuple[dict, np.ndarray | None]:
+    """A job's report, and the ids of its `top` outliers."""
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as work:
+        out = Path(work, "out")
+        subprocess.run([sys.executable, "-m", "kestrel", "knn", folder, out, "--quiet", *options], check=True)
+        report = json.loads((out / "_report.json").read_text())
+        return report, kestrel.outliers(out, top)["id"].to_numpy() if top else None
 
-    spread = spreads(found.distances[:, -1])
-    plain, in_pile = ratios(spread), (spread == 0)[neighbors]
-    others = (~in_pile).sum(axis=1)
-    sum_of_others = plain.sum(axis=1, where=~in_pile)
-    scores = {"scikit-learn": kestrel.knn(vectors, K, scores="scikit-learn").lof, "robust": found.lof}
-    np.testing.assert_allclose(scores["scikit-learn"], plain.mean(axis=1), rtol=1e-5)
-    np.testing.assert_allclose(scores["robust"], (sum_of_others + K - others) / K, rtol=1e-5)
-    scores["skip piles"] = np.where(others, sum_of_others / np.maximum(others, 1), 1)
-    floors = {"least spread": spread[spread > 0].min(), "median / 100": np.median(spread) / 100}
-    for name, floor in floors.items():
-        scores[f"floor at {name}"] = ratios(np.maximum(spread, floor)).mean(axis=1)
-    scores["k-distinct radius"] = ratios(spreads(distinct_radii)).mean(axis=1)
 
-    piles = found.report["piles"]
-    assert sum(pile["points"] for pile in piles) <= (spread == 0).sum()
-    beside = in_pile.all(axis=1) & (spread > 0)
-    print(
-        f"{(spread == 0).sum():,} points in piles ({sum(pile['points'] for pile in piles):,} in the "
-        f"{len(piles)} reported), {beside.sum():,} more with only piles for neighbours, of which the highest "
-        f"would score {reference[beside].max(initial=0):.2f} without repeats"
+def leaders(points: np.ndarray, scoring: str, top: int) -> np.ndarray:
+    return np.argsort(-kestrel.knn(points, scores=scoring).scores, kind="stable")[:top]
+
+
+def planted(options) -> None:
+    print_header("Data", "Planted", *SCORINGS, "Largest group")
+    for folder in options.folders:
+        ids = np.array(
+            [int(w) for path in folder.glob("_planted/*.txt") for w in path.read_text().split()], "u8"
+        )
+        jobs = [run_job(folder, [f"--scoring={name}", *options.job_option], options.top) for name in SCORINGS]
+        largest = max((group["points"] for group in jobs[0][0]["duplicate_groups"]), default=0)
+        print_row(folder.name, len(ids), *(np.isin(ids, top).sum() for _, top in jobs), f"{largest:,}")
+
+
+def make_merchants(rng, rows: int, ranks, noise: float, groups: int, sizes) -> tuple[np.ndarray, np.ndarray]:
+    """Merchants whose widths differ thirtyfold, and then 130 outliers. Returns the points, and the outliers' kinds."""
+    count, parts = 2000, []
+    centres = rng.normal(size=(100, DIM))[rng.integers(100, size=count)] + 0.5 * rng.normal(size=(count, DIM))
+    weights = 1 / (np.arange(count) + 5.0)
+    for centre, members in zip(centres, rng.multinomial(rows, weights / weights.sum()), strict=True):
+        width, rank = 0.4 * 10 ** rng.uniform(-1.5, 0), rng.integers(*ranks)
+        axes = np.linalg.qr(rng.normal(size=(DIM, rank)))[0].T * 0.9 ** np.arange(rank)[:, None]
+        offsets = rng.normal(size=(members, rank)) @ axes + noise * rng.normal(size=(members, DIM))
+        parts.append((centre + width * offsets).astype(np.float32))
+    honest = np.vstack(parts)
+    k_distances = kestrel.knn(honest).distances[:, -1]
+
+    def moved(points: np.ndarray, by) -> np.ndarray:
+        return points + rng.normal(size=points.shape) * np.reshape(by, (-1, 1)) / DIM**0.5
+
+    members = np.minimum(10 / rng.random(groups) ** 0.7, 5000).astype(int)
+    spots = honest[rng.integers(len(honest), size=groups)]
+    copies = moved(spots.repeat(members, axis=0), (10 ** rng.uniform(*sizes, groups)).repeat(members))
+    starts = np.vstack([honest[rng.integers(len(honest), size=40)], spots[members > 30][:20]])
+    far = moved(starts, np.quantile(k_distances, 0.999) * rng.uniform(1, 2, 60))
+    dense = rng.choice(np.flatnonzero(k_distances < np.median(k_distances) / 3), 50)
+    local = moved(honest[dense], k_distances[dense] * 10 ** rng.uniform(0.5, 2, 50))
+    trios = moved(local[40:].repeat(3, axis=0), k_distances[dense[40:]].repeat(3))
+    return np.vstack([honest, copies, far, local[:40], trios]).astype(np.float32), np.repeat(
+        [0, 1, 2], [60, 40, 30]
     )
-    return scores, reference
 
 
-def compare(folder: Path, top: int) -> None:
-    vectors, planted = read_points(folder)
-    scores, reference = treatments(vectors)
-
-    def leaders(score: np.ndarray) -> np.ndarray:
-        return np.argsort(-score, kind="stable")[:top]
-
-    # A point is there only for the duplicates if it would not be there without them.
-    deserving = leaders(reference)
-    print(
-        f"| Treatment | Planted in top {top:,} | There only for duplicates | Above 10,000 | Cut-off | Highest |"
-    )
-    print("|---" * 6 + "|")
-    for name, score in {**scores, "each vector once": reference}.items():
-        chosen = leaders(score)
-        caught, framed = np.isin(planted, chosen).sum(), (~np.isin(chosen, deserving)).sum()
-        print(
-            f"| {name} | {caught} of {len(planted)} | {framed:,} ({framed / top:.2%}) | "
-            f"{(score > 1e4).sum():,} | {score[chosen[-1]]:.3g} | {score.max():.3g} |"
+def merchants(options) -> None:
+    print(f"Found in the top {options.top:,}: of 60 far outliers + 40 local ones + 30 local ones in threes")
+    print_header("World", "Points", *SCORINGS)
+    for number, (name, world) in enumerate(WORLDS.items()):
+        points, kinds = make_merchants(np.random.default_rng([options.seed, number]), options.points, *world)
+        rows = np.arange(len(points) - len(kinds), len(points))
+        found = (kinds[np.isin(rows, leaders(points, scoring, options.top))] for scoring in SCORINGS)
+        print_row(
+            name,
+            f"{len(points):,}",
+            *(" + ".join(map(str, np.bincount(each, minlength=3))) for each in found),
         )
 
 
-def time_job(folder: Path, out: Path, options: list[str]) -> tuple[float, float, float]:
-    def cpu_seconds() -> float:
-        usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-        return usage.ru_utime + usage.ru_stime
+def labelled(folder: Path) -> Iterator[tuple[str, np.ndarray, np.ndarray, float]]:
+    """Each dataset's name, features and rare classes, and the share to which those are thinned."""
+    import pyreadr
+    from sklearn import datasets
 
-    cpu, started = cpu_seconds(), time.monotonic()
-    subprocess.run([sys.executable, "-m", "kestrel", "knn", folder, out, "--quiet", *options], check=True)
-    cpu, wall = cpu_seconds() - cpu, time.monotonic() - started
-    replication = json.loads((out / "_report.json").read_text())["replication"]
-    shutil.rmtree(out)
-    return cpu, wall, replication
+    for name, features, label, rare, share in [
+        ("Shuttle", slice(9), "Class", ["Fpv.Close", "Fpv.Open", "Bpv.Close", "Bpv.Open"], 0.02),
+        ("Satellite", slice(36), "classes", ["cotton crop"], 0.012),
+        ("LetterRecognition", slice(1, 17), "lettr", list("WXYZ"), 0.002),
+        ("Ionosphere", slice(2, 34), "Class", ["bad"], 0.1),
+        ("BreastCancer", slice(1, 10), "Class", ["malignant"], 0.05),
+        ("PimaIndiansDiabetes", slice(8), "diabetes", ["pos"], 0.05),
+        ("Vehicle", slice(18), "Class", ["van"], 0.03),
+    ]:
+        frame = pyreadr.read_r(folder / f"{name}.rda")[name].dropna()
+        yield (
+            name,
+            frame.iloc[:, features].astype(str).to_numpy(float),
+            frame[label].isin(rare).to_numpy(),
+            share,
+        )
+    features, classes = datasets.load_breast_cancer(return_X_y=True)
+    yield "scikit-learn's breast cancer", features, classes == 0, 0.05
+    features, classes = datasets.load_digits(return_X_y=True)
+    yield "scikit-learn's digits", features, classes >= 8, 0.01
 
 
-def cost(folder: Path, out: Path, options: list[str], repeats: int) -> None:
+def real(options) -> None:
+    from sklearn.metrics import average_precision_score, roc_auc_score
+
+    print("Average precision (area under the ROC curve): means over five thinnings, on standardised features")
+    print_header("Data", "Points", "Outliers", *SCORINGS)
+    for name, features, is_rare, share in labelled(options.folder):
+        figures = []
+        for seed in range(options.seed, options.seed + 5):
+            rare = np.random.default_rng(seed).permutation(np.flatnonzero(is_rare))[
+                : int(share * (~is_rare).sum())
+            ]
+            rows = np.concatenate([np.flatnonzero(~is_rare), rare])
+            points = (features[rows] - features[rows].mean(axis=0)) / features[rows].std(axis=0).clip(1e-9)
+            scores = [kestrel.knn(points, scores=scoring, round_float64=True).scores for scoring in SCORINGS]
+            figures.append(
+                [[f(is_rare[rows], s) for f in (average_precision_score, roc_auc_score)] for s in scores]
+            )
+        print_row(
+            name, f"{len(rows):,}", len(rare), *(f"{a:.2f} ({b:.2f})" for a, b in np.mean(figures, axis=0))
+        )
+
+
+def noise(options) -> None:
+    vectors = pq.read_table(options.folder, columns=["vector"])["vector"].combine_chunks()
+    points = vectors.flatten().to_numpy().reshape(len(vectors), -1)
+    steps = np.random.default_rng(options.seed).integers(-1, 2, points.shape, np.int32) * (points != 0)
+    shaken = (points.view(np.int32) + steps).view(np.float32)
+    for scoring in SCORINGS:
+        kept = np.isin(leaders(points, scoring, 1000), leaders(shaken, scoring, 1000)).sum()
+        print(f"{scoring}: {1000 - kept} of the top 1,000 change")
+
+
+def cost(options) -> None:
     """Runs with and without scores take turns, so that other load falls on both."""
-    pairs = [[time_job(folder, out, options + extra) for extra in ([], ["--scores"])] for _ in range(repeats)]
-    for column, name in enumerate(["CPU seconds", "wall seconds", "replication"]):
-        plain, scored = (statistics.median(pair[side][column] for pair in pairs) for side in (0, 1))
+    sides = options.job_option, [*options.job_option, "--scores"]
+    pairs = [[run_job(options.folder, side)[0] for side in sides] for _ in range(options.repeats)]
+    for name in "cpu_seconds", "seconds", "replication":
+        plain, scored = (statistics.median(pair[side][name] for pair in pairs) for side in (0, 1))
         print(f"{name}: {plain:.3f} without scores, {scored:.3f} with ({scored / plain - 1:+.1%})")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = {run.__name__: run for run in (planted, merchants, real, noise, cost)}
     add = parser.add_argument
-    add("--data", type=Path, help="Parquet files, with outliers' ids in _planted/*.txt (default: make some)")
-    add("--points", type=float, default=4e6, help="how many to make")
+    add("command", choices=commands)
+    add("folders", type=Path, nargs="*")
+    add("--points", type=lambda text: int(float(text)), default=1_000_000, help="of honest merchants")
     add("--seed", type=int, default=0)
-    add("--top", type=int, default=5000, help="or 0, to measure only the cost")
-    add("--repeats", type=int, default=5, help="timed pairs of jobs, or 0")
+    add("--top", type=int, default=5000)
+    add("--repeats", type=int, default=5, help="timed pairs of jobs")
     add("--job-option", action="append", default=[], help="such as --job-option=--regions=32")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory(prefix="kestrel-") as work:
-        folder = options.data or Path(work, "data")
-        if not options.data:
-            make_points(folder, int(options.points), options.seed)
-        if options.top:
-            compare(folder, options.top)
-        if options.repeats:
-            cost(folder, Path(work, "out"), options.job_option, options.repeats)
+    if not options.folders and options.command != "merchants":
+        parser.error(f"{options.command} needs a folder")
+    options.folder = next(iter(options.folders), None)
+    commands[options.command](options)
 
 
 if __name__ == "__main__":

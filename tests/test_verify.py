@@ -141,7 +141,7 @@ class Forgery:
     def __init__(self, original, folder):
         self._input, self._out = original / "in", folder / "out"
         self.report = json.loads((original / "out" / "_report.json").read_text())
-        table = pq.read_table(original / "out").sort_by([("lof", "descending")])
+        table = pq.read_table(original / "out").sort_by([("score", "descending")])
         self.columns = {name: np.array(list(table[name].to_numpy())) for name in table.column_names}
 
     def verify(self, *options: str, digest: bool = False) -> tuple[int, str]:
@@ -173,7 +173,9 @@ def test_a_true_result_passes_and_says_what_the_sample_could_miss(forgery):
 
 
 def test_a_row_that_changed_after_the_job_is_caught_by_the_digest(forgery):
-    forgery.columns["distances"][-1, 0] = np.nextafter(forgery.columns["distances"][-1, 0], np.float32(0))
+    nearest = forgery.columns["distances"][:, 0]
+    row = np.flatnonzero(nearest)[-1]
+    nearest[row] = np.nextafter(nearest[row], np.float32(0))
     forgery.assert_caught("digest", digest=True)
 
 
@@ -183,18 +185,18 @@ def test_a_neighbour_that_does_not_exist_is_caught(forgery):
 
 
 def test_scores_that_are_not_numbers_are_caught(forgery):
-    forgery.columns["lof"][:] = np.nan
+    forgery.columns["score"][:] = np.nan
     forgery.assert_caught("has a score that is")
 
 
 @pytest.mark.parametrize(("row", "factor"), [(0, 0.001), (12_345, 1.001)])
 def test_one_wrong_score_is_caught(forgery, row, factor):
-    forgery.columns["lof"][row] *= factor
+    forgery.columns["score"][row] *= factor
     forgery.assert_caught(f"the score of id {forgery.columns['id'][row]} is given as")
 
 
 def test_missing_scores_are_caught(forgery):
-    del forgery.columns["lof"]
+    del forgery.columns["score"]
     forgery.assert_caught("has no scores")
 
 
@@ -216,12 +218,23 @@ def test_the_true_scores_of_extreme_points_pass(tmp_path, points):
     )
 
 
+def test_true_scores_under_the_cosine_metric_pass(tmp_path):
+    np.save(
+        source := str(tmp_path / "in.npy"), np.random.default_rng(0).normal(size=(4000, 2)).astype("f4") ** 5
+    )
+    assert (
+        cli.main(["knn", source, out := str(tmp_path / "out"), "--scores", "--metric=cosine", "--regions=3"])
+        == 0
+    )
+    assert cli.main(["verify", source, out]) == 0
+
+
 def test_ids_of_another_type_are_caught(forgery):
     forgery.columns["id"] = forgery.columns["id"].astype(np.uint64)
     forgery.assert_caught("uint64")
 
 
 def test_a_quick_check_says_what_it_left_out(forgery):
-    forgery.columns["lof"][12_345] *= 1.001
+    forgery.columns["score"][12_345] *= 1.001
     code, said = forgery.verify("--quick")
     assert code == 0 and "not checked" in said

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from kestrel import inputs, local, units
+from kestrel import _outliers, inputs, local, units
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
 from kestrel.parallel import in_parallel
@@ -36,15 +36,18 @@ class Neighbors:
         In the metric that the report names.
     report : dict
         What `_report.json` would hold.
-    lof : ndarray of shape (n,), float32, or None
-        The Local Outlier Factor, if scores were asked for. Near 1 is ordinary.
+    scores : ndarray of shape (n,), float32, or None
+        The outlier scores, if they were asked for. Higher is odder.
+    is_local : ndarray of shape (n,), bool, or None
+        Whether each score's reason is "local", and not "far".
     """
 
     ids: np.ndarray
     neighbors: np.ndarray
     distances: np.ndarray
     report: dict = field(repr=False)
-    lof: np.ndarray | None = None
+    scores: np.ndarray | None = None
+    is_local: np.ndarray | None = field(default=None, repr=False)
     #: With queries, the ids of the points that were searched.
     point_ids: np.ndarray | None = field(default=None, repr=False, kw_only=True)
     #: Whether the first column is each point itself.
@@ -63,7 +66,9 @@ class Neighbors:
             )
 
         columns = {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
-        return pa.table(columns if self.lof is None else columns | {"lof": self.lof})
+        if self.scores is not None:
+            columns |= {"score": self.scores, "reason": _outliers.reasons(self.is_local)}
+        return pa.table(columns)
 
     def to_sparse(self):
         """The distances as a SciPy CSR array, whose row and column `i` are the point `ids[i]`.
@@ -141,9 +146,8 @@ def knn(
         The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
     round_float64 : bool
         Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
-    scores : bool, "robust" or "scikit-learn"
-        Also compute the Local Outlier Factor. The two differ only beside more than `k` equal points,
-        where scikit-learn's formula gives scores of up to 1e10. True means "robust".
+    scores : bool, "combined", "k-distance" or "lof"
+        Also compute outlier scores, which docs/scores.md defines. True means "combined".
     regions, threads : int, optional
         These change the speed, and never the answer.
     memory : int or str, optional
@@ -234,14 +238,14 @@ def _batches(folder: Path) -> Iterator[pa.RecordBatch]:
 def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> Neighbors:
     """Reads a result, whose rows lie by region, into the order of `ids`."""
     shape = len(ids), min(report["k"], len(ids) - 1)
-    lof = np.empty(len(ids), np.float32) if report["scores"] else None
-    found = Neighbors(ids, np.empty(shape, ids.dtype), np.empty(shape, np.float32), report, lof)
+    scores = [np.empty(len(ids), dtype) for dtype in (np.float32, bool) if report["scores"]]
+    found = Neighbors(ids, np.empty(shape, ids.dtype), np.empty(shape, np.float32), report, *scores)
     order = np.argsort(ids)
     ascending = ids[order]
     for batch in batches:
         rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
         for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
             matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
-        if lof is not None:
-            lof[rows] = batch["lof"].to_numpy()
+        if scores:
+            found.scores[rows], found.is_local[rows] = _outliers.scores_of(batch)
     return found

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel.errors import InputError, NotFoundError
@@ -25,7 +26,7 @@ def row_schema(report: dict) -> pa.Schema:
 def outliers(folder: str | os.PathLike, top: int = 5000) -> pa.Table:
     """The `top` points with the highest scores, from what `kestrel knn --scores` or `export` wrote.
 
-    The columns are `id`, `score`, `k_distance`, `neighbors` and `distances`. The highest score is
+    The columns are `id`, `score`, `reason`, `k_distance`, `neighbors` and `distances`. The highest score is
     first, and equal scores are in the order of their ids.
     """
     return FolderResult(folder).outliers(top)
@@ -59,7 +60,7 @@ class FolderResult:
         for path, positions in zip(self._files, in_parallel(find, self._files), strict=True):
             if len(positions):
                 (row,) = _rows_in(path, positions).to_pylist()
-                score = _scores_in(path)[positions[0]].as_py() if self.report["scores"] else None
+                score = _scores_in(path)[0][positions[0]].as_py() if self.report["scores"] else None
                 return NeighborList(point, row["neighbors"], row["distances"], score)
         raise NotFoundError(f"{self._name} has no point with id {point}")
 
@@ -67,19 +68,33 @@ class FolderResult:
         require_scores(self.report, self._name)
         return highest(self._files, _scores_in, _rows_in, top, row_schema(self.report))
 
-    def scores(self) -> Iterator[pa.ChunkedArray]:
+    def scores(self) -> Iterator[pa.Table]:
         require_scores(self.report, self._name)
         return in_parallel(_scores_in, self._files)
+
+
+def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:
+    """Each row's score, and whether its reason is "local"."""
+    return rows["score"].to_numpy(), pc.equal(rows["reason"], "local").to_numpy(zero_copy_only=False)
+
+
+def reasons(is_local: np.ndarray) -> pa.Array:
+    """The column `reason`."""
+    return pc.if_else(is_local, "local", "far")
 
 
 def require_scores(report: dict, name: str) -> None:
     if not report["scores"]:
         raise InputError(f"{name} has no outlier scores; run it again with --scores")
+    if "duplicate_groups" not in report:
+        raise InputError(
+            f"{name} was scored by an earlier version: read its export's column lof, or run it again"
+        )
 
 
 def highest(
     files: Sequence[File],
-    read_scores: Callable[[File], pa.ChunkedArray],
+    read_scores: Callable[[File], pa.Table],
     read_rows: Callable[[File, np.ndarray], pa.Table],
     top: int,
     schema: pa.Schema,
@@ -88,26 +103,27 @@ def highest(
     if top < 1:
         raise InputError(f"top is {top}: ask for at least one point")
     cutoff, leaders, contenders = np.float32(-np.inf), np.zeros(0, np.float32), []
-    for file, column in zip(files, in_parallel(read_scores, files), strict=True):
-        scores = column.to_numpy()
+    for file, table in zip(files, in_parallel(read_scores, files), strict=True):
+        scores, is_local = scores_of(table)
         leaders = np.concatenate([leaders, scores[scores > cutoff]])
         if len(leaders) >= top:
             leaders = np.partition(leaders, -top)[-top:]
             cutoff = leaders[0]
         positions = np.flatnonzero(scores >= cutoff)
-        contenders.append((file, positions, scores[positions]))
+        contenders.append((file, positions, scores[positions], is_local[positions]))
 
-    def finalists(contender: tuple[File, np.ndarray, np.ndarray]) -> pa.Table:
-        file, positions, scores = contender
+    def finalists(contender: tuple[File, np.ndarray, np.ndarray, np.ndarray]) -> pa.Table:
+        file, positions, scores, is_local = contender
         kept = scores >= cutoff
         rows = read_rows(file, positions[kept]).select(schema.names).cast(schema)
-        return _best(rows.add_column(1, "score", pa.array(scores[kept])), top)
+        rows = rows.add_column(1, "score", pa.array(scores[kept]))
+        return _best(rows.add_column(2, "reason", reasons(is_local[kept])), top)
 
     # A file's ties may be millions, so each is cut down as it arrives.
     tables = in_parallel(finalists, [each for each in contenders if (each[2] >= cutoff).any()])
     best = _best(pa.concat_tables(tables), top).combine_chunks()
     distances = best["distances"].chunk(0).flatten().to_numpy().reshape(len(best), -1)
-    return best.add_column(2, "k_distance", pa.array(distances.max(axis=1, initial=0)))
+    return best.add_column(3, "k_distance", pa.array(distances.max(axis=1, initial=0)))
 
 
 def _best(rows: pa.Table, top: int) -> pa.Table:
@@ -118,9 +134,9 @@ def _open(file: store.Object) -> pq.ParquetFile:
     return pq.ParquetFile(store.Reader(file) if store.is_url(file.url) else file.url)
 
 
-def _scores_in(path: store.Object) -> pa.ChunkedArray:
+def _scores_in(path: store.Object) -> pa.Table:
     with _open(path) as file:
-        return file.read(["lof"], use_threads=False)["lof"]
+        return file.read(["score", "reason"], use_threads=False)
 
 
 def _rows_in(path: store.Object, positions: np.ndarray) -> pa.Table:

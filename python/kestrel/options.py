@@ -9,7 +9,9 @@ K_MAX = 1000
 REGIONS_MAX = 100_000
 PARTS_MAX = 64
 METRICS = ("euclidean", "cosine")
-SCORINGS = ("robust", "scikit-learn")
+SCORINGS = ("combined", "k-distance", "lof")
+#: Other names that are accepted for them.
+SCORING_ALIASES = {"scikit-learn": "lof"}
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class JobOptions:
             raise InputError(f"parts is {self.parts}: choose from 1 to {PARTS_MAX}, or leave it out")
         if isinstance(self.scores, bool):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
+        object.__setattr__(self, "scores", SCORING_ALIASES.get(self.scores, self.scores))
         if self.scores not in (None, *SCORINGS):
             raise InputError(f"scores is {self.scores!r}: choose {' or '.join(SCORINGS)}")
         if self.max_replication == math.inf:

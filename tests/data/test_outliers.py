@@ -33,14 +33,16 @@ def result(rig, vectors):
 
 
 def ranking(expected, top: int) -> np.ndarray:
-    return np.lexsort((expected.ids, -expected.lof))[:top]
+    return np.lexsort((expected.ids, -expected.scores))[:top]
 
 
 def test_every_reader_has_the_scores_of_one_process(rig, result, expected, tmp_path):
-    np.testing.assert_array_equal(result.to_numpy().lof, expected.lof)
-    assert [result.neighbors(point).lof for point in range(0, 12_000, 999)] == expected.lof[::999].tolist()
+    np.testing.assert_array_equal(result.to_numpy().scores, expected.scores)
+    assert [result.neighbors(point).score for point in range(0, 12_000, 999)] == expected.scores[
+        ::999
+    ].tolist()
     result.export(tmp_path / "out")
-    np.testing.assert_array_equal(pq.read_table(tmp_path / "out").sort_by("id")["lof"], expected.lof)
+    np.testing.assert_array_equal(pq.read_table(tmp_path / "out").sort_by("id")["score"], expected.scores)
     rig.kestrel("verify", "scored")
 
 
@@ -51,17 +53,17 @@ def test_the_top_is_by_score_and_then_by_id(result, expected, tmp_path, top):
     found, rows = result.outliers(top), ranking(expected, top)
     assert found == kestrel.outliers(tmp_path / "out", top)
     assert found["id"].to_pylist() == rows.tolist()
-    assert found["score"].to_pylist() == expected.lof[rows].tolist()
+    assert found["score"].to_pylist() == expected.scores[rows].tolist()
     assert found["k_distance"].to_pylist() == expected.distances[rows, -1].tolist()
     assert found["neighbors"].to_pylist() == expected.neighbors[rows].tolist()
 
 
-def test_the_command_pipes_csv_and_reports_piles_apart(rig, result, expected, vectors, tmp_path):
+def test_the_command_pipes_csv_and_reports_duplicates_apart(rig, result, expected, vectors, tmp_path):
     piped = rig.kestrel("outliers", "scored", "--top", 50)
     header, *rows = csv.reader(io.StringIO(piped.stdout))
-    assert header == ["id", "score", "k_distance", "neighbors"]
+    assert header == ["id", "score", "reason", "k_distance", "neighbors"]
     assert [int(row[0]) for row in rows] == ranking(expected, 50).tolist()
-    assert [np.float32(row[1]) for row in rows] == list(expected.lof[ranking(expected, 50)])
+    assert [np.float32(row[1]) for row in rows] == list(expected.scores[ranking(expected, 50)])
     assert f"{PILE:,} points equal id {np.flatnonzero((vectors == 1).all(axis=1))[0]}" in piped.stderr
 
     np.save(tmp_path / "points.npy", vectors)
@@ -70,7 +72,7 @@ def test_the_command_pipes_csv_and_reports_piles_apart(rig, result, expected, ve
     rig.kestrel("outliers", "scored", "--top", 50, "--output", tmp_path / "top.parquet")
     assert pq.read_table(tmp_path / "top.parquet").to_pylist() == result.outliers(50).to_pylist()
     assert "k-distance" in rig.kestrel("outliers", "scored", "--top", 3, "--format", "table").stdout
-    assert json.loads(rig.kestrel("neighbors", "scored", 3, "--json").stdout)["lof"] == expected.lof[3]
+    assert json.loads(rig.kestrel("neighbors", "scored", 3, "--json").stdout)["score"] == expected.scores[3]
 
 
 def test_a_job_without_scores_says_so(rig, result):

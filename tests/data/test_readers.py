@@ -149,7 +149,7 @@ def test_verify_checks_the_digest_and_the_scores_of_a_commit(rig, result, where)
     rig.client.ingest("twins", np.random.default_rng(0).integers(12, size=(3000, 2)))
     report = rig.client.run("twins", job, K + 15, regions=3, scores="scikit-learn").report
     assert "every score" in rig.kestrel("verify", job, *where).stdout
-    for forged, message in (({"digest": "0" * 32}, "digest"), ({"scores": "robust"}, "the score of id")):
+    for forged, message in (({"digest": "0" * 32}, "digest"), ({"scores": "combined"}, "the score of id")):
         rig.etcd.put(keys.report(job), manifest.pack(report | forged))
         wrong = rig.kestrel("verify", job, *where, check=False)
         assert wrong.returncode == errors.WrongResultError.exit_code and message in wrong.stderr

@@ -195,7 +195,7 @@ def read_rows(folder: Path, id_type: str) -> Rows:
             raise ValueError(f"{name} is not a column of equally long lists of {dtype}")
         return values.reshape(len(table), -1)
 
-    lof = table["lof"].to_numpy() if "lof" in table.column_names else None
+    lof = table["score"].to_numpy() if "score" in table.column_names else None
     ids, neighbors = (
         each.astype(np.uint64) for each in (table["id"].to_numpy(), matrix("neighbors", id_type))
     )

@@ -13,14 +13,14 @@ ROUNDS = {
 }
 WRITE = ["store.write", "store.before_sync", "store.after_sync", "store.after_rename", "store.durable"]
 
+SCORING = ("score-ask", "score-measure", "scores")
+
 PHASES = {
     **{
         name: [f"task.{stage}.{side}" for stage in stages for side in ("start", "end")]
         for name, stages in ROUNDS.items()
     },
-    "scoring": [
-        f"task.{stage}.{side}" for stage in ("radii", "spreads", "scores") for side in ("start", "end")
-    ],
+    "scoring": [f"task.{stage}.{side}" for stage in SCORING for side in ("start", "end")],
     "result write": [*WRITE, "store.between_copies"],
     "commit": ["submit.after_record", *["commit.before", "commit.after"] * 2],
     "ingest": [*WRITE, "ingest.before_record", "ingest.after_record"],

@@ -120,9 +120,9 @@ def test_scikit_learn_finds_the_same_neighbours_in_the_sparse_graph(ids):
 
 
 def test_the_sparse_graph_gives_scikit_learn_the_same_scores():
-    found = kestrel.knn(np.random.default_rng(2).random((500, 4), np.float32), 7, ids=IDS, scores=True)
+    found = kestrel.knn(np.random.default_rng(2).random((500, 4), np.float32), 7, ids=IDS, scores="lof")
     model = LocalOutlierFactor(7, metric="precomputed").fit(found.to_sparse())
-    np.testing.assert_allclose(-model.negative_outlier_factor_, found.lof, rtol=1e-5)
+    np.testing.assert_allclose(-model.negative_outlier_factor_, found.scores, rtol=1e-5)
 
 
 def lists(vectors, ids=(1, 2)):

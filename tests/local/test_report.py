@@ -33,7 +33,7 @@ function inspect(page) {
     foreign: all("script, link, [src], [href]").length, timeline: place(all("#timeline svg")[0]),
     tasks: all(".task").map(place), marks: all("svg .fault").map(place), lost: all("svg .lost").map(place),
     limit: all(".limit").map(place), rounds: all("#traffic .bar").map(place), bins: words("#scores .bar"),
-    faults: rows("#timeline"), outliers: rows("#outliers"), piles: rows("#piles"),
+    faults: rows("#timeline"), outliers: rows("#outliers"), groups: rows("#groups"),
   });
 }
 """
@@ -99,7 +99,7 @@ def test_the_page_shows_every_task_and_every_score(scored, tmp_path, width):
     assert sum(int(tip.split()[0].replace(",", "")) for tip in page["bins"]) == POINTS
     assert [int(row[1]) for row in page["outliers"]] == top["id"].to_pylist()
     assert [float(row[2]) for row in page["outliers"]] == pytest.approx(top["score"].to_pylist(), rel=1e-3)
-    assert [row[:2] for row in page["piles"]] == [[str(POINTS - PILE), str(PILE)]]
+    assert [row[:2] for row in page["groups"]] == [[str(POINTS - PILE), str(PILE)]]
 
 
 @pytest.mark.parametrize("limit", [1.0, 3.0])

@@ -1,68 +1,127 @@
-"""The Local Outlier Factor, against scikit-learn's and beside piles of duplicates."""
+"""Outlier scores: against their definitions, beside duplicates of every scale, and on any number of regions."""
 
 import kestrel
 import numpy as np
 import pytest
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 from sklearn.neighbors import LocalOutlierFactor
 
-PILE = 500
+COPIES = 500
 
 
-def cloud(rows: int, dim: int) -> np.ndarray:
-    return np.random.default_rng(dim).standard_normal((rows, dim)).astype(np.float32)
+def cloud(rows: int, dim: int, seed: int = 0) -> np.ndarray:
+    return np.random.default_rng([dim, seed]).standard_normal((rows, dim)).astype(np.float32)
 
 
-def with_pile() -> np.ndarray:
-    """A cloud, an outlier in row 0, and then a pile in the cloud's middle."""
-    points = cloud(4000, 3)
-    points[0] = 30
-    return np.vstack([points, np.zeros((PILE, 3), np.float32)])
+def with_copies() -> np.ndarray:
+    """A cloud, and then equal points in its middle."""
+    return np.vstack([cloud(4000, 3), np.zeros((COPIES, 3), np.float32)])
 
 
-def reference(points: np.ndarray, k: int) -> np.ndarray:
-    model = LocalOutlierFactor(n_neighbors=k, algorithm="kd_tree").fit(points.astype(np.float64))
-    return -model.negative_outlier_factor_
+def with_groups(jitter: float) -> np.ndarray:
+    """A cloud of 20,000 points, the first 200 of which have 30 near-duplicates each."""
+    points = cloud(20_000, 8)
+    return np.vstack([points, np.repeat(points[:200], 30, axis=0) + jitter * cloud(6000, 8, seed=1)])
 
 
-@pytest.mark.parametrize(
-    ("dim", "k", "regions"), [(2, 1, 5), (4, 20, 1), (4, 20, 13), (24, 7, 6), (3, 300, 40)]
-)
-def test_scores_equal_scikit_learns(dim, k, regions):
-    points = cloud(5000, dim)
-    found = kestrel.knn(points, k, scores=True, regions=regions)
-    np.testing.assert_allclose(found.lof, reference(points, k), rtol=1e-5)
+def with_bot() -> np.ndarray:
+    """Groups, and a bot with exact repeats inside it. It is so large that regions must cut it."""
+    bot = 1e-3 * cloud(30_000, 8, seed=2) * (np.arange(8) < 2)
+    return np.vstack([with_groups(1e-6), bot, np.repeat(bot[-5:], 100, axis=0)]).astype(np.float32)
 
 
-def test_regions_change_no_bit_of_a_score():
-    one, many = (kestrel.knn(with_pile(), scores=True, regions=regions) for regions in (1, 17))
-    np.testing.assert_array_equal(one.lof, many.lof)
-    assert one.report["piles"] == many.report["piles"]
-
-
-def test_a_pile_does_not_make_outliers_of_its_neighbours():
-    found = kestrel.knn(with_pile(), scores=True, regions=4)
-    assert found.lof.argmax() == 0
-    assert found.lof[1:].max() < 4
-    assert (found.lof[-PILE:] == 1).all()
-    (pile,) = found.report["piles"]
-    assert (pile["id"], pile["points"]) == (4000, PILE)
-    assert pile["beside"] == (found.neighbors[:4000] >= 4000).all(axis=1).sum() > 0
-
-
-def test_an_outlier_whose_neighbours_are_all_in_a_pile_is_named_with_that_pile():
-    points = np.vstack([cloud(1000, 3), np.full((PILE, 3), 100), [[100, 100, 150]]]).astype(np.float32)
-    found = kestrel.knn(points, scores=True, regions=3)
-    assert found.lof[-1] == 1
-    assert found.report["piles"] == [{"id": 1000, "points": PILE, "beside": 1, "farthest": [50, 1000 + PILE]}]
+def top(found, count: int) -> np.ndarray:
+    return np.argsort(-found.scores, kind="stable")[:count]
 
 
 @pytest.mark.filterwarnings("ignore:Duplicate values")
-def test_scikit_learns_formula_is_on_offer():
-    found = kestrel.knn(with_pile(), scores="scikit-learn", regions=4)
-    assert found.lof.max() > 1e7
-    np.testing.assert_allclose(found.lof, reference(with_pile(), 20), rtol=1e-5)
+@pytest.mark.parametrize(
+    ("points", "k", "regions"),
+    [
+        (cloud(5000, 2), 1, 5),
+        (cloud(5000, 4), 20, 1),
+        (cloud(5000, 4), 20, 13),
+        (cloud(5000, 24), 7, 6),
+        (cloud(5000, 3), 300, 40),
+        (with_copies(), 20, 4),
+    ],
+)
+def test_the_local_outlier_factor_equals_scikit_learns(points, k, regions):
+    model = LocalOutlierFactor(n_neighbors=k, algorithm="kd_tree").fit(points.astype(np.float64))
+    found = kestrel.knn(points, k, scores="lof", regions=regions)
+    np.testing.assert_allclose(found.scores, -model.negative_outlier_factor_, rtol=1e-5)
+    assert found.is_local.all()
 
 
-@pytest.mark.parametrize("points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4]])
-def test_every_score_is_a_number(points):
-    assert np.isfinite(kestrel.knn(np.float32(points), scores=True).lof).all()
+def test_the_k_distance_is_on_offer():
+    found = kestrel.knn(with_copies(), scores="k-distance", regions=4)
+    np.testing.assert_array_equal(found.scores, found.distances[:, -1])
+    assert not found.is_local.any()
+
+
+@pytest.mark.parametrize("scoring", ["combined", "lof"])
+def test_regions_change_no_bit_of_a_score_and_no_group(scoring):
+    one, *others = (kestrel.knn(with_bot(), scores=scoring, regions=regions) for regions in (1, 5, 37))
+    for many in others:
+        np.testing.assert_array_equal(one.scores, many.scores)
+        np.testing.assert_array_equal(one.is_local, many.is_local)
+        assert one.report["duplicate_groups"][:20] == many.report["duplicate_groups"][:20]
+
+
+def test_the_bot_is_the_first_group_and_is_counted_whole():
+    found = kestrel.knn(with_bot(), scores=True, regions=9)
+    bot, *others = found.report["duplicate_groups"]
+    rows = np.repeat(np.arange(len(found.ids)), 20)
+    edges = csr_array((found.distances.ravel() < 0.01, (rows, found.neighbors.ravel().astype(int))))
+    edges.resize(len(found.ids), len(found.ids))
+    edges.eliminate_zeros()
+    labels = connected_components(edges, directed=False)[1]
+    assert (bot["id"], bot["points"]) == (26_000, (labels == labels[26_000]).sum())
+    assert {group["points"] for group in others} == {31}
+
+
+def test_equal_points_are_one_group_wherever_their_copies_lie():
+    found = kestrel.knn(with_copies(), scores=True, regions=4)
+    assert found.report["duplicate_groups"] == [{"id": 4000, "points": COPIES, "k_distance": 0}]
+    assert (found.scores[-COPIES:] == 1).all()
+
+
+@pytest.mark.parametrize("jitter", [0, 1e-7, 1e-5, 1e-3, 1e-2])
+def test_near_duplicates_neither_flood_the_list_nor_hide_an_outlier(jitter):
+    remote = np.full(8, 30) + jitter * cloud(50, 8)
+    found = kestrel.knn(np.vstack([with_groups(jitter), remote, [[35] * 8]]).astype(np.float32), scores=True)
+    listed = top(found, 200)
+    assert listed[0] == len(found.ids) - 1
+    is_beside_a_group = (found.neighbors[listed] >= 20_000).mean(axis=1) > 0.5
+    assert is_beside_a_group.mean() < 0.3
+
+
+@pytest.mark.parametrize("accomplices", [0, 2])
+def test_a_point_with_an_ordinary_k_distance_is_found_beside_a_dense_sheet(accomplices):
+    sheet = 10 + 0.8 * cloud(5000, 8, seed=3) * (np.arange(8) < 2)
+    odd = 10 + (np.arange(8) == 7) + 0.02 * cloud(1 + accomplices, 8, seed=4)
+    found = kestrel.knn(np.vstack([odd, cloud(20_000, 8), sheet]).astype(np.float32), scores=True, regions=6)
+    assert found.distances[0, -1] < np.median(found.distances[:, -1])
+    assert 0 in top(found, 50) and found.is_local[0]
+
+
+def test_last_bit_noise_leaves_the_top_alone():
+    points = with_groups(0)
+    noisy = np.nextafter(points, np.inf * cloud(*points.shape, seed=5))
+    exact, shaken = (top(kestrel.knn(each, scores=True), 200) for each in (points, noisy))
+    assert np.isin(exact, shaken).mean() >= 0.95
+
+
+def test_about_one_point_in_s_scores_s_or_more():
+    scores = kestrel.knn(cloud(50_000, 6), scores=True).scores
+    for least in 10, 100, 1000:
+        assert 0.7 < (scores >= least).mean() * least < 1.05
+
+
+@pytest.mark.parametrize("scoring", ["combined", "k-distance", "scikit-learn"])
+@pytest.mark.parametrize(
+    "points", [[[1.0]], [[1.0], [1.0]], [[3e38] * 4, [-3e38] * 4, [0.0] * 4], [[0], [1e-44], [1]]]
+)
+def test_every_score_is_a_number(points, scoring):
+    assert np.isfinite(kestrel.knn(np.float32(points), scores=scoring).scores).all()

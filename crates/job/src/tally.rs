@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kestrel_task::{
-    Class, Facts, Graph, JobSpec, Kind, Metric, PileFinding, PlanSummary, Scoring, Stage, TaskId,
+    Class, DuplicateGroup, DuplicatePart, Facts, Graph, JobSpec, Kind, Metric, PlanSummary, Scoring, Stage,
+    TaskId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,8 +107,8 @@ pub struct Report {
     pub kinds: BTreeMap<Kind, Traffic>,
     pub plan: Option<PlanSummary>,
     pub scores: Option<Scoring>,
-    /// With scores, the largest piles of more than k equal points.
-    pub piles: Vec<PileFinding>,
+    /// With scores, the largest groups of near-duplicates.
+    pub duplicate_groups: Vec<DuplicateGroup>,
     pub timeline: Vec<Span>,
     pub faults: Vec<Fault>,
 }
@@ -134,7 +135,7 @@ pub struct Tally {
     first_successes: BTreeMap<TaskId, Cost>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
-    piles: Vec<PileFinding>,
+    duplicates: Vec<DuplicatePart>,
     rows: u64,
     digest: [u64; 2],
     result_bytes: u64,
@@ -154,7 +155,7 @@ impl Tally {
             first_files: BTreeMap::new(),
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
-            piles: Vec::new(),
+            duplicates: Vec::new(),
             rows: 0,
             digest: [0; 2],
             result_bytes: 0,
@@ -198,7 +199,7 @@ impl Tally {
             self.plan.clone_from(&facts.plan);
         }
         if !self.first_successes.contains_key(&task) {
-            self.piles.extend(&facts.piles);
+            self.duplicates.extend_from_slice(&facts.duplicates);
         }
         for &(kind, bytes) in written {
             if kind.class() != Class::Result || !self.counted.insert((kind, task.index)) {
@@ -348,7 +349,7 @@ impl Tally {
             kinds,
             plan: self.plan.clone(),
             scores: self.spec.scores,
-            piles: PileFinding::largest(self.piles.clone()),
+            duplicate_groups: DuplicateGroup::largest(&self.duplicates, self.spec.list_length()),
             timeline: self.timeline.clone(),
             faults: self.faults.clone(),
         }

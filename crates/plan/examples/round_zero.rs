@@ -37,7 +37,7 @@ fn main() {
     spec.max_replication = spec.max_replication.filter(|_| !has("inf"));
     spec.explain = has("explain");
     spec.insist = true;
-    spec.scores = has("scores").then_some(Scoring::Robust);
+    spec.scores = has("scores").then_some(Scoring::Combined);
     // A node leaves this share of its memory to tasks.
     spec.worker_memory_bytes = (0.8 * value("gib=").unwrap_or(4.0) * f64::from(1 << 30)) as u64;
     let shard = |shard: u32| input.read(shards[shard as usize].clone()).expect("valid rows");

@@ -156,7 +156,7 @@ pub mod prices {
     /// Bytes of answers for each neighbour in another region.
     pub const DIRECT_BYTES_PER_CROSSING: f64 = 12.0;
     /// Bytes that scores add for each neighbour in another region.
-    pub const SCORING_BYTES_PER_CROSSING: f64 = 5.5;
+    pub const SCORING_BYTES_PER_CROSSING: f64 = 1.0;
     /// And for each pair of regions that meet.
     pub const SCORING_BYTES_PER_BORDER: f64 = 1000.0;
     /// Seconds to read, assign and pack a point.

@@ -8,12 +8,12 @@ use std::collections::HashMap;
 
 use kestrel_search::Points;
 use kestrel_task::messages::{Excess, LowestIds, PILES, SURPLUS};
-use kestrel_task::{Facts, Kind, PileFinding, Result};
+use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::Context;
 use crate::rows::{Group, group_rows, write_groups};
-use crate::scores::write_scores;
+use crate::scores::score_excess;
 
 pub struct Pile {
     /// The row with the lowest id. That id names the pile in messages.
@@ -111,13 +111,7 @@ pub fn answer(context: Context) -> Result<Facts> {
         distances: vec![0.0; surplus.len() * k],
         metric: context.spec.metric,
     })?;
-    if context.spec.scores.is_some() {
-        // All of a surplus point's neighbours are its equals.
-        let scores: Vec<_> = groups.iter().map(|group| vec![1.0; group.len()]).collect();
-        write_scores(context, Kind::RepeatRows, &scores)?;
-        let finding =
-            |pile: &[(u64, u32)]| PileFinding::members(dictionary[pile[0].1 as usize], pile.len() as u64);
-        facts.piles = PileFinding::largest(surplus.chunk_by(|a, b| a.1 == b.1).map(finding).collect());
-    }
+    let copies = surplus.chunk_by(|a, b| a.1 == b.1).map(|pile| (dictionary[pile[0].1 as usize], pile.len()));
+    facts.duplicates = score_excess(context, groups.iter().map(|group| group.len()), copies)?;
     Ok(facts)
 }

@@ -14,5 +14,5 @@ pub use id_type::IdType;
 pub use read::{DIM_MAX, Element, Input, InputOptions, decode_shard, decode_shard_head};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
 pub use write::{
-    StoredNeighbours, StoredRows, attach_scores, cast_ids, cast_ids_in_place, fill_scores, write_scores,
+    Reason, Score, StoredRows, attach_scores, cast_ids, cast_ids_in_place, fill_scores, write_scores,
 };

@@ -5,7 +5,7 @@ use std::io::{Read, Seek, Write};
 
 use bytes::Bytes;
 use kestrel_tables::{
-    ResultWriter, Rows, StoredRows, attach_scores, encode_group, fill_scores, write_scores,
+    Reason, ResultWriter, Rows, Score, StoredRows, attach_scores, encode_group, fill_scores, write_scores,
 };
 
 const K: usize = 7;
@@ -31,7 +31,10 @@ fn rows(leaves_room: bool) -> Vec<u8> {
 
 fn scores(groups: [usize; 3]) -> Bytes {
     let mut file = Vec::new();
-    write_scores(&mut file, &groups.map(numbers)).unwrap();
+    let score =
+        |value: f32| Score { value, reason: if value.fract() == 0.0 { Reason::Local } else { Reason::Far } };
+    let groups = groups.map(|count| Vec::from_iter(numbers(count).into_iter().map(score)));
+    write_scores(&mut file, &groups.each_ref().map(Vec::as_slice)).unwrap();
     file.into()
 }
 
@@ -64,8 +67,8 @@ fn lists_come_back_from_memory_and_from_disk() {
         for (group, count) in GROUPS.into_iter().enumerate() {
             let last: Vec<f32> = numbers(count * K).chunks(K).map(|list| list[K - 1]).collect();
             assert_eq!(file.last_distances(group, K).unwrap(), last);
-            let neighbours = file.neighbours(group).unwrap();
-            let ids = neighbours.slots.iter().map(|&slot| neighbours.dictionary[slot as usize]);
+            let (dictionary, slots) = (file.dictionary(group).unwrap(), file.slots(group).unwrap());
+            let ids = slots.iter().map(|&slot| dictionary[slot as usize]);
             assert!(ids.eq((0..count * K).map(|at| (at % count) as u64)));
         }
     }

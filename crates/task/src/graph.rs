@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Exchange, Forecast, JobSpec, PlanSummary};
+use crate::{Exchange, Forecast, JobSpec, PlanSummary, Scoring};
 
 /// A set of like tasks. Stages are declared in an order in which they can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -65,11 +65,19 @@ pub enum Stage {
     Resolve,
     /// Adds what the exchange found to the home lists, and stores the last rows.
     Finish,
-    /// With scores only: tells other regions the k-th distances of the points that they borrowed.
-    Radii,
-    /// And then their mean reachability distances.
-    Spreads,
-    /// Stores each row's Local Outlier Factor.
+    /// With scores only, like all that follow: names the foreign points in a region's lists to their owners.
+    ScoreAsk,
+    /// Finds the job's usual k-distance.
+    ScoreScale,
+    /// Tells other regions the k-distances that they asked for.
+    ScoreAnswer,
+    /// Compares each of a region's points with its neighbours, and finds groups of near-duplicates.
+    ScoreMeasure,
+    /// Adds what other regions' lists say of those points.
+    ScoreCombine,
+    /// Adds up the regions' counts of each measure, from which a point's rank follows.
+    ScoreRank,
+    /// Stores each row's score and reason.
     Scores,
 }
 
@@ -121,11 +129,20 @@ pub enum Kind {
     Ties,
     TieBreaks,
     FinishRows,
-    FinishWants,
-    Radii,
-    OwnRadii,
-    Spreads,
-    OwnSpreads,
+    Owners,
+    Fingerprints,
+    OwnKDistances,
+    Numbering,
+    KDistanceCounts,
+    Scale,
+    KDistances,
+    Candidates,
+    Sightings,
+    Reachabilities,
+    OwnFindings,
+    Measures,
+    MeasureCounts,
+    MeasureTotals,
     HomeScores,
     RepeatScores,
     FinishScores,
@@ -306,7 +323,7 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
     };
     let finish = |found: &[Input]| {
         stage(S::Finish, 4, Regions, &[&[Own(K::Index), Parts(K::HomeLists), Every(K::Plan)], found].concat(),
-              &[K::FinishRows, K::FinishWants]).idle_without(K::HomeLists)
+              &[K::FinishRows, K::Owners]).idle_without(K::HomeLists)
     };
     match plan.exchange {
         _ if plan.regions == 1 && plan.parts == 1 => {}
@@ -332,16 +349,35 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
             finish(&[Own(K::Sent), Parts(K::ReverseMatches), Mail(K::Answers)]),
         ]),
     }
-    if spec.scores.is_some() {
-        stages.extend([
-            stage(S::Radii,   4, Regions, &[Own(K::HomeRows), Own(K::FinishRows), Mail(K::FinishWants)],
-                  &[K::Radii, K::OwnRadii]),
-            stage(S::Spreads, 4, Regions, &[Own(K::OwnRadii), Mail(K::Radii), Own(K::HomeRows), Own(K::FinishRows)],
-                  &[K::Spreads, K::OwnSpreads]).idle_without(K::OwnRadii),
-            stage(S::Scores,  4, Regions, &[Own(K::OwnSpreads), Mail(K::Spreads), Own(K::HomeRows), Own(K::FinishRows)],
-                  &[K::HomeScores, K::FinishScores]).idle_without(K::OwnSpreads),
-        ]);
-    }
+    stages.extend(spec.scores.into_iter().flat_map(scoring_stages));
+    stages
+}
+
+/// The stages that make scores from the stored rows.
+#[rustfmt::skip]
+fn scoring_stages(scoring: Scoring) -> Vec<StageSpec> {
+    use Input::{Every, Mail, Own};
+    use Width::{Fixed, Regions};
+    use {Kind as K, Stage as S};
+    let stage = |stage, width, inputs: &[&[Input]], outputs| StageSpec::new(stage, 4, width, &inputs.concat(), outputs);
+    let rows = &[Own(K::HomeRows), Own(K::FinishRows)];
+    // Only the Local Outlier Factor reads the lists twice, and only the combined score needs ranks.
+    let for_lof = |inputs| if scoring == Scoring::Lof { inputs } else { &[][..] };
+    let mut stages = vec![
+        stage(S::ScoreAsk,     Regions,  &[rows, &[Own(K::Owners)]],
+              &[K::Fingerprints, K::OwnKDistances, K::Numbering, K::KDistanceCounts]),
+        stage(S::ScoreScale,   Fixed(1), &[&[Every(K::KDistanceCounts)]], &[K::Scale]),
+        stage(S::ScoreAnswer,  Regions,  &[&[Own(K::OwnKDistances), Mail(K::Fingerprints)]],
+              &[K::KDistances, K::Candidates]).idle_without(K::Fingerprints),
+        stage(S::ScoreMeasure, Regions,  &[&[Own(K::OwnKDistances), Own(K::Numbering), Mail(K::KDistances), Every(K::Scale)], rows, for_lof(&[Own(K::Candidates)])],
+              &[K::Sightings, K::Reachabilities, K::OwnFindings]).idle_without(K::OwnKDistances),
+        stage(S::ScoreCombine, Regions,  &[&[Own(K::OwnFindings), Own(K::Candidates), Mail(K::Sightings), Mail(K::Reachabilities)], for_lof(rows)],
+              &[K::Measures, K::MeasureCounts]).idle_without(K::OwnFindings),
+        stage(S::ScoreRank,    Fixed(1), &[&[Every(K::MeasureCounts)]], &[K::MeasureTotals]),
+        stage(S::Scores,       Regions,  &[&[Own(K::Measures), Every(K::MeasureTotals)]],
+              &[K::HomeScores, K::FinishScores]).idle_without(K::Measures),
+    ];
+    stages.retain(|spec| spec.stage != S::ScoreRank || scoring == Scoring::Combined);
     stages
 }
 
@@ -528,9 +564,12 @@ impl Kind {
             | K::Answers
             | K::Ties
             | K::TieBreaks => Class::Exchange,
-            K::FinishWants | K::Radii | K::Spreads => Class::Exchange,
             K::Queries | K::QueryIds | K::RemoteQueries | K::QueryAnswers => Class::Exchange,
             K::QueryLists => Class::State,
+            K::KDistanceCounts | K::Scale | K::MeasureCounts | K::MeasureTotals => Class::Control,
+            K::Fingerprints | K::KDistances | K::Sightings | K::Reachabilities => Class::Exchange,
+            K::Owners | K::OwnKDistances | K::Numbering => Class::State,
+            K::Candidates | K::OwnFindings | K::Measures => Class::State,
             K::Surplus
             | K::Index
             | K::OwnProfiles
@@ -545,9 +584,7 @@ impl Kind {
             | K::Completed
             | K::ReverseMatches
             | K::Told
-            | K::Gathered
-            | K::OwnRadii
-            | K::OwnSpreads => Class::State,
+            | K::Gathered => Class::State,
             K::HomeScores | K::RepeatScores | K::FinishScores => Class::Result,
             K::HomeRows | K::RepeatRows | K::FinishRows => Class::Result,
         }
@@ -557,7 +594,7 @@ impl Kind {
     pub const fn is_durable(self) -> bool {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
             // These are small, and rebuilding one would mean repeating a search.
-            || matches!(self, Kind::FinishWants)
+            || matches!(self, Kind::Owners)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.

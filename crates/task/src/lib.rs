@@ -21,5 +21,5 @@ pub use files::{BATCH_BYTES_MAX, Cached, Files, RowSink, RowsFile, Section};
 pub use glimpse::{GLIMPSE_STRIDE, glimpse_of, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Graph, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use metric::Metric;
-pub use scoring::{PileFinding, Scoring};
+pub use scoring::{DuplicateGroup, DuplicatePart, Scoring};
 pub use spec::{Exchange, Facts, Forecast, JobSpec, PlanSummary, QuerySet};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Metric, PileFinding, Scoring};
+use crate::{DuplicatePart, Metric, Scoring};
 
 /// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,9 +104,9 @@ pub struct Facts {
     pub copies: u64,
     /// From the task that fixes the plan.
     pub plan: Option<PlanSummary>,
-    /// From the tasks that write scores.
+    /// With scores, the parts of duplicate groups that the task found.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub piles: Vec<PileFinding>,
+    pub duplicates: Vec<DuplicatePart>,
 }
 
 /// The plan without its geometry: enough to schedule the job and to explain it.

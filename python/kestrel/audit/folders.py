@@ -119,7 +119,7 @@ def check_folder(
     if not quick and asked:
         check_neighbors_exist(results, points, verdict.k)
     elif not quick:
-        check_links(results, verdict.k, verdict.scoring)
+        check_links(results, verdict.k, verdict.scoring, claims.metric)
     return verdict
 
 

@@ -1,6 +1,6 @@
 """The checks that join each row to its neighbours' rows: that those exist, and that its score follows.
 
-A neighbour may be in any file, so these run in one process, which reads the whole result two or three times.
+A neighbour may be in any file, so these run in one process, which reads the whole result two to four times.
 Its table of all points is in the temporary folder, and takes up to 24 bytes for each.
 """
 
@@ -36,9 +36,9 @@ class _Places(NamedTuple):
         return values[self.distinct][self.slots]
 
 
-def check_links(results: Sequence[Piece], k: int, scoring: str | None) -> None:
-    """Raises `WrongResultError` if a list names an id that has no row, or a score is not the Local Outlier
-    Factor of the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
+def check_links(results: Sequence[Piece], k: int, scoring: str | None, metric: str = "euclidean") -> None:
+    """Raises `WrongResultError` if a list names an id that has no row, or a score does not follow
+    from the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
     results = [piece for piece in results if piece.rows]
     ids = _scratch(sum(piece.rows for piece in results), np.uint64)
     k_distances = _scratch(len(ids), np.float32) if scoring else None
@@ -61,15 +61,18 @@ def check_links(results: Sequence[Piece], k: int, scoring: str | None) -> None:
         return
     ids, k_distances = _sort_by_id(ids, k_distances)
 
-    mean_reaches = _scratch(len(ids), np.float32)
+    true = _scratch(len(ids), np.float32) if scoring != "k-distance" else k_distances
 
-    def measure(rows: Rows) -> None:
-        places = _locate(rows, ids)
-        reaches = np.maximum(rows.distances, places.of_neighbors(k_distances))
-        mean_reaches[places.own] = np.minimum(reaches.sum(axis=1, dtype=np.float64) / max(k, 1), _FLOAT32.max)
+    def each_list(visit: Callable[[np.ndarray, _Places], None]) -> None:
+        list(each_batch(lambda rows: visit(rows.distances, _locate(rows, ids))))
 
-    list(each_batch(measure))
-    list(each_batch(lambda rows: _check_scores(rows, _locate(rows, ids), mean_reaches, scoring)))
+    if not k:
+        true[:] = scoring != "k-distance"
+    elif scoring == "lof":
+        _local_outlier_factors(k_distances, each_list, true)
+    elif scoring == "combined":
+        _combined_scores(k_distances, each_list, true, power=2 if metric == "cosine" else 1)
+    list(each_batch(lambda rows: _compare(rows, true[_locate(rows, ids).own])))
 
 
 def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: int) -> None:
@@ -87,19 +90,84 @@ def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: 
     list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
 
 
-def _check_scores(rows: Rows, places: _Places, mean_reaches: np.ndarray, scoring: str) -> None:
-    """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
-    own, others = mean_reaches[places.own].astype(np.float64), places.of_neighbors(mean_reaches)
-    ratios = (own[:, None] + _DISTANCE_FLOOR) / (others.astype(np.float64) + _DISTANCE_FLOOR)
-    if scoring == "robust":
-        ratios[others == 0] = 1  # A neighbour in a duplicate group counts as exactly as dense as the point.
-    true = np.minimum(ratios.mean(axis=1), _FLOAT32.max) if ratios.size else np.ones(len(own))
+def _compare(rows: Rows, true: np.ndarray) -> None:
+    true = np.minimum(true, _FLOAT32.max)
     wrong = np.flatnonzero(~np.isclose(rows.scores, true, rtol=_SCORE_TOLERANCE, atol=_FLOAT32.tiny))
     if len(wrong):
         raise WrongResultError(
             f"the score of id {rows.ids[wrong[0]]} is given as {rows.scores[wrong[0]]:.7g}, "
             f"but the lists make it {true[wrong[0]]:.7g}"
         )
+
+
+def _local_outlier_factors(k_distances: np.ndarray, each_list: Callable, scores: np.ndarray) -> None:
+    """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
+    mean_reaches = _scratch(len(scores), np.float32)
+
+    def measure(distances: np.ndarray, places: _Places) -> None:
+        reaches = np.maximum(distances, places.of_neighbors(k_distances)).clip(max=_FLOAT32.max)
+        mean_reaches[places.own] = reaches.mean(axis=1, dtype=np.float64).clip(max=_FLOAT32.max)
+
+    def divide(_: np.ndarray, places: _Places) -> None:
+        own, others = mean_reaches[places.own].astype(np.float64), places.of_neighbors(mean_reaches)
+        ratios = (own[:, None] + _DISTANCE_FLOOR) / (others.astype(np.float64) + _DISTANCE_FLOOR)
+        scores[places.own] = ratios.mean(axis=1).clip(max=_FLOAT32.max)
+
+    each_list(measure)
+    each_list(divide)
+
+
+def _combined_scores(k_distances: np.ndarray, each_list: Callable, scores: np.ndarray, power: int) -> None:
+    """Follows docs/scores.md. One changed bit in a measure can change a rank, so sums are taken in order.
+    Distances go as this `power` of a length."""
+    far, local, is_vouched = scores, _scratch(len(scores), np.float32), _scratch(len(scores), bool)
+    for some in _slices(len(scores)):
+        k_distances[some] = k_distances[some].clip(max=_FLOAT32.max)
+    counts, above = _histogram(k_distances)
+    usual = (np.flatnonzero(above * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
+
+    def measure(distances: np.ndarray, places: _Places) -> None:
+        own, theirs = k_distances[places.own], _rounded(k_distances[places.distinct])[places.slots]
+        is_vouched[places.distinct[places.slots[distances > theirs / 2**power]]] = True
+        stand_in = np.minimum(own, usual)[:, None]
+        counted = np.where(32**power * theirs.astype(np.float64) < stand_in, stand_in, theirs)
+        mean = counted.cumsum(axis=1, dtype=np.float64)[:, -1] / counted.shape[1]
+        far[places.own] = (2 * own.astype(np.float64) - np.maximum(mean, stand_in[:, 0])).clip(
+            0, _FLOAT32.max
+        )
+        may_be_odd = (32**power * _rounded(own).astype(np.float64) > usual) & (own > mean)
+        with np.errstate(divide="ignore", invalid="ignore"):
+            local[places.own] = np.where(may_be_odd, own / mean, 0).clip(max=_FLOAT32.max)
+
+    each_list(measure)
+    for some in _slices(len(scores)):
+        local[some][is_vouched[some]] = 0
+    by_far, by_local = _histogram(far), _histogram(local)
+    for some in _slices(len(scores)):
+        shares = np.maximum(0.75 / _ranks(far[some], *by_far), 0.25 / _ranks(local[some], *by_local))
+        scores[some] = np.maximum(len(scores) * shares, 1)
+
+
+def _rounded(k_distances: np.ndarray) -> np.ndarray:
+    """To four bits of fraction, as a neighbour's k-distance is."""
+    leading = k_distances.view(np.uint32) >> 19
+    return np.where(leading, leading << 19 | 1 << 18, 0).astype(np.uint32).view(np.float32)
+
+
+def _histogram(values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """For each value of a float's leading 16 bits: how many positive values have it, and how many a higher one."""
+    parts = (values[some][values[some] > 0] for some in _slices(len(values)))
+    counts = sum(np.bincount(part.view(np.uint32) >> 16, minlength=1 << 15) for part in parts)
+    return counts, counts.sum() - counts.cumsum()
+
+
+def _ranks(values: np.ndarray, counts: np.ndarray, above: np.ndarray) -> np.ndarray:
+    bins, within = np.divmod(values.view(np.uint32), 1 << 16)
+    return np.where(values > 0, above[bins] + 1 + (counts[bins] - 1) * (1 - within / (1 << 16)), np.inf)
+
+
+def _slices(count: int) -> Iterator[slice]:
+    return (slice(start, start + _MOVED_AT_ONCE) for start in range(0, count, _MOVED_AT_ONCE))
 
 
 def _locate(rows: Rows, ids: np.ndarray) -> _Places:
@@ -128,11 +196,10 @@ def _sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.nda
     sorted_ids[:] = ids
     sorted_ids.sort()
 
-    def move(start: int) -> None:
-        some = slice(start, start + _MOVED_AT_ONCE)
+    def move(some: slice) -> None:
         sorted_values[_search(sorted_ids, ids[some])] = values[some]
 
-    list(in_parallel(move, range(0, len(ids), _MOVED_AT_ONCE), THREADS))
+    list(in_parallel(move, _slices(len(ids)), THREADS))
     return sorted_ids, sorted_values
 
 

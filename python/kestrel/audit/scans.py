@@ -14,7 +14,7 @@ from kestrel.audit import brute_force
 from kestrel.errors import WrongResultError
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
-SCORE_COLUMN = "lof"
+SCORE_COLUMN = "score"
 #: The Python between NumPy's calls keeps more threads than this from helping.
 THREADS = min(16, os.cpu_count() or 1)
 
@@ -48,7 +48,7 @@ class Claims:
 
     k: int
     digest: str | None = None
-    #: "robust" or "scikit-learn", if it has scores.
+    #: "combined", "k-distance" or "lof", if it has scores.
     scoring: str | None = None
     metric: str = "euclidean"
     #: Whether the rows are those of queries from another input.
@@ -59,7 +59,8 @@ class Claims:
         return Claims(
             report["k"],
             report.get("digest"),
-            report.get("scores"),
+            # A report without groups has the scores of an earlier version, which are not checked.
+            report.get("scores") if "duplicate_groups" in report else None,
             report.get("metric", "euclidean"),
             "queries" in report,
         )

@@ -91,9 +91,9 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
 
 def check_job_links(config: Config, etcd: Etcd, job: str, verdict: Verdict) -> None:
     """Runs `check_links` on a job that has passed `check_job`, fetching its result to this process."""
-    record, access = catalog.committed(etcd, job)[0], Access(config)
+    (record, report), access = catalog.committed(etcd, job), Access(config)
     pieces = [replace(piece, access=access) for piece in _result_pieces(etcd, record)]
-    check_links(pieces, verdict.k, verdict.scoring)
+    check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric)
 
 
 def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:

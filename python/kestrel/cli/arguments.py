@@ -38,8 +38,8 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     )
     add("--deadline", type=duration, metavar="TIME", help="plan to finish within this, such as 1h")
     add("--insist", action="store_true", help="run even if no plan is forecast to fit memory and disk")
-    add("--scores", action="store_true", help="add each point's Local Outlier Factor, as the column lof")
-    add("--scoring", choices=SCORINGS, help="--scores, with this treatment of duplicates (default: robust)")
+    add("--scores", action="store_true", help="add the columns score and reason, and find near-duplicates")
+    add("--scoring", metavar="NAME", help=f"--scores, with one of {', '.join(SCORINGS)} (default: the first)")
 
 
 def job_options(arguments: argparse.Namespace) -> JobOptions:

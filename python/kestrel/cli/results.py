@@ -69,8 +69,8 @@ def neighbors(arguments) -> None:
     if arguments.json:
         print(json.dumps({name: value for name, value in row._asdict().items() if value is not None}))
         return
-    if row.lof is not None:
-        print(f"outlier score {row.lof:.4g}")
+    if row.score is not None:
+        print(f"outlier score {row.score:.4g}")
     if row.neighbors:
         pairs = enumerate(zip(row.neighbors, row.distances, strict=True), 1)
         print_table(

@@ -40,8 +40,8 @@ class NeighborList(NamedTuple):
     id: int
     neighbors: list[int]
     distances: list[float]
-    #: The Local Outlier Factor, if the job has scores.
-    lof: float | None = None
+    #: The outlier score, if the job has scores.
+    score: float | None = None
 
 
 class JobResult:
@@ -72,7 +72,7 @@ class JobResult:
 
     @cached_property
     def _files(self) -> list[DurableFile]:
-        """Those of rows. With scores, each has a sidecar of one column."""
+        """Those of rows. With scores, each has a sidecar that holds them."""
         return [file for file in self._folder.files if "-rows-" in file.name]
 
     def _fetch(self, file: DurableFile) -> bytes:
@@ -84,8 +84,8 @@ class JobResult:
     def _fetch_scores(self, file: DurableFile) -> bytes:
         return self._folder.fetch(self._folder.file(file.name.replace("-rows-", "-scores-")))
 
-    def _scores(self, file: DurableFile) -> pa.ChunkedArray:
-        return _parquet(self._fetch_scores(file)).read(use_threads=False)["lof"]
+    def _scores(self, file: DurableFile) -> pa.Table:
+        return _parquet(self._fetch_scores(file)).read(use_threads=False)
 
     def _rows(self, file: DurableFile, positions) -> pa.Table:
         import pyarrow as pa
@@ -105,7 +105,7 @@ class JobResult:
             raise NotFoundError(f"job {self.record.job} has no point with id {point}")
         file, position = place
         (row,) = self._folder.read_rows(file, [position])
-        return NeighborList(*row, self._scores(file)[position].as_py() if self.report["scores"] else None)
+        return NeighborList(*row, self._scores(file)[0][position].as_py() if self.report["scores"] else None)
 
     def outliers(self, top: int = 5000) -> pa.Table:
         """The points with the highest scores, as `kestrel.outliers` gives them.
@@ -119,15 +119,15 @@ class JobResult:
             self._files, self._scores, self._rows, top, _outliers.row_schema(self.report)
         )
 
-    def scores(self) -> Iterator[pa.ChunkedArray]:
-        """Streams every score once, in the order of `batches`, without reading any list."""
+    def scores(self) -> Iterator[pa.Table]:
+        """Streams every `score` and `reason` once, in the order of `batches`, without reading any list."""
         from kestrel import _outliers
 
         _outliers.require_scores(self.report, f"job {self.record.job}")
         return in_parallel(self._scores, self._files)
 
     def batches(self, columns: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
-        """Streams every row once, as `id`, `neighbors`, `distances` and any `lof`, always in one order."""
+        """Streams every row once, as `id`, `neighbors`, `distances` and any scores, always in one order."""
         for data in in_parallel(self._fetch, self._files, _FILES_AHEAD):
             yield from _parquet(data).iter_batches(columns=columns)
 

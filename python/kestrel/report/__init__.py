@@ -18,7 +18,10 @@ def render(result, name: str) -> str:
     title = report.get("job", name)
     if report["scores"]:
         scores = findings.distribution(result.scores(), report["scores"])
-        lists = [findings.outliers(result.outliers(findings.OUTLIERS_SHOWN)), findings.piles(report)]
+        lists = [
+            findings.outliers(result.outliers(findings.OUTLIERS_SHOWN)),
+            findings.duplicate_groups(report),
+        ]
     else:
         scores, lists = section("scores", "Scores", "This job was run without --scores."), []
     style = Markup(resources.files(__name__).joinpath("style.css").read_text())

@@ -1,4 +1,4 @@
-"""What the scores say: their distribution, the top outliers, and the piles of duplicates."""
+"""What the scores say: their distribution, the top outliers, and the groups of near-duplicates."""
 
 import math
 from collections.abc import Iterable
@@ -11,20 +11,20 @@ from kestrel.units import format_count
 
 WIDTH, LEFT, RIGHT, TOP, BOTTOM = 530, 48, 510, 22, 202
 OUTLIERS_SHOWN = 15
-PILES_SHOWN = 15
+GROUPS_SHOWN = 15
 NEIGHBOURS_SHOWN = 3
 BARS_MAX = 72
 #: Scores are counted in fine bins of their logarithm, from 10^-2 to beyond the largest float32.
 BINS_PER_DECADE, DECADE_MIN, DECADE_MAX = 500, -2, 39
 
 
-def distribution(scores: Iterable[pa.ChunkedArray], scoring: str) -> Markup:
+def distribution(scores: Iterable[pa.Table], scoring: str) -> Markup:
     counts = np.zeros((DECADE_MAX - DECADE_MIN) * BINS_PER_DECADE, np.int64)
-    for column in scores:
-        decades = np.log10(np.maximum(column.to_numpy(), 10.0**DECADE_MIN), dtype=np.float64)
+    for rows in scores:
+        decades = np.log10(np.maximum(rows["score"].to_numpy(), 10.0**DECADE_MIN), dtype=np.float64)
         bins = ((decades - DECADE_MIN) * BINS_PER_DECADE).astype(np.intp)
         counts += np.bincount(bins, minlength=len(counts))
-    caption = f"Points by Local Outlier Factor ({scoring}), on log scales. Near 1 is ordinary."
+    caption = f"Points by score ({scoring}), on log scales."
     return section("scores", "Scores", caption, _histogram(counts))
 
 
@@ -74,32 +74,25 @@ def outliers(found: pa.Table) -> Markup:
         ids = "  ".join(f"{other:<{digits}}" for other in point["neighbors"][:NEIGHBOURS_SHOWN])
         nearest = tag("code", ids, class_="faint")
         score = tag("b", f"{point['score']:.4g}")
-        return [rank, tag("code", point["id"]), score, f"{point['k_distance']:.4g}", nearest]
+        return [rank, tag("code", point["id"]), score, point["reason"], f"{point['k_distance']:.4g}", nearest]
 
     rows = (row(rank, point) for rank, point in enumerate(points, 1))
-    listed = table(["", "Id", "Score", "k-distance", "Nearest neighbours"], rows, numeric=[0, 2, 3])
-    caption = (
-        "A point that scores 5 is five times as isolated as its neighbours. “kestrel outliers” lists more."
-    )
+    listed = table(["", "Id", "Score", "Reason", "k-distance", "Nearest neighbours"], rows, numeric=[0, 2, 4])
+    caption = "“kestrel outliers” lists more."
     return section("outliers", "Top outliers", caption, listed)
 
 
-def piles(report: dict) -> Markup | None:
-    def row(pile: dict) -> list[object]:
-        distance, farthest = pile["farthest"] or (None, None)
-        counts = f"{pile['points']:,}", f"{pile['beside']:,}"
-        return [tag("code", pile["id"]), *counts, tag("code", farthest), distance and f"{distance:.4g}"]
+def duplicate_groups(report: dict) -> Markup | None:
+    def listed(groups: list[dict]) -> Markup:
+        rows = (
+            [tag("code", each["id"]), f"{each['points']:,}", f"{each['k_distance']:.2g}"] for each in groups
+        )
+        return table(["Lowest id", "Points", "Largest k-distance"], rows, numeric=[1, 2])
 
-    if not (found := report["piles"]):
+    if not (found := report["duplicate_groups"]):
         return None
-    columns = ["Lowest id", "Equal points", "Points beside", "Farthest beside", "Its distance"]
-    body = [table(columns, map(row, found[:PILES_SHOWN]), numeric=[1, 2, 4])]
-    if rest := found[PILES_SHOWN:]:
-        listed = table(columns, map(row, rest), numeric=[1, 2, 4])
-        body.append(tag("details", tag("summary", format_count(len(rest), "smaller pile")), listed))
-    caption = (
-        f"{sum(pile['points'] for pile in found):,} points in {format_count(len(found), 'pile')} of more than "
-        f"{report['k']} equal vectors. Scores say nothing of them, nor of the points beside them, which have "
-        "no other neighbours: look at any that is far."
-    )
-    return section("piles", "Piles of duplicates", caption, body)
+    body = [listed(found[:GROUPS_SHOWN])]
+    if rest := found[GROUPS_SHOWN:]:
+        body.append(tag("details", tag("summary", format_count(len(rest), "smaller group")), listed(rest)))
+    caption = "Vectors that are equal or nearly so, as a bot leaves them. Their scores are ordinary."
+    return section("groups", "Groups of near-duplicates", caption, body)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Input, Kind};
+use kestrel_task::{Class, FileId, Input, Kind, StageSpec};
 
 use super::lineage::File;
 use super::messages::{ChoreId, StoredFile};
@@ -72,15 +72,27 @@ impl Schedule {
         let has_slack = spec.regions.is_none()
             && spec.max_replication.is_none_or(|limit| forecast.replication + SPARE_SLACK < limit)
             && (self.tally.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
-        // What is made from result files, which are on two hosts, is quick to make again.
-        let reads_results =
-            stage.inputs.iter().any(|input| matches!(input, Input::Own(kind) if is_result(kind)));
         // A region in parts is rebuilt by thieves, whose copies make better use of the room.
-        if !has_slack || self.graph.parts() > 1 || reads_results || need.is_redo || !stage.is_regional() {
+        if !has_slack
+            || self.graph.parts() > 1
+            || self.starts_from_results(stage)
+            || need.is_redo
+            || !stage.is_regional()
+        {
             return 0;
         }
         let share = if stage.round >= 2 { SPARE_FILE_SHARE_LATE } else { SPARE_FILE_SHARE_EARLY };
         (share * input_bytes / f64::from(self.graph.tasks(stage.stage))) as u64
+    }
+
+    /// What is made from result files, which are on two hosts, is quick to make again.
+    fn starts_from_results(&self, stage: &StageSpec) -> bool {
+        let follows =
+            |kind| self.graph.producer(kind).is_some_and(|earlier| self.starts_from_results(earlier));
+        stage
+            .inputs
+            .iter()
+            .any(|input| matches!(input, Input::Own(kind) if is_result(kind) || follows(*kind)))
     }
 
     pub(super) fn lose_copy(&mut self, file: FileId, node: NodeId) {

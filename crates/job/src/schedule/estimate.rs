@@ -9,7 +9,8 @@ use std::sync::Arc;
 use kestrel_task::{Graph, PlanSummary, Stage, StageSpec, TaskId, Width};
 
 use super::policy::{
-    COPY_BYTES_PER_SECOND, COPY_GUESS_BYTES, DISPATCH_SECONDS, OVERRUN_SHARE, SEARCH_STAGE_WEIGHT,
+    COPY_BYTES_PER_SECOND, COPY_GUESS_BYTES, DISPATCH_SECONDS, OVERRUN_SHARE, SCORING_STAGE_WEIGHT,
+    SEARCH_STAGE_WEIGHT,
 };
 
 /// The seconds that some tasks took, and the seconds that they were forecast to take.
@@ -61,7 +62,11 @@ impl Estimates {
     /// Shares each region's forecast for round one, and that for the later rounds, among their stages.
     pub fn set_forecast(&mut self, graph: Arc<Graph>, plan: &PlanSummary) {
         let regional = || graph.stages().iter().filter(|spec| spec.is_regional());
-        let weight = |spec: &StageSpec| if spec.width == Width::Parts { SEARCH_STAGE_WEIGHT } else { 1.0 };
+        let weight = |spec: &StageSpec| match spec.width {
+            Width::Parts => SEARCH_STAGE_WEIGHT,
+            _ if spec.stage >= Stage::ScoreAsk => SCORING_STAGE_WEIGHT,
+            _ => 1.0,
+        };
         let share_out = |spec: &StageSpec| {
             let is_early = spec.round <= 1;
             let total: f64 = regional().filter(|other| (other.round <= 1) == is_early).map(weight).sum();

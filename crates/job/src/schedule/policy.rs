@@ -44,6 +44,9 @@ pub const DISPATCH_SECONDS: f64 = 0.01;
 /// parts gets this many times another's share. From the design's figure that the searches are three
 /// quarters of the work.
 pub const SEARCH_STAGE_WEIGHT: f64 = 10.0;
+/// And a stage of scoring gets this share of another's. On connected data the five of them together took about
+/// as long as `finish` alone.
+pub const SCORING_STAGE_WEIGHT: f64 = 0.2;
 /// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
 pub const OVERRUN_SHARE: f64 = 0.25;
 /// How fast one store is taken to send a file to another, until copies have been timed. Chosen, as a

@@ -67,7 +67,7 @@ impl Model {
     pub fn with_parts(seed: u64, workers: u32, shards: u32, regions: u32, parts: u32) -> Model {
         let spec = serde_json::json!({
             "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards,
-            "scores": (seed % 2 == 1).then_some("robust"),
+            "scores": (seed % 2 == 1).then_some("combined"),
             "workers": workers, "worker_threads": 1, "worker_memory_bytes": 3u64 << 30,
         });
         let spec = serde_json::from_value(spec).unwrap();
@@ -135,7 +135,7 @@ impl Model {
 
     /// Whether the graph lists the kind, though this job has no scores and so never writes it.
     fn is_for_scores_only(&self, kind: Kind) -> bool {
-        self.spec.scores.is_none() && [Kind::FinishWants, Kind::RepeatScores].contains(&kind)
+        self.spec.scores.is_none() && [Kind::Owners, Kind::RepeatScores].contains(&kind)
     }
 
     /// Files that can leave a task idle are sometimes not written.

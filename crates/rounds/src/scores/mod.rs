@@ -1,26 +1,37 @@
-//! The Local Outlier Factor (Breunig et al., 2000), from the stored lists.
+//! Outlier scores and groups of near-duplicates, from the stored lists. `docs/scores.md` defines them.
 //!
 //! ```text
-//! radius(o) = distance to o's k-th neighbour                         stage radii
-//! spread(p) = mean over p's neighbours o of max(|p - o|, radius(o))  stage spreads
-//! lof(p)    = mean over p's neighbours o of spread(p) / spread(o)    stage scores
+//! score-ask      names the foreign points in a region's lists to their owners      exchange.rs, fingerprints.rs
+//! score-scale    one task: finds the job's usual k-distance                        ranks.rs
+//! score-answer   tells the askers those points' k-distances                        exchange.rs
+//! score-measure  reads the lists, and tells owners what they say of their points   measure.rs, duplicates.rs
+//! score-combine  finishes each point's two measures, and counts their values       measure.rs, lof.rs
+//! score-rank     one task: adds up the counts                                      ranks.rs
+//! scores         stores each point's score and reason                              ranks.rs
 //! ```
 //!
-//! A spread is the inverse of the paper's density. Regions exchange one id and two floats for each point
-//! that is in another's lists. The stages read the result files, which are on two hosts already, so losing
-//! a node while scoring repeats no search.
+//! No score depends on where regions end. A neighbour's k-distance is rounded alike whether or not it travelled,
+//! and whatever is gathered from many lists is a count or a flag. The stages start from result files, which are on
+//! two hosts already, so losing a node while scoring repeats no search.
 
-mod factor;
-mod radii;
-mod spreads;
+mod duplicates;
+mod exchange;
+mod fingerprints;
+mod lof;
+mod measure;
+mod ranks;
 mod wants;
 
-use kestrel_tables::StoredRows;
-use kestrel_task::{Kind, Result, RowsFile, TaskError};
+use std::ops::Range;
 
-pub use factor::{scores, write_scores};
-pub use radii::radii;
-pub use spreads::spreads;
+use kestrel_tables::StoredRows;
+use kestrel_task::{Channel, Kind, Result, RowsFile, Scoring, TaskError};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use exchange::{answer, ask};
+pub use measure::{combine, measure};
+pub use ranks::{rank, scale, score_excess, scores};
 pub use wants::Wants;
 
 use crate::Context;
@@ -29,12 +40,12 @@ use crate::Context;
 const ROWS: [Kind; 2] = [Kind::HomeRows, Kind::FinishRows];
 
 /// One row group of one of the region's result files.
-struct Group<'a> {
+struct RowGroup<'a> {
     kind: Kind,
     file: &'a StoredRows,
     number: usize,
     /// The region's numbers for its rows.
-    rows: std::ops::Range<usize>,
+    rows: Range<usize>,
 }
 
 fn open_rows(context: Context) -> Result<Vec<(Kind, StoredRows)>> {
@@ -50,15 +61,27 @@ fn open_rows(context: Context) -> Result<Vec<(Kind, StoredRows)>> {
     Ok(files)
 }
 
-fn groups(files: &[(Kind, StoredRows)]) -> Vec<Group<'_>> {
+fn row_groups(files: &[(Kind, StoredRows)]) -> Vec<RowGroup<'_>> {
     let (mut groups, mut first) = (Vec::new(), 0);
     for (kind, file) in files {
         for (number, rows) in file.groups().into_iter().enumerate() {
-            groups.push(Group { kind: *kind, file, number, rows: first..first + rows });
+            groups.push(RowGroup { kind: *kind, file, number, rows: first..first + rows });
             first += rows;
         }
     }
     groups
+}
+
+/// The one block under key 0, or an empty message if the file was not written.
+fn read_state<T: Default + Send + Serialize + DeserializeOwned>(
+    context: Context,
+    channel: Channel<T>,
+) -> Result<T> {
+    Ok(channel.read_one(context.files, 0)?.unwrap_or_default())
+}
+
+fn scoring(context: Context) -> Scoring {
+    context.spec.scores.expect("only a job with scores has these stages")
 }
 
 fn damaged(error: impl std::fmt::Display) -> TaskError {

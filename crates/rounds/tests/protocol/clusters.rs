@@ -35,7 +35,7 @@ fn check(seed: u64) {
         max_replication: pick(random, &[None, Some(1.0), Some(2.0)]),
         deadline_seconds: pick(random, &[None, None, Some(0.001)]),
         parts: pick(random, &[None, None, Some(4)]),
-        scores: pick(random, &[None, Some(Scoring::Robust)]),
+        scores: pick(random, &[None, Some(Scoring::Combined), Some(Scoring::Lof)]),
         ..spec(pick(random, &[1, 5, 20, 70]), pick(random, &[None, None, None, Some(40)]))
     };
     let (whole, job) = (Job::run(shards.clone(), spec(cluster.k, Some(1))), Job::run(shards, cluster));

@@ -41,8 +41,8 @@ fn print_fingerprints() {
     let limits = [Some(2.0), Some(2.0), None].into_iter().cycle();
     let divisions = limits.zip([None, Some(3)].into_iter().cycle());
     for ((shape, dim, rows, regions, last), (max_replication, parts)) in fixed.chain(chosen).zip(divisions) {
-        let spec =
-            JobSpec { workers: 4, max_replication, parts, scores: Some(Scoring::Robust), ..spec(7, regions) };
+        let scores = Some(if max_replication.is_some() { Scoring::Combined } else { Scoring::Lof });
+        let spec = JobSpec { workers: 4, max_replication, parts, scores, ..spec(7, regions) };
         let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
         job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));

@@ -21,7 +21,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 
 use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, io_error};
 use super::results::result_schema;
-use super::scores::with_score_column;
+use super::scores::side_by_side;
 use crate::IdType;
 
 /// The result file `rows`, with `id` and `neighbors` in `id_type`, which must hold every id.
@@ -51,9 +51,11 @@ pub fn cast_ids_in_place(path: &Path, id_type: IdType) -> io::Result<()> {
 /// The file's footer, and the schema that it is to have.
 fn open(rows: &impl ChunkReader, id_type: IdType) -> io::Result<(ParquetMetaData, SchemaDescriptor)> {
     let footer = ParquetMetaDataReader::new().parse_and_finish(rows).map_err(io_error)?;
-    let schema = result_schema(id_type);
-    let has_scores = footer.file_metadata().schema_descr().num_columns() > schema.num_columns();
-    Ok((footer, if has_scores { with_score_column(&schema)? } else { schema }))
+    let lists = result_schema(id_type);
+    let lists = lists.root_schema().get_fields();
+    let others = footer.file_metadata().schema().get_fields().get(lists.len()..).unwrap_or_default();
+    let schema = side_by_side([lists, others])?;
+    Ok((footer, schema))
 }
 
 /// Where the last column chunk ends, and the footer to write there.

@@ -92,10 +92,15 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     pub fn set_dictionary(&mut self, ids: &[impl bytemuck::Pod]) {
-        let (buf, size) = self.join(&[bytemuck::cast_slice(ids)]);
+        self.set_plain_dictionary(ids.len(), bytemuck::cast_slice(ids));
+    }
+
+    /// `values` holds `count` values of the column's type, in Parquet's plain encoding.
+    pub fn set_plain_dictionary(&mut self, count: usize, values: &[u8]) {
+        let (buf, size) = self.join(&[values]);
         let page = Page::DictionaryPage {
             buf,
-            num_values: ids.len() as u32,
+            num_values: count as u32,
             encoding: Encoding::PLAIN,
             is_sorted: false,
         };
@@ -146,14 +151,17 @@ pub(super) struct Chunk {
 }
 
 impl Chunk {
-    /// Reads one chunk of `rows` rows, which must have no dictionary, from `file`.
+    /// Reads one chunk of `rows` rows from `file`.
     pub fn copy_of(
         file: &impl ChunkReader,
         chunk: &ColumnChunkMetaData,
         rows: usize,
     ) -> Result<Self, ParquetError> {
         let (start, length) = chunk.byte_range();
-        let metadata = chunk.clone().into_builder().set_data_page_offset(0).build()?;
+        let metadata = (chunk.clone().into_builder())
+            .set_dictionary_page_offset(chunk.dictionary_page_offset().map(|_| 0))
+            .set_data_page_offset(chunk.data_page_offset() - start as i64)
+            .build()?;
         Ok(Self { bytes: file.get_bytes(start, length as usize)?, metadata, rows })
     }
 

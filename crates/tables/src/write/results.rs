@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::chunk::{Chunk, ChunkBuilder, Compressor, FileWriter, id_field, schema};
 use super::dictionary::Dictionary;
 use super::levels::{entries, list_levels, pack_indices};
-use super::scores::{score_chunk, with_score_column};
+use super::scores::{blank_chunks, with_score_columns};
 use crate::IdType;
 
 /// A page and its compressed form stay in the second cache.
@@ -167,9 +167,9 @@ pub struct ResultWriter<W: Write + Send> {
 }
 
 impl<W: Write + Send> ResultWriter<W> {
-    /// With `leaves_room`, there is also a blank column for [`crate::fill_scores`].
+    /// With `leaves_room`, there are also blank columns for [`crate::fill_scores`].
     pub fn new(sink: W, leaves_room: bool) -> io::Result<Self> {
-        let schema = if leaves_room { &with_score_column(&SCHEMA)? } else { &*SCHEMA };
+        let schema = if leaves_room { &with_score_columns(&SCHEMA)? } else { &*SCHEMA };
         Ok(Self { file: FileWriter::new(sink, schema)?, leaves_room, written: Written::default() })
     }
 
@@ -178,8 +178,8 @@ impl<W: Write + Send> ResultWriter<W> {
             return Ok(());
         }
         self.written = self.written + group.written;
-        let blank = self.leaves_room.then(|| score_chunk(&vec![f32::NAN; group.written.rows as usize]));
-        self.file.append_group(group.chunks.into_iter().chain(blank))
+        let blank = self.leaves_room.then(|| blank_chunks(group.written.rows as usize));
+        self.file.append_group(group.chunks.into_iter().chain(blank.into_iter().flatten()))
     }
 
     /// Writes the footer, and flushes and drops the sink.

@@ -1,6 +1,6 @@
 //! Outlier scores. They are known long after the lists that they belong to are stored, so they get a small
 //! file of their own, row for row, and readers splice the two. One process, which may change its files,
-//! leaves a blank column in them and fills it in place.
+//! leaves blank columns in them and fills them in place.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -11,56 +11,98 @@ use bytes::Bytes;
 use parquet::basic::Encoding;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::ChunkReader;
-use parquet::schema::types::{SchemaDescriptor, Type};
+use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use super::chunk::{Chunk, ChunkBuilder, FileWriter, io_error};
+use super::levels::pack_indices;
 
 static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    let schema = parquet::schema::parser::parse_message_type("message schema { required float lof; }");
-    SchemaDescriptor::new(Arc::new(schema.expect("a valid schema")))
+    let text = "message schema { required float score; required binary reason (STRING); }";
+    SchemaDescriptor::new(Arc::new(
+        parquet::schema::parser::parse_message_type(text).expect("a valid schema"),
+    ))
 });
 
-/// A file with the one column `lof`, and a row group for each of `groups`.
-pub fn write_scores(sink: impl Write + Send, groups: &[Vec<f32>]) -> io::Result<()> {
+/// The names of the [`Reason`]s in order, each after its length, as a dictionary page holds them.
+const REASON_NAMES: &[u8] = b"\x03\0\0\0far\x05\0\0\0local";
+
+/// Why a point has its score.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    /// For its distance from everything.
+    Far,
+    /// For being less dense than its neighbours.
+    Local,
+}
+
+/// One row of the columns `score` and `reason`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Score {
+    /// Higher is odder.
+    pub value: f32,
+    /// The measure that gave the value.
+    pub reason: Reason,
+}
+
+/// A file with the columns `score` and `reason`, and a row group for each of `groups`.
+pub fn write_scores(sink: impl Write + Send, groups: &[&[Score]]) -> io::Result<()> {
     let mut file = FileWriter::new(sink, &SCHEMA)?;
     for scores in groups {
-        file.append_group([score_chunk(scores)])?;
+        file.append_group(score_chunks(scores))?;
     }
     file.finish()
 }
 
-/// Its size depends only on the number of scores.
-pub(super) fn score_chunk(scores: &[f32]) -> Chunk {
-    let mut chunk = ChunkBuilder::new(SCHEMA.column(0), None);
-    chunk.push_page(scores.len(), Encoding::PLAIN, &[bytemuck::cast_slice(scores)]);
-    chunk.finish(scores.len())
+/// Their sizes depend only on the number of scores.
+fn score_chunks(scores: &[Score]) -> [Chunk; 2] {
+    let [mut values, mut reasons] = [0, 1].map(|column| ChunkBuilder::new(SCHEMA.column(column), None));
+    let floats = Vec::from_iter(scores.iter().map(|score| score.value));
+    values.push_page(scores.len(), Encoding::PLAIN, &[bytemuck::cast_slice(&floats)]);
+
+    let mut indices = Vec::new();
+    pack_indices(&Vec::from_iter(scores.iter().map(|score| score.reason as u32)), 1, &mut indices);
+    reasons.set_plain_dictionary(2, REASON_NAMES);
+    reasons.push_page(scores.len(), Encoding::RLE_DICTIONARY, &[&indices]);
+    [values, reasons].map(|chunk| chunk.finish(scores.len()))
 }
 
-pub(super) fn with_score_column(rows: &SchemaDescriptor) -> io::Result<SchemaDescriptor> {
-    let fields = [rows, &SCHEMA].map(|schema| schema.root_schema().get_fields());
+/// The room that [`fill_scores`] needs in a row group.
+pub(super) fn blank_chunks(rows: usize) -> [Chunk; 2] {
+    score_chunks(&vec![Score { value: f32::NAN, reason: Reason::Far }; rows])
+}
+
+pub(super) fn with_score_columns(rows: &SchemaDescriptor) -> io::Result<SchemaDescriptor> {
+    side_by_side([rows, &SCHEMA].map(|schema| schema.root_schema().get_fields()))
+}
+
+/// A schema with the first fields and then the second.
+pub(super) fn side_by_side(fields: [&[TypePtr]; 2]) -> io::Result<SchemaDescriptor> {
     let schema = Type::group_type_builder("schema").with_fields(fields.concat()).build().map_err(io_error)?;
     Ok(SchemaDescriptor::new(Arc::new(schema)))
 }
 
-/// Writes a result file with its scores as a last column. Nothing is decoded.
+/// Writes a result file with its scores as the last columns. Nothing is decoded.
 pub fn attach_scores(rows: &Bytes, scores: &Bytes, sink: impl Write + Send) -> io::Result<()> {
     let [rows_footer, scores_footer] = footers(rows, scores)?;
-    let mut file = FileWriter::new(sink, &with_score_column(rows_footer.file_metadata().schema_descr())?)?;
+    let fields = [&rows_footer, &scores_footer].map(|footer| footer.file_metadata().schema().get_fields());
+    let mut file = FileWriter::new(sink, &side_by_side(fields)?)?;
     for (row_group, score_group) in rows_footer.row_groups().iter().zip(scores_footer.row_groups()) {
         file.append_group(Chunk::all_of(rows, row_group).chain(Chunk::all_of(scores, score_group)))?;
     }
     file.finish()
 }
 
-/// Overwrites the blank last column of `rows`, which then equals what [`attach_scores`] writes.
+/// Overwrites the blank last columns of `rows`, which then equals what [`attach_scores`] writes.
 pub fn fill_scores(rows: &File, scores: &Bytes) -> io::Result<()> {
     let [rows_footer, scores_footer] = footers(rows, scores)?;
     for (row_group, score_group) in rows_footer.row_groups().iter().zip(scores_footer.row_groups()) {
-        let (start, length) = score_group.column(0).byte_range();
-        let blank = row_group.columns().last().filter(|last| last.column_path() == SCHEMA.column(0).path());
-        let room = blank.map(|blank| blank.byte_range()).filter(|room| room.1 == length);
-        let (at, _) = room.ok_or_else(|| io::Error::other("the rows have no room for scores"))?;
-        rows.write_all_at(&scores[start as usize..][..length as usize], at)?;
+        for column in score_group.columns() {
+            let (start, length) = column.byte_range();
+            let blank = row_group.columns().iter().find(|blank| blank.column_path() == column.column_path());
+            let room = blank.map(|blank| blank.byte_range()).filter(|room| room.1 == length);
+            let (at, _) = room.ok_or_else(|| io::Error::other("the rows have no room for scores"))?;
+            rows.write_all_at(&scores[start as usize..][..length as usize], at)?;
+        }
     }
     Ok(())
 }

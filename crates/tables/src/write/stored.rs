@@ -14,12 +14,6 @@ use parquet::file::reader::{ChunkReader, FileReader, Length, SerializedFileReade
 
 pub struct StoredRows(Box<dyn FileReader>);
 
-/// A neighbour's id is `dictionary[slot]`. There are k slots for each row.
-pub struct StoredNeighbours {
-    pub dictionary: Vec<u64>,
-    pub slots: Vec<u32>,
-}
-
 impl StoredRows {
     pub fn in_memory(file: Bytes) -> Result<Self> {
         Ok(Self(Box::new(SerializedFileReader::new(file)?)))
@@ -43,12 +37,18 @@ impl StoredRows {
         Ok(ids)
     }
 
-    /// Lists must not be empty.
-    pub fn neighbours(&self, group: usize) -> Result<StoredNeighbours> {
-        let (mut dictionary, mut slots) = (Vec::new(), Vec::with_capacity(self.entries(group)));
+    /// The distinct ids in the group's lists. Only their one page is read.
+    pub fn dictionary(&self, group: usize) -> Result<Vec<u64>> {
+        let first = self.0.get_row_group(group)?.get_column_page_reader(1)?.next().transpose()?;
+        let page = first.filter(Page::is_dictionary_page);
+        Ok(page.map_or(Vec::new(), |page| pod_collect_to_vec(page.buffer())))
+    }
+
+    /// Each neighbour's place in the group's dictionary, k for each row. Lists must not be empty.
+    pub fn slots(&self, group: usize) -> Result<Vec<u32>> {
+        let mut slots = Vec::with_capacity(self.entries(group));
         self.each_page(group, 1, |page| {
             if page.is_dictionary_page() {
-                dictionary = pod_collect_to_vec(page.buffer());
                 return Some(());
             }
             let (&width, run) = values(page)?.split_first()?;
@@ -62,7 +62,7 @@ impl StoredRows {
                 }));
             })
         })?;
-        Ok(StoredNeighbours { dictionary, slots })
+        Ok(slots)
     }
 
     /// k for each row. Lists must not be empty.

@@ -1,0 +1,143 @@
+//! The two statistics of the whole job, and the stored scores. Both statistics are sums of histograms, so
+//! neither depends on how the points were divided.
+
+use kestrel_tables::{Reason, Score};
+use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE};
+use kestrel_task::{DuplicatePart, Facts, Kind, Result, Scoring, TaskError};
+use rayon::prelude::*;
+
+use super::{ROWS, read_state, scoring};
+use crate::Context;
+
+/// The job's *usual* k-distance is exceeded by one in this many of those that are not zero. The median would
+/// be that of the near-duplicates wherever they are most of the data.
+const SCALE_RARITY: u64 = 10;
+
+/// The share of any top list that is drawn by the far measure. The rest is drawn by the local one.
+const FAR_SHARE: f64 = 0.75;
+
+/// The low bits of a float that do not choose its bin.
+const BIN_SHIFT: u32 = 16;
+
+/// Counts the values that are above zero.
+pub fn histogram(values: &[f32]) -> Histogram {
+    let bins = || values.iter().filter(|&&value| value > 0.0).map(|value| value.to_bits() >> BIN_SHIFT);
+    let Some((first, last)) = bins().min().zip(bins().max()) else { return Histogram::default() };
+    let mut counts = vec![0; (last - first + 1) as usize];
+    bins().for_each(|bin| counts[(bin - first) as usize] += 1);
+    Histogram { first, counts }
+}
+
+fn sum<'a>(parts: impl Iterator<Item = &'a Histogram> + Clone) -> Histogram {
+    let parts = parts.filter(|part| !part.counts.is_empty());
+    let first = parts.clone().map(|part| part.first).min().unwrap_or(0);
+    let mut counts = Vec::new();
+    for part in parts {
+        let start = (part.first - first) as usize;
+        counts.resize(counts.len().max(start + part.counts.len()), 0);
+        counts[start..].iter_mut().zip(&part.counts).for_each(|(total, count)| *total += count);
+    }
+    Histogram { first, counts }
+}
+
+/// A histogram of the whole job, with the count of all the values in higher bins than each.
+struct Ranking {
+    histogram: Histogram,
+    above: Vec<u64>,
+}
+
+impl Ranking {
+    fn new(histogram: Histogram) -> Self {
+        let total = histogram.counts.iter().sum::<u64>();
+        let subtract = |left: &mut u64, count: &u64| {
+            *left -= count;
+            Some(*left)
+        };
+        Self { above: histogram.counts.iter().scan(total, subtract).collect(), histogram }
+    }
+
+    /// The rank of a value that was counted, from 1 for the highest, as if each bin's values were evenly spread.
+    fn rank(&self, value: f32) -> f64 {
+        if value <= 0.0 {
+            return f64::INFINITY;
+        }
+        let bin = ((value.to_bits() >> BIN_SHIFT) - self.histogram.first) as usize;
+        let higher_share = 1.0 - f64::from(value.to_bits() % (1 << BIN_SHIFT)) / f64::from(1 << BIN_SHIFT);
+        (self.above[bin] + 1) as f64 + (self.histogram.counts[bin] - 1) as f64 * higher_share
+    }
+}
+
+/// The `ScoreScale` stage.
+pub fn scale(context: Context) -> Result<Facts> {
+    let parts = K_DISTANCE_COUNTS.read(context.files, 0)?;
+    let Ranking { histogram, above } = Ranking::new(sum(parts.iter().map(|(_, part)| part)));
+    let total = histogram.counts.iter().sum::<u64>();
+    let bin = histogram.first + above.partition_point(|&above| above * SCALE_RARITY > total) as u32;
+    SCALE.write(context.files, [(0, f32::from_bits(bin << BIN_SHIFT))])?;
+    Ok(Facts::default())
+}
+
+/// The `ScoreRank` stage.
+pub fn rank(context: Context) -> Result<Facts> {
+    let parts = MEASURE_COUNTS.read(context.files, 0)?;
+    let totals = [0, 1].map(|measure| sum(parts.iter().map(|(_, part)| &part[measure])));
+    MEASURE_TOTALS.write(context.files, [(0, totals)])?;
+    Ok(Facts::default())
+}
+
+/// The `Scores` stage.
+pub fn scores(context: Context) -> Result<Facts> {
+    let (measures, scoring) = (read_state(context, MEASURES)?, scoring(context));
+    let ([by_far, by_local], points) =
+        (read_state(context, MEASURE_TOTALS)?.map(Ranking::new), context.spec.points as f64);
+    let score = |(&far, &local): (&f32, &f32)| match scoring {
+        Scoring::KDistance => Score { value: far, reason: Reason::Far },
+        Scoring::Lof => Score { value: local, reason: Reason::Local },
+        Scoring::Combined => {
+            let far = (FAR_SHARE * points / by_far.rank(far)).max(1.0);
+            let local = (1.0 - FAR_SHARE) * points / by_local.rank(local);
+            Score {
+                value: far.max(local) as f32,
+                reason: if local > far { Reason::Local } else { Reason::Far },
+            }
+        }
+    };
+    let scores: Vec<Score> = measures.far.par_iter().zip(&measures.local).map(score).collect();
+    let mut rest = &scores[..];
+    for kind in ROWS {
+        let lengths =
+            measures.row_groups.iter().filter(|group| group.0 == kind).map(|group| group.1 as usize);
+        write_scores(context, kind, &Vec::from_iter(lengths.filter_map(|length| rest.split_off(..length))))?;
+    }
+    Ok(Facts::default())
+}
+
+/// If the job has scores, stores those of a shard's excess copies, whose row groups have these `lengths`, and
+/// returns their parts of duplicate groups. `copies` has the lowest id and the count of each repeated vector.
+pub fn score_excess(
+    context: Context,
+    lengths: impl Iterator<Item = usize>,
+    copies: impl Iterator<Item = (u64, usize)>,
+) -> Result<Vec<DuplicatePart>> {
+    // All of such a point's neighbours are its equals.
+    let score = match context.spec.scores {
+        None => return Ok(Vec::new()),
+        Some(Scoring::Combined) => Score { value: 1.0, reason: Reason::Far },
+        Some(Scoring::KDistance) => Score { value: 0.0, reason: Reason::Far },
+        Some(Scoring::Lof) => Score { value: 1.0, reason: Reason::Local },
+    };
+    let groups = Vec::from_iter(lengths.map(|length| vec![score; length]));
+    write_scores(context, Kind::RepeatRows, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
+    let parts = copies.map(|(id, count)| DuplicatePart::new(id, count as u64));
+    Ok(DuplicatePart::worth_passing_on(parts.collect()))
+}
+
+/// Stores the scores of the result file `rows`, a list for each of its row groups.
+fn write_scores(context: Context, rows: Kind, groups: &[&[Score]]) -> Result<()> {
+    let kind = rows.scores().expect("a kind of result rows");
+    if groups.is_empty() || !context.files.wants(kind) {
+        return Ok(());
+    }
+    kestrel_tables::write_scores(context.files.create(kind)?, groups)
+        .map_err(|error| TaskError::Storage(error.to_string()))
+}
