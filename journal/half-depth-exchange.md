@@ -65,11 +65,33 @@ Now `answer` tells the float32, `merge` finds the values that are equal and come
 Answers fell from 26.6 to 16.7 bytes a point, and the ties cost under 0.02. The price is two more stages, and 0.9 µs a point. The direct exchange still tells all 64 bits
 (the sketch exchange did so at `5cbdd88`).
 
+## Balance, memory and disk
+
+The first runs with one region of 1.6M points for each node (`ledger` 50M, 32 nodes of 1 GiB) showed four faults that small regions had hidden.
+
+| Fault | Cause | Remedy | After |
+|---|---|---|---|
+| Workers outgrew 1 GiB, and the job never ended | One sender's matches were held at once, and `merge` held four copies of the answers | Search 32,768 points at a time; one block for each sender; free the search's tables | Peaks of 0.7 to 1.1 GiB |
+| One part of `match` took 97 s against a mean of 12 | A sender's points all went to one part | Divide a long border among the parts | 26 s against 8 |
+| A stolen part handed back 200 bytes for each of its region's points | Candidates were stored as float32 and plain positions | Store them as they travel | 30 bytes a point of replication became 2.4 (with fewer thefts too) |
+| The busiest region's `match` was 2.4 times the mean | The rule minimised bytes alone, and where two rules tied it loaded either side | Price a point by its receiver's load | See below |
+
+The price is the ratio of the two regions' loads to some power. `ledger` at 3M on 24 regions, four seeds, as the busiest `match` over the mean, with the replication:
+
+| Power | | | | |
+|---|---|---|---|---|
+| 0 | 1.44 (1.679) | 1.70 (1.558) | 1.36 (1.921) | 1.70 (1.792) |
+| 0.5 | 1.43 (1.682) | 1.75 (1.562) | 1.37 (1.923) | 1.70 (1.794) |
+| **1** | 1.47 (1.687) | 1.35 (1.570) | 1.33 (1.936) | 1.34 (1.801) |
+| 2 | 1.34 (1.706) | 1.41 (1.590) | 1.52 (1.961) | 1.46 (1.829) |
+
+**Not built:** a region larger than its node's memory. Its index must fit, at about 400 bytes a point, so 4 GiB holds about 8M points.
+
 ## Wrong guesses
 
 - **That half the visits would be half the time.** A point that goes as support must be searched for as far as the longest radius of any point
   that might list it, and a search's cost grows with a high power of its reach. With the first join, `ledger` 20M took 1,364 CPU seconds against
-  1,066 before. [The join](join.md) has what was done about it.
+  1,066 before. [The join](join-and-planes.md) has what was done about it.
 - **That a longer reverse search would always send fewer whole points.** With ranks by depth alone it sent more. Points with long radii
   ranked first by accident, and that was the better order.
 - **That rough distances could be dropped once only one end travels.** Shrinking radii by them hardly changes the

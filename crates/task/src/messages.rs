@@ -261,6 +261,8 @@ pub struct Profile {
     pub radius_max: f64,
     /// How many of the region's points each sampled one stands for.
     pub weight: f32,
+    /// About how many times the balls of all the region's points cross a border, which tells how busy it will be.
+    pub load: f32,
     /// Each sampled point's depth, bound and radius.
     pub points: Vec<(i8, u8, u8)>,
 }

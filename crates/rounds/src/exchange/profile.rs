@@ -61,6 +61,8 @@ pub fn send_profiles(
     for visit in plan.visits(context.index, &points, &squares) {
         by_region.entry(visit.region).or_default().push(visit);
     }
+    let crosses = |visit: &&Visit| f64::from(visit.bound) <= length(radii[visit.row as usize]);
+    let load = ((1 + by_region.values().flatten().filter(crosses).count()) * sample.stride) as f32;
     let separators = plan.separators(context.index);
     let profile = |(region, mut visits): (u32, Vec<Visit>)| {
         let radius = |visit: &Visit| radii[visit.row as usize];
@@ -80,7 +82,7 @@ pub fn send_profiles(
             )
         };
         let points = visits.iter().step_by(step.max(1)).map(point).collect();
-        (region, Profile { radius_max, weight: (sample.stride * step) as f32, points })
+        (region, Profile { radius_max, weight: (sample.stride * step) as f32, load, points })
     };
     let mut profiles: Vec<_> = by_region.into_par_iter().map(profile).collect();
     profiles.retain(|(_, profile)| profile.points.len() >= tuning::PROFILE_POINTS_MIN);
@@ -113,10 +115,12 @@ pub fn agree(context: Context) -> Result<Vec<(u32, Rule)>> {
     Ok(pairs.into_par_iter().map(rule).collect())
 }
 
-/// The rule, as the region of `own` sees it, under which the fewest points cross.
+/// The rule, as the region of `own` sees it, under which crossing costs least.
 fn cheapest_rule(own: &Profile, other: &Profile) -> Rule {
     let (own_costs, other_costs) = (Costs::of(own), Costs::of(other));
-    let cost = |rule: &Rule| (own_costs.sent(*rule) + other_costs.sent(rule.reversed())).to_bits();
+    // A point costs its receiver a search, so one that is sent to the busier region counts for more.
+    let price = f64::from(other.load / own.load).clamp(1.0 / tuning::PRICE_MAX, tuning::PRICE_MAX);
+    let cost = |rule: &Rule| (price * own_costs.sent(*rule) + other_costs.sent(rule.reversed())).to_bits();
     let rules = tuning::SUPPORT_RADIUS_SHARES.into_iter().flat_map(|share| {
         let radius = share * own.radius_max.min(other.radius_max);
         let depth = move |tenths: u32| radius * f64::from(tenths) / 10.0;

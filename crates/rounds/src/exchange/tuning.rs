@@ -12,6 +12,10 @@ pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 /// The support radii that two regions try, as shares of the largest allowed.
 pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 0.45, 0.3];
 
+/// A point that is sent to the busier of two regions counts as at most this many sent the other way. Pricing by load
+/// took the busiest search from up to 1.7 times the mean to under 1.5, for 0.01 of replication.
+pub const PRICE_MAX: f64 = 3.0;
+
 /// Profiles are drawn from one point in this many. One in 8 chose no better rules.
 pub const PROFILE_STRIDE: usize = 32;
 /// But from at least this many of a region's points, if it has them.
