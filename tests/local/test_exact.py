@@ -9,6 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import kestrel
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -224,6 +225,19 @@ def test_the_most_dimensions_are_exact_across_regions(shape, exchange):
     random = np.random.default_rng(6)
     vectors = random.permutation(shape(random, 200, 4096).astype(np.float32))
     assert_exact(distinct_ids(random, 200), vectors, 5, 4, LIMITS[exchange], threads=2)
+
+
+def test_wide_noise_whose_pairs_serve_both_their_points_is_exact():
+    """A region that is searched whole uses each pair of its cells both ways. One in parts does not."""
+    vectors = noise(np.random.default_rng(7), 66_000, 65).astype(np.float32)
+    whole, rows = kestrel.knn(vectors, 20, regions=1), range(0, len(vectors), 997)
+    neighbors, distances = brute_force.neighbors(whole.ids, vectors, 20, rows)
+    assert np.array_equal(whole.neighbors[rows], neighbors) and np.array_equal(
+        whole.distances[rows], distances
+    )
+    with tempfile.TemporaryDirectory() as folder:
+        in_parts = local.run_job(inputs.from_memory(vectors), Path(folder), JobOptions(20, 1, parts=2))
+    assert in_parts["digest"] == whole.report["digest"]
 
 
 @pytest.mark.parametrize("kernel", _native.kernels()[1:])

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use crate::cell::{Cell, REPEATED};
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
 use crate::query::{Batch, Join, Partners, Search, Wanted, batch_rows};
-use crate::simd::{Simd, prefetch_row, vectorised, with_simd};
+use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Points};
 
 /// Polled between one cell and the next; once it returns true the work is given up.
@@ -134,8 +134,11 @@ impl Index {
         assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
         let queries = Matrix { dim: self.points.dim, coords: queries };
         let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
-        let batches =
-            arranged.iter().flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim).min(GROUP)));
+        // A few queries are still shared among all threads.
+        let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
+        let batches = arranged
+            .iter()
+            .flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
     }

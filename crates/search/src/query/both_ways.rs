@@ -12,16 +12,16 @@ use rayon::prelude::*;
 
 use super::Search;
 use super::column::Column;
-use super::probes::{Probes, limits_for};
+use super::probes::{Probes, WIDE_WORDS, limits_for};
 use super::queries::Queries;
-use super::scan::{sieve_width, squared_steps};
+use super::scan::{QUERIES_AT_ONCE, sieve_width, squared_steps, squared_steps_of_each};
 use super::shortlist::bounds;
 use super::sieve::Sieve;
 use crate::Lists;
 use crate::cell::{Cell, REPEATED, Tiles, copies};
 use crate::layout::{GROUP, LEAF_TILES};
 use crate::lists::{RowWriter, Stripe};
-use crate::simd::{Floats, LANES, Simd, first_lanes, set_bits, vectorised};
+use crate::simd::{Floats, Ints, LANES, Simd, first_lanes, set_bits, vectorised};
 use crate::squared_distance;
 
 /// What all the threads share.
@@ -42,6 +42,8 @@ struct Worker<'a> {
     /// `0, 1, 2, ...`: every query is sieved against every leaf.
     tags: Box<Column>,
     sieved: Vec<[u16; LANES]>,
+    /// For each tile of a leaf, if tiles are wide, the queries that passed its sieve.
+    hits: [Vec<usize>; LEAF_TILES],
     /// The entries of the pairs that were within a limit.
     found: Vec<[u32; 2]>,
 }
@@ -109,6 +111,7 @@ impl<'a> Worker<'a> {
             sieve: Sieve::new(dim.div_ceil(2)),
             tags: Box::new(Column::indices()),
             sieved: vec![[0; LANES]; GROUP * LEAF_TILES / LANES],
+            hits: Default::default(),
             found: Vec::new(),
         })
     }
@@ -166,14 +169,41 @@ impl<'a> Worker<'a> {
             for (chunk, masks) in self.sieved[..count.div_ceil(LANES)].iter().enumerate() {
                 for hit in set_bits(simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES)) {
                     let (query, part) = ((chunk * LANES + hit) / LEAF_TILES, hit % LEAF_TILES);
+                    if tiles.width >= WIDE_WORDS {
+                        self.hits[part].push(query);
+                        continue;
+                    }
                     let tile = tiles.tile(leaf * LEAF_TILES + part);
-                    let limits = simd
-                        .max_ints(limits_for(simd, radii[part]), simd.splat_int(probes.limits.get(query)));
-                    for lane in set_bits(simd.at_most(squared_steps(simd, tile, probes, query), limits)) {
-                        self.found.push([entries[query], tile.entries().0[lane] as u32]);
+                    let near = within_either(
+                        simd,
+                        squared_steps(simd, tile, probes, query),
+                        radii[part],
+                        probes.limits.get(query),
+                    );
+                    self.found
+                        .extend(set_bits(near).map(|lane| [entries[query], tile.entries().0[lane] as u32]));
+                }
+            }
+            for (part, hits) in self.hits.iter_mut().enumerate() {
+                for queries in hits.chunks(QUERIES_AT_ONCE) {
+                    let tile = tiles.tile(leaf * LEAF_TILES + part);
+                    for (&query, squared) in
+                        queries.iter().zip(squared_steps_of_each(simd, tile, probes, queries))
+                    {
+                        let near = within_either(simd, squared, radii[part], probes.limits.get(query));
+                        self.found.extend(
+                            set_bits(near).map(|lane| [entries[query], tile.entries().0[lane] as u32]),
+                        );
                     }
                 }
+                hits.clear();
             }
         }
     }
+}
+
+/// The points of a tile that are within their own radius of a query, or within its limit.
+#[inline(always)]
+fn within_either<S: Simd>(simd: S, squared: Ints, radii: Floats, limit: i32) -> u16 {
+    simd.at_most(squared, simd.max_ints(limits_for(simd, radii), simd.splat_int(limit)))
 }

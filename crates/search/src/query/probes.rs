@@ -15,6 +15,10 @@ pub(super) const ONE_WAY: f32 = -DISTANCE_MAX;
 /// Makes up for rounding in an f32 sum of up to 4,096 squares (2⁻¹²), with plenty to spare.
 const SLACK: f32 = 1.001;
 
+/// From this many words on, each query's are also kept side by side. Read from the columns, every word
+/// costs a line of the cache and a page of its own.
+pub(super) const WIDE_WORDS: usize = 32;
+
 /// Converts between lengths and a frame's steps, always erring on the safe side.
 ///
 /// Each conversion rounds a few times, which the margin's spare half step covers. A length may also
@@ -89,6 +93,8 @@ pub(super) struct Probes {
     /// The squared norms of the queries' images, and their words.
     pub norms: Column,
     pub words: Vec<Column>,
+    /// The same words query by query, if there are [`WIDE_WORDS`].
+    pub rows: Vec<i32>,
     centred: Vec<Floats>,
     image: Vec<Floats>,
     rounded: Vec<Ints>,
@@ -105,6 +111,7 @@ impl Probes {
             errors: Column::zeroed(),
             norms: Column::zeroed(),
             words: Column::zeros(dim.div_ceil(2)),
+            rows: Vec::new(),
             centred: vec![Floats::default(); dim],
             image: vec![Floats::default(); dim.next_multiple_of(AXES_BLOCK)],
             rounded: vec![Ints::default(); dim.div_ceil(2)],
@@ -138,6 +145,15 @@ impl Probes {
         for (column, &word) in self.words.iter_mut().zip(&self.rounded) {
             norms = [norms[1], simd.dot_pairs(norms[0], word, word)];
             column.set_tile(tile, word);
+        }
+        let width = self.rounded.len();
+        if width >= WIDE_WORDS {
+            self.rows.resize(self.rows.len().max((tile + 1) * LANES * width), 0);
+            for (lane, row) in
+                self.rows[tile * LANES * width..].chunks_exact_mut(width).take(LANES).enumerate()
+            {
+                row.iter_mut().zip(&self.rounded).for_each(|(word, words)| *word = words.0[lane]);
+            }
         }
         self.norms.set_tile(tile, simd.add_ints(norms[0], norms[1]));
         self.limits.set_tile(tile, self.ruler.limits(simd, reaches));

@@ -10,7 +10,7 @@ use std::ops::Range;
 use super::boxes::{Tag, Visitors, nearest_groups};
 use super::column::{BATCH_MAX, Column};
 use super::planes::Planes;
-use super::probes::Probes;
+use super::probes::{Probes, WIDE_WORDS};
 use super::shortlist::Shortlists;
 use super::sieve::Sieve;
 use crate::cell::{Level, Tile, Tiles};
@@ -25,6 +25,9 @@ const SIEVE_TAIL: f32 = 0.04;
 /// Until one of them has this many finds, a tile of queries keeps its limits to the end of the cell.
 const FINDS_WORTH_ABSORBING: usize = 8;
 
+/// A wide tile does not stay in the first cache, so it is measured for this many queries at once. They fill AVX2's registers.
+pub(super) const QUERIES_AT_ONCE: usize = 6;
+
 /// Scratch space for scanning.
 pub(super) struct Scanner {
     visitors: Visitors,
@@ -38,6 +41,8 @@ pub(super) struct Scanner {
     hits: Vec<i32>,
     /// How many of `hits` belong to the group in hand.
     pub hit_count: usize,
+    /// Scratch for reordering them.
+    parts: [Vec<i32>; LEAF_TILES],
     widths: Widths,
     /// The groups that are still to come in the cell, nearest last.
     groups: Vec<usize>,
@@ -62,6 +67,7 @@ impl Scanner {
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
             hits: Vec::new(),
             hit_count: 0,
+            parts: Default::default(),
             widths: Widths::default(),
             groups: Vec::new(),
             leaves_sieved: 0,
@@ -121,8 +127,14 @@ impl Scanner {
                 continue;
             }
             vectorised!(simd, self.sieve::<S, false>(simd, tiles, group, (&[], 0.0)));
-            let mut hits = 0..self.hit_count;
-            while let Some(full) = measure(simd, tiles, group, probes, self, &mut hits, shortlists) {
+            let (mut hits, is_wide) = (0..self.hit_count, tiles.width >= WIDE_WORDS);
+            if is_wide {
+                self.group_hits_by_tile();
+            }
+            while let Some(full) = match is_wide {
+                true => measure_wide(simd, tiles, group, probes, self, &mut hits, shortlists),
+                false => measure(simd, tiles, group, probes, self, &mut hits, shortlists),
+            } {
                 tighten(simd, probes, shortlists, full / LANES, 1);
             }
             vectorised!(simd, {
@@ -211,6 +223,13 @@ impl Scanner {
         self.hit_count = hits;
     }
 
+    /// Puts the hits of each tile together. They are listed leaf by leaf, so it is enough to deal them by their part of a leaf.
+    fn group_hits_by_tile(&mut self) {
+        self.hits[..self.hit_count].iter().for_each(|&hit| self.parts[hit as usize % LEAF_TILES].push(hit));
+        let dealt = self.parts.iter_mut().flat_map(|part| part.drain(..));
+        self.hits.iter_mut().zip(dealt).for_each(|(place, hit)| *place = hit);
+    }
+
     /// Appends those of a leaf's first `count` masks that are not empty. Returns the tiles that they are for.
     #[inline(always)]
     fn list_hits<S: Simd>(&mut self, simd: S, leaf: usize, count: usize, len: &mut usize) -> u8 {
@@ -238,12 +257,63 @@ pub(super) fn sieve_width<S: Simd>(tiles: &Tiles, probes: &Probes) -> usize {
 /// The squared distances between the images of a query and of a tile's points.
 #[inline(always)]
 pub(super) fn squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query: usize) -> Ints {
+    if tile.words().len() >= WIDE_WORDS {
+        return wide_squared_steps(simd, tile, probes, query);
+    }
     // Two chains, so that neither waits long for its own last sum.
     let mut sums = [tile.norms(), simd.splat_int(probes.norms.get(query))];
     for (&words, column) in tile.words().iter().zip(&probes.words[..tile.words().len()]) {
         sums = [sums[1], simd.dot_pairs(sums[0], words, simd.splat_int(column.get(query)))];
     }
     simd.add_ints(sums[0], sums[1])
+}
+
+/// The same in four chains. No part of `2q·p` is larger than the whole squared distance can be, so none overflows.
+#[inline(always)]
+fn wide_squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query: usize) -> Ints {
+    let width = tile.words().len();
+    let ((points, points_rest), (row, row_rest)) =
+        (tile.words().as_chunks::<4>(), probes.rows[query * width..][..width].as_chunks::<4>());
+    let mut sums =
+        [tile.norms(), simd.splat_int(probes.norms.get(query)), simd.splat_int(0), simd.splat_int(0)];
+    for (points, row) in points.iter().zip(row) {
+        for chain in 0..4 {
+            sums[chain] = simd.dot_pairs(sums[chain], points[chain], simd.splat_int(row[chain]));
+        }
+    }
+    for (&points, &word) in points_rest.iter().zip(row_rest) {
+        sums[0] = simd.dot_pairs(sums[0], points, simd.splat_int(word));
+    }
+    simd.add_ints(simd.add_ints(sums[0], sums[1]), simd.add_ints(sums[2], sums[3]))
+}
+
+/// [`squared_steps`] for from one to [`QUERIES_AT_ONCE`] queries, which read a wide tile together.
+#[inline(always)]
+pub(super) fn squared_steps_of_each<S: Simd>(
+    simd: S,
+    tile: Tile,
+    probes: &Probes,
+    queries: &[usize],
+) -> [Ints; QUERIES_AT_ONCE] {
+    let (words, mut sums) = (tile.words(), [tile.norms(); QUERIES_AT_ONCE]);
+    if 2 * queries.len() < QUERIES_AT_ONCE {
+        for (sum, &query) in sums.iter_mut().zip(queries) {
+            *sum = wide_squared_steps(simd, tile, probes, query);
+        }
+        return sums;
+    }
+    let mut rows = [&probes.rows[..words.len()]; QUERIES_AT_ONCE];
+    for at in 0..QUERIES_AT_ONCE {
+        let query = queries[at.min(queries.len() - 1)];
+        rows[at] = &probes.rows[query * words.len()..][..words.len()];
+        sums[at] = simd.add_ints(sums[at], simd.splat_int(probes.norms.get(query)));
+    }
+    for (word, &points) in words.iter().enumerate() {
+        for at in 0..QUERIES_AT_ONCE {
+            sums[at] = simd.dot_pairs(sums[at], points, simd.splat_int(rows[at][word]));
+        }
+    }
+    sums
 }
 
 #[inline(always)]
@@ -296,4 +366,37 @@ fn measure<S: Simd>(
             full
         })
     )
+}
+
+/// As [`measure`], for wide tiles whose hits lie together.
+fn measure_wide<S: Simd>(
+    simd: S,
+    tiles: &Tiles,
+    group: usize,
+    probes: &Probes,
+    scanner: &Scanner,
+    hits: &mut Range<usize>,
+    shortlists: &mut Shortlists,
+) -> Option<usize> {
+    vectorised!(simd, {
+        let (group, mut inbox) = (tiles.group(group), shortlists.inbox());
+        while hits.start < hits.end {
+            let (number, mut queries, mut count) = (scanner.hit(hits.start).1, [0; QUERIES_AT_ONCE], 0);
+            while count < QUERIES_AT_ONCE.min(hits.len()) && scanner.hit(hits.start + count).1 == number {
+                queries[count] = scanner.hit(hits.start + count).0;
+                count += 1;
+            }
+            let tile = group.tile(number, tiles.width);
+            for (&query, squared) in
+                queries[..count].iter().zip(squared_steps_of_each(simd, tile, probes, &queries[..count]))
+            {
+                hits.start += 1;
+                let within = simd.at_most(squared, simd.splat_int(probes.limits.get(query)));
+                if inbox.add(simd, query, within, tile.entries(), squared) {
+                    return Some(query);
+                }
+            }
+        }
+        None
+    })
 }
