@@ -7,7 +7,7 @@ export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 # Tests of real clusters use several cores each.
 TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
 
-.PHONY: build demo demo-cluster demo-ray test faults ray-faults planted-bugs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -22,7 +22,7 @@ demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill on
 demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel did not start, with a worker killed
 	python -m tests.lake.demo
 
-test: build test-tools $(BIN)/versitygw  ## Every test, Rust and Python
+test: build test-tools $(BIN)/versitygw recipes docs  ## Every test, Rust and Python
 	cargo test --release --locked --workspace --exclude kestrel-python
 	pytest --numprocesses $(TEST_WORKERS)
 
@@ -34,6 +34,15 @@ ray-faults: build test-tools $(BIN)/versitygw  ## The promise check of `knn --ra
 
 planted-bugs: build test-tools  ## Show that the promise check catches the bugs planted in a scratch copy
 	python -m tests.faults plant
+
+recipes: build .venv-peers/installed  ## The recipes for other libraries, against those libraries
+	PYTHONPATH=python .venv-peers/bin/pytest --noconftest tests/recipes
+
+peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtree
+	PYTHONPATH=python .venv-peers/bin/python bench/peers.py
+
+docs: build .venv-docs/installed  ## The documentation site, in site/
+	.venv-docs/bin/sphinx-build --quiet --fail-on-warning --builder html docs site
 
 lint: build-tools .venv/installed  ## Formatting and lints, without changing anything
 	cargo fmt --all --check
@@ -52,6 +61,13 @@ wheel: build-tools .venv/installed  ## A wheel in dist/ that installs without Ru
 lock: .venv/installed  ## Pin the Python dependencies again, after a change to pyproject.toml
 	uv pip compile --quiet --system-certs --universal --no-header --python-version 3.11 \
 		--all-extras pyproject.toml --output-file requirements.lock
+	for group in docs peers; do uv pip compile --quiet --system-certs --universal --no-header --no-annotate \
+		--python-version 3.11 --group $$group --output-file requirements-$$group.lock; done
+
+.venv-%/installed: requirements-%.lock | .venv/installed
+	uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
+	uv pip sync --quiet --system-certs --python $(@D) $<
+	touch $@
 
 .venv/installed: requirements.lock | build-tools
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv

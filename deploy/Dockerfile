@@ -11,4 +11,4 @@ RUN make --directory /kestrel wheel
 
 FROM ${RAY_IMAGE}
 COPY --from=build /kestrel/dist /tmp/dist
-RUN pip install --no-cache-dir "$(ls /tmp/dist/*.whl)[delta,iceberg]"
+RUN pip install --no-cache-dir "$(ls /tmp/dist/*.whl)[ray,delta,iceberg]"

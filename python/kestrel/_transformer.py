@@ -42,7 +42,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     Attributes
     ----------
     n_features_in_ : int
-    feature_names_in_ : ndarray of shape (n_features_in_,)
+    feature_names_in_ : ndarray of shape (`n_features_in_`,)
         Only if the fitted data had column names.
     n_samples_fit_ : int
 
@@ -82,7 +82,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         return self
 
     def transform(self, X):
-        """The CSR graph, of shape (len(X), n_samples_fit_), from each row of `X` to its neighbours."""
+        """The CSR graph, of shape (len(X), `n_samples_fit_`), from each row of `X` to its neighbours."""
         return self.kneighbors_graph(X, self.n_neighbors + (self.mode == "distance"), self.mode)
 
     def kneighbors(self, X=None, n_neighbors: int | None = None, return_distance: bool = True):

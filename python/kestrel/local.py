@@ -36,6 +36,7 @@ def run_job(
     With `queries`, the rows are theirs. `arrays` are the rows' ids as uint64, and matrices of uint64 and float32
     whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
+    In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
     """
     threads = _native.usable_cores() if threads is None else threads
     memory = usable_memory() // 2 if memory is None else memory

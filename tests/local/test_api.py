@@ -169,6 +169,15 @@ def test_bad_points_are_explained(points, settings, message):
         kestrel.knn(points, **settings)
 
 
+def test_progress_moves_within_the_one_task_of_a_small_job(tmp_path):
+    points, events = np.random.default_rng(0).random((100_000, 4), np.float32), []
+    local.run_job(
+        inputs.from_memory(points), tmp_path, JobOptions(regions=1), threads=1, observe=events.append
+    )
+    percents = [event["searched"]["percent"] for event in events if "searched" in event]
+    assert len(percents) > 10 and percents == sorted(set(percents)) and percents[-1] > 90
+
+
 def test_an_observer_that_raises_stops_the_job(tmp_path):
     with pytest.raises(ZeroDivisionError):
         local.run_job(inputs.from_memory(VECTORS), tmp_path, JobOptions(), observe=lambda _: 1 / 0)

@@ -25,8 +25,9 @@ pub fn home(context: Context) -> Result<Facts> {
     let wanted = was_open
         .as_ref()
         .map(|open| Vec::from_iter((0..open.len()).map(|row| open[row] || sample.holds(row))));
-    let lists =
-        context.search(|stop| index.self_neighbours(context.spec.list_length(), wanted.as_deref(), stop))?;
+    let lists = context.search_visibly(&index, |stop| {
+        index.self_neighbours(context.spec.list_length(), wanted.as_deref(), stop)
+    })?;
     let rows = 0..points.len() as u32;
     if plan.regions() == 1 {
         return store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &Vec::from_iter(rows));

@@ -22,6 +22,7 @@ mod route;
 mod rows;
 mod scores;
 
+use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Exchange, Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
 
 /// Runs one task of any stage.
@@ -81,6 +82,15 @@ impl Context<'_> {
 
     fn check_cancelled(&self) -> Result<()> {
         if self.files.cancelled() { Err(TaskError::Cancelled) } else { Ok(()) }
+    }
+
+    /// As [`Self::search`], for the one long search of an index, whose progress is shown.
+    fn search_visibly<T>(&self, index: &Index, search: impl FnOnce(Cancelled) -> Option<T>) -> Result<T> {
+        let poll = || {
+            self.files.searched(index.percent_searched());
+            self.files.cancelled()
+        };
+        search(&poll).ok_or(TaskError::Cancelled)
     }
 
     /// Runs a search that gives up with `None` when the task is cancelled.

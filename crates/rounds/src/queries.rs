@@ -189,9 +189,9 @@ pub fn merge(context: Context) -> Result<Facts> {
 fn search(context: Context, index: &Index, queries: &[f32], limits: &[f64]) -> Result<Lists> {
     match index.points().is_empty() {
         true => Ok(Lists::empty(limits.len(), 0)),
-        false => {
-            context.search(|stop| index.neighbours_of(queries, limits, context.spec.list_length(), stop))
-        }
+        false => context.search_visibly(index, |stop| {
+            index.neighbours_of(queries, limits, context.spec.list_length(), stop)
+        }),
     }
 }
 

@@ -1,12 +1,13 @@
 //! The index of one region: building it, storing it, and the three kinds of search.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rayon::prelude::*;
 
 use crate::cell::{Cell, REPEATED};
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
-use crate::query::{Batch, Join, Partners, Search, Wanted, batch_rows};
+use crate::query::{Batch, Join, Partners, Progress, Search, Wanted, batch_rows};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Points};
 
@@ -25,6 +26,7 @@ pub struct Index {
     points: Points,
     cells: Vec<Cell>,
     kernel: Kernel,
+    progress: Progress,
 }
 
 impl Index {
@@ -46,7 +48,12 @@ impl Index {
             end += cell.rows.len() as u32;
             Cell::new(cell.frame, start..end, cell.has_repeats, cell.is_oblique)
         };
-        Some(Self { points, cells: arranged.into_iter().map(cell).collect(), kernel })
+        Some(Self {
+            points,
+            cells: arranged.into_iter().map(cell).collect(),
+            kernel,
+            progress: Progress::default(),
+        })
     }
 
     /// The points in index order, repeats included.
@@ -57,6 +64,11 @@ impl Index {
     /// Frees what searches have built. The next search builds it again.
     pub fn free_tables(&mut self) {
         self.cells = postcard::from_bytes(&self.skeleton()).expect("the skeleton was just written");
+    }
+
+    /// Roughly how many of the lists that have been asked of this index are found, in percent.
+    pub fn percent_searched(&self) -> u8 {
+        (100 * self.progress.answered.load(Relaxed) / self.progress.asked.load(Relaxed).max(1)).min(100) as u8
     }
 
     pub fn into_points(self) -> Points {
@@ -78,7 +90,12 @@ impl Index {
                 cell.positions.start == start && !cell.positions.is_empty() && cell.frame.fits(points.dim);
             sound.then_some(cell.positions.end)
         })?;
-        (end as usize == points.len()).then(|| Self { points, cells, kernel: Kernel::chosen() })
+        (end as usize == points.len()).then(|| Self {
+            points,
+            cells,
+            kernel: Kernel::chosen(),
+            progress: Progress::default(),
+        })
     }
 
     /// For each position, its `min(k, len - 1)` nearest other points; with `wanted`, the rows of the
@@ -182,6 +199,7 @@ impl Index {
             cells: &self.cells,
             partners,
             cancelled,
+            progress: &self.progress,
         }
     }
 

@@ -85,6 +85,9 @@ pub trait Files: Sync {
         None
     }
 
+    /// Tells a person who is watching how far the task's long search has got. It is called often, and must be cheap.
+    fn searched(&self, _percent: u8) {}
+
     /// Long loops poll this, and return [`crate::TaskError::Cancelled`].
     fn cancelled(&self) -> bool;
 }

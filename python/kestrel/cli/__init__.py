@@ -27,6 +27,24 @@ COMMANDS = [
     "catalog",
 ]
 
+#: What each command's help ends with.
+EXAMPLES = {
+    "knn": [
+        "points.npy found --k 15",
+        "embeddings/ found --metric cosine --vector-column embedding",
+        "base.fvecs truth --queries queries.fvecs --k 100",
+        "readings.parquet found --vector-column x,y,z --scores --memory 4GiB",
+    ],
+    "neighbors": ["found/ 42", "night-1 42 --json"],
+    "outliers": ["found/ --top 10"],
+    "verify": ["points.npy found", "base.fvecs truth --queries queries.fvecs", "night-1 --rows 10000"],
+    "up": ["/tmp/cluster --nodes 4"],
+    "ingest": ["cards monday/ --batch monday", "texts embeddings.parquet --metric cosine"],
+    "plan": ["cards --k 20"],
+    "run": ["cards --job night-1 --scores"],
+    "export": ["night-1 found"],
+}
+
 EXIT_USAGE = 2
 EXIT_INTERRUPTED = 128 + signal.SIGINT
 EXIT_BROKEN_PIPE = 128 + signal.SIGPIPE
@@ -35,6 +53,13 @@ EXIT_BROKEN_PIPE = 128 + signal.SIGPIPE
 class _Parser(argparse.ArgumentParser):
     def error(self, message):
         self.exit(EXIT_USAGE, f"{self.prog}: error: {message} (see `{self.prog} --help`)\n")
+
+
+class _KeepsIndentedLines(argparse.HelpFormatter):
+    """Wraps a description, and leaves a list of examples as it is."""
+
+    def _fill_text(self, text, width, indent):
+        return text if "\n  " in text else super()._fill_text(text, width, indent)
 
 
 class _Version(argparse.Action):
@@ -63,6 +88,11 @@ def _parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(title="commands", metavar="COMMAND", required=True)
     for name in COMMANDS:
         importlib.import_module(f"{__name__}.{name}").register(commands)
+    for name, examples in EXAMPLES.items():
+        commands.choices[name].epilog = "examples:" + "".join(
+            f"\n  kestrel {name} {each}" for each in examples
+        )
+        commands.choices[name].formatter_class = _KeepsIndentedLines
     return parser
 
 

@@ -4,6 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
+from kestrel import extras
 from kestrel.cli.arguments import add_cluster_option, size
 from kestrel.errors import ConflictError, InputError
 
@@ -97,6 +98,7 @@ def _layout(arguments: argparse.Namespace, cores: int):
 
 
 def _up(arguments: argparse.Namespace) -> None:
+    extras.require("cluster", "`kestrel up`")
     from kestrel.cluster import etcd_generation, layout, local
     from kestrel.cluster.config import Config
 
@@ -162,6 +164,7 @@ def _rotate(arguments: argparse.Namespace) -> None:
 
 
 def _host(arguments: argparse.Namespace) -> None:
+    extras.require("cluster", "`kestrel host`")
     from kestrel.cluster.config import Config
     from kestrel.cluster.keeper import Keeper, this_host
 
@@ -170,6 +173,7 @@ def _host(arguments: argparse.Namespace) -> None:
 
 
 def _node(arguments: argparse.Namespace) -> None:
+    extras.require("cluster", "`kestrel node`")
     from kestrel.cluster.config import Config
     from kestrel.node import NodeProcess
 

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 
+from kestrel import extras
 from kestrel.cli import arguments as shared
 
 
@@ -64,6 +65,7 @@ def run(arguments) -> None:
 
 
 def _on_ray(arguments) -> dict:
+    extras.require("ray", "--ray")
     import logging
 
     from kestrel.cli.progress import JobDisplay, Progress
@@ -116,7 +118,9 @@ def _in_this_process(arguments) -> dict:
             case {"planned": plan}:
                 progress.planned(plan)
             case {"progress": {"round": number, "stage": stage, "done": done, "tasks": tasks}}:
-                progress.update(number, done / max(tasks, 1), f"{stage} {done}/{tasks}")
+                progress.count(number, stage, done, tasks)
+            case {"searched": {"task": task, "percent": percent}}:
+                progress.advance(task, percent / 100)
 
     options = shared.job_options(arguments)
     reading = arguments.id_column, arguments.vector_column, arguments.round_float64, 0, arguments.metric

@@ -20,6 +20,8 @@ class Progress:
         self._quiet = quiet
         self._is_terminal = sys.stderr.isatty()
         self._round, self._round_started, self._share, self._detail = None, 0.0, 0.0, ""
+        #: The number of tasks in the stage, and the share that is done of each that has said so.
+        self._tasks, self._task_shares = 1, {}
         self._lock, self._ended = threading.RLock(), threading.Event()
         # One task can take minutes, so the display has a clock of its own.
         self._clock = threading.Thread(target=self._tick, daemon=True)
@@ -44,6 +46,19 @@ class Progress:
                 self._round, self._round_started = round_number, time.monotonic()
             self._share, self._detail = share, detail
 
+    def count(self, round_number: int, stage: str, done: int, tasks: int) -> None:
+        """Shows that `done` of a stage's tasks have ended. A stage begins with none."""
+        with self._lock:
+            self._tasks, self._task_shares = max(tasks, 1), self._task_shares if done else {}
+            share = max(done, sum(self._task_shares.values())) / self._tasks
+            self.update(round_number, share, f"{stage} {done}/{tasks}")
+
+    def advance(self, task: int, share: float) -> None:
+        """Moves the bar within one task of the stage that was last counted."""
+        with self._lock:
+            self._task_shares[task] = share
+            self._share = max(self._share, sum(self._task_shares.values()) / self._tasks)
+
     def _tick(self) -> None:
         while not self._quiet and not self._ended.wait(REDRAW_SECONDS if self._is_terminal else LOG_SECONDS):
             with self._lock:
@@ -61,7 +76,8 @@ class Progress:
     def planned(self, plan: dict) -> None:
         chosen = plan["chosen"]
         regions, seconds = format_count(chosen["regions"], "region"), max(1, chosen["seconds"])
-        self.note(f"plan: {regions}, replication about {chosen['replication']:.2f}, roughly {seconds:,.0f} s")
+        division = f"{regions}, replication about {chosen['replication']:.2f}, " * (chosen["regions"] > 1)
+        self.note(f"plan: {division}roughly {seconds:,.0f} s")
         if plan["warning"]:
             self.warn(plan["warning"])
 
@@ -103,6 +119,8 @@ def summary(report: dict) -> str:
         "stored": format_bytes(report["result_bytes"]),
         "digest": report["digest"],
     }
+    if report["regions"] == 1 and not report["network_bytes"]:
+        del lines["replication"]  # Nothing was divided or sent.
     return "\n".join(f"  {name:<12} {text}" for name, text in lines.items())
 
 

@@ -17,6 +17,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import NamedTuple
 
+from kestrel import extras
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
@@ -134,6 +135,7 @@ def _cloud_settings() -> frozenset:
 @functools.lru_cache(maxsize=16)
 def _bucket(root: str, _settings: frozenset) -> _Bucket:
     """Keeps a bucket's connections for as long as the settings that they were made with hold."""
+    extras.require("cloud", root)
     return _Bucket(root)
 
 

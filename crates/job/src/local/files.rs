@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
@@ -13,7 +13,7 @@ use kestrel_task::{
     Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowSink, RowsFile, Section, TaskError, TaskId,
 };
 
-use super::{Job, last_inputs};
+use super::{Event, Job, last_inputs};
 use crate::protocol::{Read, Written};
 
 pub(super) struct TaskFiles<'a, 'm> {
@@ -22,6 +22,8 @@ pub(super) struct TaskFiles<'a, 'm> {
     task: TaskId,
     written: Tab,
     read: Tab,
+    /// The most progress that has been shown.
+    percent: AtomicU8,
     /// Inputs whose memory is freed by reading them, and whether that has happened.
     consumed: BTreeMap<Kind, AtomicBool>,
 }
@@ -47,7 +49,15 @@ impl<'a, 'm> TaskFiles<'a, 'm> {
         let mail =
             last_inputs(graph, task.stage).map(Input::kind).filter(|kind| kind.class() == Class::Exchange);
         let consumed = mail.filter(|_| is_alone).map(|kind| (kind, AtomicBool::new(false))).collect();
-        Self { job, graph, task, written: Tab::default(), read: Tab::default(), consumed }
+        Self {
+            job,
+            graph,
+            task,
+            written: Tab::default(),
+            read: Tab::default(),
+            percent: AtomicU8::new(0),
+            consumed,
+        }
     }
 
     pub fn into_traffic(self) -> (Vec<Written>, Vec<Read>) {
@@ -131,6 +141,15 @@ impl Files for TaskFiles<'_, '_> {
 
     fn row_sink(&self) -> Option<&dyn RowSink> {
         self.job.matrices.map(|_| self as _)
+    }
+
+    fn searched(&self, percent: u8) {
+        // Loading first keeps the many calls that have nothing new from contending for the line.
+        if percent > self.percent.load(Ordering::Relaxed)
+            && percent > self.percent.fetch_max(percent, Ordering::Relaxed)
+        {
+            (self.job.observe)(Event::Searched { task: self.task.index, percent });
+        }
     }
 
     fn cancelled(&self) -> bool {

@@ -56,6 +56,8 @@ pub enum Event<'a> {
     Planned(&'a PlanSummary),
     /// When a stage starts, and as each of its tasks ends.
     Progress { round: u8, stage: Stage, done: usize, tasks: usize },
+    /// As a task of the current stage gets on with its search.
+    Searched { task: u32, percent: u8 },
 }
 
 /// Writes the result's Parquet files into `folder`, where scratch files also lie while it runs.

@@ -35,6 +35,7 @@ mod sieve;
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 
@@ -91,6 +92,13 @@ pub(crate) fn batch_rows(k: usize, dim: usize) -> usize {
     ((1 << 21) / (20 * k + 10 * dim)).next_power_of_two().clamp(4 * LANES, column::BATCH_MAX)
 }
 
+/// How many batches an index has been asked, and how many of them it has answered.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub asked: AtomicUsize,
+    pub answered: AtomicUsize,
+}
+
 /// What all the threads of a search share.
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
@@ -99,6 +107,7 @@ pub(crate) struct Search<'a> {
     pub cells: &'a [Cell],
     pub partners: &'a Partners,
     pub cancelled: Cancelled<'a>,
+    pub progress: &'a Progress,
 }
 
 /// One thread's state, reused from batch to batch.
@@ -116,11 +125,13 @@ impl<'a> Search<'a> {
     /// Fills the rows of every batch. `None` if cancelled.
     pub fn run<S: Simd>(self, simd: S, batches: &[Batch<'a>], lists: &mut Lists) -> Option<()> {
         let (k, stripes, idle) = (lists.k, lists.stripes(), Mutex::new(Vec::new()));
+        self.progress.asked.fetch_add(batches.len(), Relaxed);
         // Rayon starts threads far apart, so they seldom wait for each other to build a cell's tiles.
         batches.par_iter().with_max_len(1).try_for_each(|batch| {
             let reused = idle.lock().expect("only pushed to and popped").pop();
             let mut worker = reused.unwrap_or_else(|| Worker::new(self));
             worker.answer(simd, batch, k, &stripes)?;
+            self.progress.answered.fetch_add(1, Relaxed);
             idle.lock().expect("only pushed to and popped").push(worker);
             Some(())
         })?;
