@@ -12,6 +12,7 @@ Needs SciPy. Times are CPU times, so use a quiet machine.
 
 import argparse
 import json
+import re
 import subprocess
 import sys
 import tempfile
@@ -20,6 +21,10 @@ from pathlib import Path
 import numpy as np
 from scipy.optimize import nnls
 
+TUNING = Path(__file__).parents[1] / "crates/plan/src/tuning.rs"
+#: Doubling a price counts as much as this error in one run. Quantities rise together, so that without some pull
+#: towards the present prices (ridge regression) one of them takes the whole cost, and the fit fails on other data.
+PULL = 0.1
 SCORING_KINDS = {"finish-wants", "radii", "spreads"}
 HOME_STAGES = {"home", "index", "search"}
 OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", "check-ids", "radii", "spreads", "scores"}
@@ -133,6 +138,10 @@ SECONDS = [
 ]
 
 
+def built_price(name: str) -> float:
+    return float(re.search(rf"const {name}: f64 = (.*);", TUNING.read_text())[1])
+
+
 def fit(groups: list, reports: list[dict]) -> dict[str, float]:
     """An error counts as a share of its run's whole cost, so that a part that hardly matters cannot set a price."""
     prices = {}
@@ -145,9 +154,11 @@ def fit(groups: list, reports: list[dict]) -> dict[str, float]:
             np.array([[amounts(report)[name] for name in terms.values()] for report in chosen])
             / wholes[:, None]
         )
-        units = np.maximum(table.max(axis=0), 1e-300)
-        solution, _ = nnls(table / units, np.array([measured(report) for report in chosen]) / wholes)
-        prices |= zip(terms, solution / units, strict=True)
+        costs = np.array([measured(report) for report in chosen]) / wholes
+        built = np.array([built_price(name) for name in terms])
+        pull = PULL * np.eye(len(terms))
+        factors, _ = nnls(np.vstack([table * built, pull]), np.append(costs, pull.diagonal()))
+        prices |= zip(terms, factors * built, strict=True)
     return prices
 
 

@@ -1,9 +1,11 @@
-//! Plans a job as a cluster would, and times round 0. With `measure`, also searches every region at home,
-//! and prints its forecast beside its cost. All times are CPU times.
+//! Plans a job as a cluster would, and times round 0. All times are CPU times.
 //!
-//!     cargo run --release --example round_zero -- INPUT WORKERS [REGIONS] [inf] [explain] [measure | as=POINTS]
+//!     cargo run --release -p kestrel-plan --example round_zero -- INPUT NODES [REGIONS] [OPTION...]
 //!
-//! `as=1.2e9` plans a job of that size, taking the input for the share of it that round 0 would read.
+//! - `as=1.2e9` plans a job of that size, taking the input for the 32nd of it that round 0 would read.
+//! - `gib=4` is each node's memory. `scores` is `--scores`, `inf` lifts the limit, and `explain` adds alternatives.
+//! - `measure` routes every point, and counts the visits and crossings of a share of them. With `regions`, it also
+//!   times each region's home search, and prints that beside its forecast.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
@@ -169,10 +171,8 @@ fn measure(
     };
     let (visits, holders, crossings) = (each(|m| m.visits), each(|m| m.holders), each(|m| m.crossings));
     format!(
-        "{visits:.3} visits, {holders:.3} holders, {crossings:.3} crossings, BYTES {:.1}; largest over mean: {:.2} points, {:.2} visits, {:.2} work",
-        6.7 * visits + 35.0 * holders + 4.4 * crossings,
+        "for each point: {visits:.3} visits, {holders:.3} holders, {crossings:.3} crossings; largest over mean: {:.2} points, {:.2} visits",
         peak(sizes.clone()),
         peak(measured.iter().map(|m| m.visits).collect()),
-        peak(measured.iter().zip(&sizes).map(|(m, size)| m.visits + 5.0 * size).collect()),
     )
 }

@@ -67,7 +67,7 @@ pub const SMALL_REGION_POINTS: u64 = 1 << 18;
 /// One process takes small regions only if their boundaries add less than this share of the work.
 pub const SMALL_REGIONS_BOUNDARY_SHARE_MAX: f64 = 0.03;
 /// A cluster takes several regions for each worker only if their boundaries cause less than this share of the work.
-pub const CLUSTERED_BOUNDARY_SHARE_MAX: f64 = 0.4;
+pub const CLUSTERED_BOUNDARY_SHARE_MAX: f64 = 0.6;
 /// The points in one part of a large region: a few seconds of search, so that stealing the last part ends a job evenly.
 pub const PART_POINTS: f64 = 200_000.0;
 /// Regions are cut into parts for the sake of balance only if a worker has at most this many.
@@ -80,6 +80,8 @@ pub const LIMIT_SHARE: f64 = 0.95;
 pub const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
+/// The direct exchange is taken whatever the limit if it is forecast to copy under this share of the sketch exchange.
+pub const DIRECT_LEANER_SHARE: f64 = 0.95;
 /// The share of a direct exchange's replication that is saved by sizing a cluster's pieces by their home search alone
 /// (`journal/direct-exchange.md`).
 pub const LARGE_PIECES_SAVING: f64 = 0.04;
@@ -140,43 +142,43 @@ pub mod prices {
     /// Bytes of one block from a shard to a region, beside its points.
     pub const BYTES_PER_BLOCK: f64 = 300.0;
     /// The bytes of the move home, as a share of what packing the sample suggests.
-    pub const MOVED_BYTES_SHARE: f64 = 1.0;
+    pub const MOVED_BYTES_SHARE: f64 = 0.994;
     /// The bytes of the check for repeated ids, as a share of what random ids would take.
     pub const ID_CHECK_BYTES_SHARE: f64 = 1.0;
     /// Bytes of sketches, refinements and estimates for each visit.
-    pub const SKETCH_BYTES_PER_VISIT: f64 = 7.0;
+    pub const SKETCH_BYTES_PER_VISIT: f64 = 7.16;
     /// Packed vectors sent for each other region that holds a point's neighbour.
-    pub const SKETCH_VECTORS_PER_HOLDER: f64 = 0.7;
+    pub const SKETCH_VECTORS_PER_HOLDER: f64 = 0.663;
     /// Bytes of answers for each neighbour in another region.
-    pub const SKETCH_BYTES_PER_CROSSING: f64 = 3.5;
+    pub const SKETCH_BYTES_PER_CROSSING: f64 = 3.58;
     /// Bytes of profiles and headers from one region to another.
-    pub const BYTES_PER_BORDER: f64 = 500.0;
+    pub const BYTES_PER_BORDER: f64 = 521.0;
     /// In the direct exchange: packed vectors sent for each visit.
-    pub const DIRECT_VECTORS_PER_VISIT: f64 = 0.52;
+    pub const DIRECT_VECTORS_PER_VISIT: f64 = 0.533;
     /// Bytes of answers for each neighbour in another region.
-    pub const DIRECT_BYTES_PER_CROSSING: f64 = 12.0;
+    pub const DIRECT_BYTES_PER_CROSSING: f64 = 13.6;
     /// Bytes that scores add for each neighbour in another region.
     pub const SCORING_BYTES_PER_CROSSING: f64 = 1.0;
     /// And for each pair of regions that meet.
-    pub const SCORING_BYTES_PER_BORDER: f64 = 1000.0;
+    pub const SCORING_BYTES_PER_BORDER: f64 = 1010.0;
     /// Seconds to read, assign and pack a point.
-    pub const ROUTE_SECONDS_PER_POINT: f64 = 0.5e-6;
+    pub const ROUTE_SECONDS_PER_POINT: f64 = 9.03e-7;
     /// Seconds to unpack and index a point, and to start its search.
-    pub const HOME_SECONDS_PER_POINT: f64 = 1.3e-6;
+    pub const HOME_SECONDS_PER_POINT: f64 = 1.69e-6;
     /// Seconds to rank and store one neighbour.
-    pub const HOME_SECONDS_PER_NEIGHBOUR: f64 = 40e-9;
+    pub const HOME_SECONDS_PER_NEIGHBOUR: f64 = 5.74e-8;
     /// Seconds of search for the square root of a point's candidates.
-    pub const SEARCH_SECONDS_PER_DEPTH: f64 = 3e-8;
+    pub const SEARCH_SECONDS_PER_DEPTH: f64 = 1.14e-8;
     /// Seconds of search for each candidate, which is what counts where nothing prunes.
-    pub const SEARCH_SECONDS_PER_CANDIDATE: f64 = 1e-10;
+    pub const SEARCH_SECONDS_PER_CANDIDATE: f64 = 8.64e-11;
     /// Seconds of the sketch exchange for each visit.
-    pub const SECONDS_PER_VISIT: f64 = 1.0e-6;
+    pub const SECONDS_PER_VISIT: f64 = 8.81e-8;
     /// And for the square root of a point's visits times its candidates.
-    pub const SECONDS_PER_VISIT_DEPTH: f64 = 2e-8;
+    pub const SECONDS_PER_VISIT_DEPTH: f64 = 3.99e-8;
     /// And for each neighbour of an open point.
     pub const SECONDS_PER_OPEN_NEIGHBOUR: f64 = 100e-9;
     /// Seconds that scores add for each neighbour.
-    pub const SCORING_SECONDS_PER_NEIGHBOUR: f64 = 30e-9;
+    pub const SCORING_SECONDS_PER_NEIGHBOUR: f64 = 2.82e-8;
 
     // Read from reports, or timed, by hand.
 
@@ -185,7 +187,7 @@ pub mod prices {
     /// Bytes of result files for each neighbour.
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.
-    pub const DIRECT_TIME_SHARE: f64 = 0.6;
+    pub const DIRECT_TIME_SHARE: f64 = 0.67;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;
     /// Seconds for one block from a shard to a region, whatever it holds.
