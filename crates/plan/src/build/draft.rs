@@ -152,7 +152,7 @@ fn loads(terrain: &Terrain, request: &Request, seconds: &[f64]) -> Vec<f64> {
             .map(move |(site, seconds)| (seconds * rate).max(site.points * footprint))
     };
     let (mut low, mut high) = (0.0f64, regions / seconds.iter().sum::<f64>());
-    for _ in 0..10 {
+    for _ in 0..18 {
         let rate = low.midpoint(high);
         *(if loads(rate).sum::<f64>() > regions { &mut high } else { &mut low }) = rate;
     }
