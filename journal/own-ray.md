@@ -40,6 +40,12 @@ Seed 25 cut the store off for a few seconds just before the commit, and the job 
 request that times out was wrong: it does not repeat a conditional write, whose repeat may be refused because of the first. The commit reads the
 report back in any case, so Kestrel now repeats that write itself.
 
+That was the one failure in 87 runs. After the repair, seeds 1 to 100 all passed, on three nodes of one CPU with 20,000 to 60,000 points.
+Pauses and cuts there last up to 8 s; only a destroyed node is gone for long enough for Ray to declare it dead.
+With the manifest written unconditionally on purpose, seed 26 fails, because its reader sees two results.
+
+On Ray 2.53, with two workers of 4 CPUs and 500,000 points, a job with a worker killed and one under `ray job submit` both gave the digest of one process.
+
 ## Not measured
 
 Time against `ingest` and `run` on separate machines, and anything beyond four nodes. A managed cluster still starts Ray's binaries itself
