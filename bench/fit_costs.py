@@ -25,9 +25,12 @@ TUNING = Path(__file__).parents[1] / "crates/plan/src/tuning.rs"
 #: Doubling a price counts as much as this error in one run. Quantities rise together, so that without some pull
 #: towards the present prices (ridge regression) one of them takes the whole cost, and the fit fails on other data.
 PULL = 0.1
-SCORING_KINDS = {"finish-wants", "radii", "spreads"}
+SCORING_KINDS = {"fingerprints", "k-distances", "sightings", "reachabilities"}
+SCORING_STAGES = {f"score-{step}" for step in ("ask", "scale", "answer", "measure", "combine", "rank")} | {
+    "scores"
+}
 HOME_STAGES = {"home", "index", "search"}
-OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", "check-ids", "radii", "spreads", "scores"}
+OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", "check-ids"} | SCORING_STAGES
 
 
 def run(source: Path, regions: int, options: tuple[str, ...], arguments: argparse.Namespace) -> dict:
@@ -132,7 +135,7 @@ SECONDS = [
     ),
     (
         lambda report: report["scores"],
-        lambda report: spent(report, {"radii", "spreads", "scores"}),
+        lambda report: spent(report, SCORING_STAGES),
         {"SCORING_SECONDS_PER_NEIGHBOUR": "neighbours"},
     ),
 ]
