@@ -62,9 +62,9 @@ balls are largest. Against the earlier planner at 64 regions, whose polish alrea
 
 - **Scales that span many decades.** Every flat wall passes close by the small points. A cloud whose distances from its centre vary over
   twelvefold is now halved by a sphere first. Such a cloud costs 1.5 times the CPU time of a plain one, at 2M points and 64 regions.
-- **Sparse flags.** They pack into 5 bytes, under half a sketch, so the direct exchange is now taken whenever it is forecast to copy less.
-  That took 64 regions from 1.25 to 0.68, and from 30 to 24 CPU seconds. One region takes 7, so **this is still over three times as costly**:
-  every ball spans half the data, and no convex partition prunes.
+- **Sparse flags are not mended.** 2M of them take 30 CPU seconds in 64 regions, and 7 in one: every ball spans half the data, and no
+  convex partition prunes. They pack into 5 bytes, under half a sketch, so the direct exchange copies less (0.68 against 1.25) and takes 24.
+  It is chosen by default when it is that far under the limit, but a fixed count of regions under a limit always means the sketch exchange.
 
 ## The cost model
 
@@ -83,4 +83,6 @@ pulls towards the present prices, which began as guesses from the same three dat
 
 **Known misses.** Pure noise is forecast low, by 8% at 4 regions and 47% at 96, because half depth saves nothing when every ball covers every
 region. Sparse flags, full of ties, are forecast a third to a half low. Tight groups barely larger than k are still forecast as noise, so
-by default they get fewer regions than they could use. The step from CPU time to a cluster's elapsed time is not fitted.
+by default they get fewer regions than they could use. The step from CPU time to a cluster's elapsed time is not fitted:
+`ledger` 4.75M on 12 nodes of this overloaded machine took 33 s against a forecast of 20. Its costliest region took 1.20 times the mean CPU time.
+Stolen parts are not forecast either, and added 0.08 to its replication. The price of scores was set by hand after they changed.

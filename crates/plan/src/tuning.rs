@@ -80,8 +80,6 @@ pub const LIMIT_SHARE: f64 = 0.95;
 pub const LIMIT_SHARE_MIN: f64 = 0.88;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
-/// The direct exchange is taken whatever the limit if it is forecast to copy under this share of the sketch exchange.
-pub const DIRECT_LEANER_SHARE: f64 = 0.95;
 /// The share of a direct exchange's replication that is saved by sizing a cluster's pieces by their home search alone
 /// (`journal/direct-exchange.md`).
 pub const LARGE_PIECES_SAVING: f64 = 0.04;

@@ -316,12 +316,6 @@ fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
 }
 
 #[test]
-fn vectors_that_pack_smaller_than_their_sketches_travel_whole() {
-    let points = points(200_000, |_, dice| (0..DIM).map(|_| f64::from(dice.signed() > 0.6)).collect());
-    assert_eq!(plan_of(&points, 20, 32).summary.chosen.exchange, Exchange::Direct);
-}
-
-#[test]
 fn memory_and_the_deadline_outrank_the_limit_and_bring_a_warning() {
     let points = points(400_000, |_, dice| cloud(9, dice));
     let strict = JobSpec { max_replication: Some(0.7), ..job(&points, 32) };

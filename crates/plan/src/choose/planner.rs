@@ -198,9 +198,7 @@ impl Planner<'_> {
         }
         let [sketch, direct] = forecast(spec, self.terrain, &draft);
         let direct_replication = direct.forecast.replication;
-        // Vectors that pack very well, such as flags, are smaller whole than their sketches.
-        let is_leaner = direct_replication < DIRECT_LEANER_SHARE * sketch.forecast.replication;
-        let is_direct = (is_leaner || direct_replication <= direct_budget(spec))
+        let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct.forecast)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };
