@@ -180,7 +180,9 @@ def traits(report: dict) -> list[str]:
     has_open_points = report["kinds"].get("answers", {}).get("written_bytes")
     if not has_open_points:
         return []
-    return [f"{exchange} exchange", *[f"{exchange} exchange, tasks redone"] * bool(report["tasks_redone"])]
+    is_shared = report["plan"]["chosen"]["parts"] > 1 and report["kinds"]["index"]["copied_bytes"] > 0
+    found = [f"{exchange} exchange", *["regions shared"] * is_shared]
+    return found + [f"{trait}, tasks redone" for trait in found if report["tasks_redone"]]
 
 
 def read_rows(folder: Path, id_type: str) -> Rows:

@@ -30,6 +30,11 @@ class Failpoints:
         for pid in self.held(name):
             self.release(name, pid)
 
+    def slow_down(self, name: str, seconds: float) -> None:
+        """From now on, every process that comes sleeps there."""
+        (self.folder / "draft").write_text(f"always sleep {round(1000 * seconds)}")
+        (self.folder / "draft").rename(self.folder / name)
+
     def catch(self, name: str, provoke: Callable[[], object], seconds: float) -> int | None:
         """The first process to reach the failpoint, now held there; or None if none comes in time."""
         (self.folder / name).touch()

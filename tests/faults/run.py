@@ -15,6 +15,7 @@ from .workload import Workload
 
 PATIENCE_SECONDS = 180
 """A command that takes longer has hung: a long absence lasts less than half of this, and no job a fiftieth."""
+PART_SECONDS = 0.3
 
 
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
@@ -39,6 +40,8 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
         workload.submit(workload.client, rng, regions=8)  # so that every disk has something to lose
         for host in cluster.hosts:
             host.disk.back_up()
+        for point in schedule.SLOW_PARTS if schedule.is_parted(seed) else []:
+            cluster.failpoints.slow_down(point, PART_SECONDS)
         workload.start()
         nemesis.carry_out(plan)
         if not plan.one_at_a_time:

@@ -89,6 +89,16 @@ def is_large(seed: int) -> bool:
     return seed // 2000 % 2 == 1
 
 
+def is_parted(seed: int) -> bool:
+    """Seeds in an odd ten thousand, unless they are wide, have jobs of few regions whose parts are stolen."""
+    return seed // 10_000 % 2 == 1 and not is_wide(seed)
+
+
+SLOW_PARTS = [f"task.{stage}.start" for stage in ("search", "match", "join")]
+"""Where the tasks of such a run sleep, so that its small regions are worth a thief's copy."""
+AMID_THEFTS = [f"task.{stage}.end" for stage in ("index", "search", "search", "match", "match", "join")]
+
+
 @dataclass(frozen=True)
 class Fault:
     action: str
@@ -138,7 +148,18 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         chosen = Random(f"{seed} operations").sample(OPERATIONS, len(faults) // 2)
         for index, action in enumerate(chosen):
             faults[2 * index + 1] = replace(faults[2 * index + 1], action=action, target="", failpoint="")
+    if is_parted(seed):
+        faults = [amid_thefts(fault) for fault in faults]
     return Schedule(one_at_a_time, faults, closing_fault(seed))
+
+
+def amid_thefts(fault: Fault) -> Fault:
+    """Moves the faults of the first rounds, and half of those aimed at files, to where parts are shared."""
+    rng = Random(f"{fault.seed} thefts")
+    is_early = fault.phase in ("round 0", "round 1", "round 2")
+    if fault.failpoint and (is_early or (fault.phase in ("ingest", "result write") and rng.random() < 0.5)):
+        return replace(fault, phase="thefts", failpoint=rng.choice(AMID_THEFTS))
+    return fault
 
 
 def closing_fault(seed: int) -> Fault:

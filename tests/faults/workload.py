@@ -13,7 +13,7 @@ from random import Random
 
 from .client import Client
 from .history import Op, Outcome
-from .schedule import is_wide
+from .schedule import is_parted, is_wide
 
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
@@ -77,6 +77,8 @@ class Workload:
         regions = rng.choice([{}, *({"regions": count} for count in (2, 3, 4, 5, 8))])
         if is_wide(self._seed):
             regions = {"regions": rng.choice([6, 12, 24, 40])}
+        elif is_parted(self._seed):
+            regions = {"regions": rng.choice([2, 2, 3]), "parts": rng.choice([8, 16])}
         scores = rng.choice([{}, {}, {}, SCORED])
         limit = UNLIMITED if int(name[-1], 16) % 2 else {}
         self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **limit, **options}

@@ -118,6 +118,9 @@ pub struct Written {
     pub checksum: String,
     /// The distinct keys of its sections, ascending. Only for the kinds in [`Assignment::mail`].
     pub keys: Vec<u32>,
+    /// About how many bytes each of those keys has, which tells how much work its reader will have.
+    #[serde(default)]
+    pub key_bytes: Vec<u64>,
     /// The node that took the second copy.
     pub mirror: Option<String>,
 }

@@ -61,8 +61,14 @@ impl<'a, 'm> TaskFiles<'a, 'm> {
     }
 
     pub fn into_traffic(self) -> (Vec<Written>, Vec<Read>) {
-        let written =
-            |kind, bytes| Written { kind, bytes, checksum: String::new(), keys: Vec::new(), mirror: None };
+        let written = |kind, bytes| Written {
+            kind,
+            bytes,
+            checksum: String::new(),
+            keys: Vec::new(),
+            key_bytes: Vec::new(),
+            mirror: None,
+        };
         (self.written.list(written), self.read.list(|kind, bytes| Read { kind, bytes, remote_bytes: 0 }))
     }
 

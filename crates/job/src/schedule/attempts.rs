@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_task::{FileId, Graph, Kind, TaskError, TaskId};
+use kestrel_task::{FileId, Graph, Input, Kind, TaskError, TaskId, Width};
 
 use super::estimate::Estimates;
 use super::lineage::Contradiction;
@@ -53,18 +53,24 @@ impl Schedule {
         self.find_stalled_workers();
     }
 
-    /// A second attempt would do just the same work. So in a job with parts, where it also costs a copy of
-    /// the region, a task is given time for as long as its worker is seen to have the usual share of a core.
+    /// Whether the node is seen to have the usual share of a core, in a job with parts. If its tasks still take
+    /// long, they are large. A second attempt would then do just the same work, at the price of a copy of the
+    /// region, and stealing is the better remedy.
+    fn is_vouched_for(&self, node: NodeId) -> bool {
+        let share = self.nodes[node].speed.relative_share;
+        self.graph.parts() > 1
+            && !self.nodes.is_slow(node)
+            && share.is_none_or(|share| share >= STARVED_SHARE)
+    }
+
+    /// The service after which the attempt is late.
     fn late_after(&self, attempt: &Attempt) -> f64 {
         let by_peers = self.pace.late_after(attempt.task);
         if self.graph.parts() == 1 || self.graph.region(attempt.task).is_none() {
             return by_peers;
         }
-        let speed = &self.nodes[attempt.node].speed;
-        let is_healthy = !self.nodes.is_slow(attempt.node)
-            && speed.relative_share.is_none_or(|share| share >= STARVED_SHARE);
         let limit = by_peers.max(LATE_FACTOR * self.estimates.seconds(attempt.task));
-        if is_healthy { HEALTHY_PATIENCE_FACTOR * limit } else { limit }
+        if self.is_vouched_for(attempt.node) { HEALTHY_PATIENCE_FACTOR * limit } else { limit }
     }
 
     /// Marks as stuck the attempts of a worker that does nothing, however long they were expected to take.
@@ -152,6 +158,15 @@ impl Schedule {
                 }
             }));
         }
+        let graph = Arc::clone(&self.graph);
+        for &kind in graph.get(receipt.task.stage).iter().flat_map(|spec| &spec.outputs) {
+            let mut readers = graph.readers(kind).filter(|spec| spec.width == Width::Parts);
+            if let Some(spec) = readers.find(|spec| spec.input(kind) == Some(Input::Mail(kind)))
+                && self.lineage.is_complete(kind)
+            {
+                self.estimates.size_by_mail(spec.stage, self.lineage.inbox_bytes(kind));
+            }
+        }
         if let Some(plan) = self.tally.plan().filter(|_| self.graph.regions() == 0) {
             self.graph = Arc::new(Graph::new(&self.setup.spec, Some(plan)));
             self.lineage.extend(Arc::clone(&self.graph));
@@ -173,6 +188,7 @@ impl Schedule {
             let shard = self.lineage.file_mut(FileId { kind: Kind::Shard, index: attempt.task.index });
             shard.into_iter().for_each(|shard| shard.add_holder(attempt.node));
         }
+        self.note_keeper(attempt.task, attempt.node);
         self.idle_seconds = 0.0;
         for name in &receipt.unreachable {
             let holder = self.nodes.id(name);
@@ -196,6 +212,7 @@ impl Schedule {
         // Only computing counts against a node: a transfer may be slow at either end.
         if let Some(due) = self.pace.due(winner.task, took.cpu)
             && self.nodes[winner.node].speed.add(computing, due, self.now)
+            && !self.is_vouched_for(winner.node)
         {
             self.mark_slow(winner.node, "its tasks take long");
         } else if !winner.is_redo {

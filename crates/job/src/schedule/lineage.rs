@@ -1,5 +1,6 @@
 //! Which tasks have run, which files they wrote, and where those are.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use kestrel_task::{Correspondents, FileId, Graph, Input, Kind, Stage, TaskId};
@@ -47,12 +48,19 @@ pub struct Lineage {
     files: Vec<Vec<Option<File>>>,
     /// By kind and key, the files that hold that key.
     inboxes: Vec<Vec<Vec<u32>>>,
+    /// By kind and key, about how many bytes those hold under it.
+    inbox_bytes: HashMap<Kind, Vec<u64>>,
 }
 
 impl Lineage {
     pub fn new(graph: Arc<Graph>, shards: Vec<File>) -> Lineage {
-        let mut lineage =
-            Lineage { graph: Arc::clone(&graph), ran: Vec::new(), files: Vec::new(), inboxes: Vec::new() };
+        let mut lineage = Lineage {
+            graph: Arc::clone(&graph),
+            ran: Vec::new(),
+            files: Vec::new(),
+            inboxes: Vec::new(),
+            inbox_bytes: HashMap::new(),
+        };
         lineage.extend(graph);
         lineage.files[Kind::Shard as usize] = shards.into_iter().map(Some).collect();
         lineage
@@ -122,6 +130,11 @@ impl Lineage {
 
     pub fn inbox(&self, kind: Kind, key: u32) -> &[u32] {
         self.inboxes[kind as usize].get(key as usize).map_or(&[], Vec::as_slice)
+    }
+
+    /// For each reader, the bytes of its mail of `kind` so far. Readers past the end have none.
+    pub fn inbox_bytes(&self, kind: Kind) -> &[u64] {
+        self.inbox_bytes.get(&kind).map_or(&[], Vec::as_slice)
     }
 
     /// The only tasks that can send mail to `reader` by this rule, if enough has run to tell.
@@ -194,6 +207,13 @@ impl Lineage {
                 inboxes.resize(inboxes.len().max(key as usize + 1), Vec::new());
                 inboxes[key as usize].push(index);
             }
+            let totals = self.inbox_bytes.entry(written.kind).or_default();
+            totals.resize(inboxes.len(), 0);
+            written
+                .keys
+                .iter()
+                .zip(&written.key_bytes)
+                .for_each(|(key, bytes)| totals[*key as usize] += bytes);
             file.keys.clone_from(&written.keys);
             self.files[written.kind as usize][index as usize] = Some(file);
         }

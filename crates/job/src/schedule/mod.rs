@@ -69,6 +69,8 @@ pub struct Schedule {
     round: u8,
     /// What the last step found to be needed.
     survey: Survey,
+    /// For each region, the node that has its state and runs its undivided tasks.
+    keepers: BTreeMap<u32, NodeId>,
     /// Regions that a fault has set back. They may use the replication that is reserved for faults.
     troubled_regions: BTreeSet<u32>,
     /// What thefts have cost, from regions that have met no fault and from those that have.
@@ -108,6 +110,7 @@ impl Schedule {
             broadcast_at: BTreeMap::new(),
             round: 0,
             survey: Survey::default(),
+            keepers: BTreeMap::new(),
             troubled_regions: BTreeSet::new(),
             stolen_bytes: [0.0; 2],
             balanced_at: now,
@@ -211,6 +214,8 @@ impl Schedule {
         for receipt in &receipts {
             self.learn_files(receipt);
             if receipt.outcome.is_ok() && self.graph.get(receipt.task.stage).is_some() {
+                let node = self.nodes.id(&receipt.node);
+                self.note_keeper(receipt.task, node);
                 self.estimates
                     .learn(receipt.task, (receipt.seconds - f64::from(receipt.waits.core)).max(0.0));
             }

@@ -199,7 +199,14 @@ impl Schedule {
         }
         // A node begins with the tasks that the fewest others could run, which are those of its own region.
         groups.sort_by_key(|(crew, _)| crew.len());
-        for (mut crew, mut tasks) in groups {
+        for (mut crew, tasks) in groups {
+            if crew.iter().all(|node| room.attempts(*node) >= SLOTS) {
+                continue;
+            }
+            // The longest start first, so that the short ones are left to even out the end.
+            let mut sorted = tasks.to_vec();
+            sorted.sort_by_cached_key(|need| Reverse(self.estimates.seconds(need.task).to_bits()));
+            let mut tasks = &sorted[..];
             let is_parted = self.graph.spec(tasks[0].task.stage).width == Width::Parts;
             if !is_parted {
                 crew = Vec::from_iter(self.keeper(tasks[0].task, &crew));
@@ -307,20 +314,11 @@ impl Schedule {
             }
     }
 
-    /// The forecast seconds of later tasks that are pinned to each node, or soon will be. A region's first
-    /// task decides where its state lies.
-    fn later_work_by_node(&self) -> Vec<f32> {
-        let first = self.graph.stages().iter().find(|spec| spec.is_regional());
-        let state = first.and_then(|spec| spec.outputs.iter().find(|kind| kind.class() == Class::State));
-        let files = state.into_iter().flat_map(|kind| self.lineage.files(*kind));
-        let stored = files.filter_map(|(id, file)| Some((id.index, *file.holders.last()?)));
-        let homes = self
-            .attempts
-            .values()
-            .filter(|attempt| first.is_some_and(|spec| spec.stage == attempt.task.stage));
+    /// The forecast seconds of later tasks that are pinned to each node, or soon will be.
+    pub(super) fn later_work_by_node(&self) -> Vec<f32> {
         let mut owed = vec![0.0; self.nodes.ids().len()];
-        for (region, node) in stored.chain(homes.map(|attempt| (attempt.task.index, attempt.node))) {
-            owed[node as usize] += self.pace.later_seconds(region);
+        for (region, node) in &self.keepers {
+            owed[*node as usize] += self.pace.later_seconds(*region);
         }
         owed
     }
@@ -367,6 +365,9 @@ impl Schedule {
         let attempt =
             Attempt { task, node, start: self.now, lateness: 0.0, is_redo, is_second, cancelled: None };
         self.attempts.insert(assignment.attempt, attempt);
+        if !is_second {
+            self.note_keeper(task, node);
+        }
         self.next_attempt += 1;
         self.started[node as usize] += 1;
         let load = &mut room.loads[node as usize];

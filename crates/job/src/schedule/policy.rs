@@ -40,13 +40,15 @@ pub const BROADCAST_PATIENCE_SECONDS: f64 = 0.5;
 
 /// What even a task with nothing to do may take. Chosen.
 pub const DISPATCH_SECONDS: f64 = 0.01;
-/// Until a stage has been timed, the plan's forecast is shared among the stages, and one that is cut into
-/// parts gets this many times another's share. From the design's figure that the searches are three
-/// quarters of the work.
-pub const SEARCH_STAGE_WEIGHT: f64 = 10.0;
-/// And a stage of scoring gets this share of another's. On connected data the five of them together took about
-/// as long as `finish` alone.
+/// Until stages have been timed, those that are cut into parts are taken to be this share of their rounds'
+/// forecast. Measured; see `journal/stealing.md`.
+pub const SEARCH_SHARE: f64 = 0.85;
+/// A stage of scoring gets this share of another light stage's forecast. Measured: on connected data the five
+/// of them together took about as long as `finish` alone.
 pub const SCORING_STAGE_WEIGHT: f64 = 0.2;
+/// The job's overall pace counts for this many stages, beside those that have been timed, in the estimate for
+/// another stage of their kind. Simulated: one long stage otherwise inflated all the light ones.
+pub const FAMILY_DOUBT_STAGES: f64 = 2.0;
 /// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
 pub const OVERRUN_SHARE: f64 = 0.25;
 /// How fast one store is taken to send a file to another, until copies have been timed. Chosen, as a
@@ -61,7 +63,13 @@ pub const COPY_GUESS_BYTES: f64 = 150e6;
 pub const BALANCE_INTERVAL_SECONDS: f64 = 0.1;
 /// Adding 1.0 to the replication must shorten the job by this share of its time, even where the limit
 /// leaves room. Simulated; see `journal/stealing.md`.
-pub const TIME_SHARE_PER_REPLICATION: f64 = 0.25;
+pub const TIME_SHARE_PER_REPLICATION: f64 = 0.4;
+/// With fewer regions than this, a copy of one is priced as if there were this many. Measured: with two regions
+/// on five nodes, three nodes otherwise stood idle.
+pub const FULL_PRICE_REGIONS: u32 = 8;
+/// A region that a fault has set back pays only this share of that price: its gain is sure, where a late
+/// region's is an estimate, and its thieves go on to help in its next stage. Simulated likewise.
+pub const RECOVERY_DISCOUNT: f64 = 0.25;
 /// For each byte that thieves copy in one stage of parts, this much room is kept for the files that they will
 /// lack in the next. Simulated: the first stage otherwise took all the room.
 pub const SEQUEL_SHARE: f64 = 0.3;
@@ -73,6 +81,9 @@ pub const COPY_OVERDUE_FACTOR: f64 = 4.0;
 /// By this share, a job may exceed its forecast of replication without stealing pushing it over the limit.
 /// Chosen, as about the forecast's usual error in `journal/forecast.md`.
 pub const FORECAST_MARGIN: f64 = 0.03;
+/// Thefts from regions that have met no fault also allow for the forecast of the bytes still to come being
+/// short by this share. Chosen: those bytes are about half of all, and the forecast is meant to be within 10%.
+pub const UNPROVEN_FORECAST_MARGIN: f64 = 0.2;
 /// The copies of each lost region's state that are reserved for the loss of one host. Simulated.
 pub const RESERVED_COPIES_PER_REGION: f64 = 6.0;
 /// The most replication that is reserved for the loss of one host. It is what such a loss is meant to cost.

@@ -76,13 +76,15 @@ impl Schedule {
             };
             let (mut sum, mut longest) = (0.0, 0f64);
             for parts in needs.chunk_by(|a, b| self.are_siblings(a.task, b.task)) {
-                let seconds: f64 = parts.iter().map(|need| left(need.task)).sum();
+                let each = parts.iter().map(|need| left(need.task));
+                let (seconds, largest) =
+                    each.fold((0.0, 0f64), |(sum, max), part| (sum + part, max.max(part)));
                 let sharers = if spec.width == Width::Parts {
                     (parts.len() as f64).min(RESERVED_COPIES_PER_REGION)
                 } else {
                     1.0
                 };
-                (sum, longest) = (sum + seconds, longest.max(seconds / sharers));
+                (sum, longest) = (sum + seconds, longest.max(seconds / sharers).max(largest));
             }
             total += (sum / workers as f64).max(longest);
         }

@@ -9,6 +9,7 @@
 //!   evens out a wrong forecast, and is also how a lost region comes to be rebuilt by many nodes at once.
 //! - What a thief's parts write for their region is *handed back*, if it would otherwise be read from afar twice.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_task::{Class, FileId, Input, StageSpec, TaskId, Width};
@@ -18,8 +19,9 @@ use super::estimate::Estimates;
 use super::placement::Room;
 use super::policy::{
     BALANCE_INTERVAL_SECONDS, CHORE_PATIENCE_SECONDS, COPY_OVERDUE_FACTOR, FORECAST_MARGIN,
-    HOPELESS_LATENESS, PROBATION_SECONDS, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN, RESERVE_REPLICATION_MAX,
-    RESERVED_COPIES_PER_REGION, SEQUEL_SHARE, SETUP_PER_COPY, SLACK_SECONDS, TIME_SHARE_PER_REPLICATION,
+    FULL_PRICE_REGIONS, HOPELESS_LATENESS, PROBATION_SECONDS, RECOVERY_DISCOUNT, RELIEF_SECONDS_MIN,
+    RELIEF_SHARE_MIN, RESERVE_REPLICATION_MAX, RESERVED_COPIES_PER_REGION, SEQUEL_SHARE, SETUP_PER_COPY,
+    SLACK_SECONDS, TIME_SHARE_PER_REPLICATION, UNPROVEN_FORECAST_MARGIN,
 };
 use super::survey::Survey;
 use crate::protocol::NodeId;
@@ -37,29 +39,45 @@ struct Arrivals {
 struct Backlog {
     task: TaskId,
     anchors: Vec<FileId>,
+    /// The seconds of each, longest first, which is the order in which they are placed.
+    parts: Vec<f64>,
+    crew: Vec<Share>,
+}
+
+/// What one node is expected to run of a backlog.
+struct Share {
+    node: NodeId,
+    /// The seconds until it has the anchors.
+    ready_in: f64,
     parts: u32,
-    part_seconds: f64,
-    /// Each node that can run them, the seconds until it can begin, and the parts that it is expected to get.
-    crew: Vec<(NodeId, f64, u32)>,
+    seconds: f64,
+}
+
+impl Share {
+    fn new(node: NodeId, ready_in: f64) -> Share {
+        Share { node, ready_in, parts: 0, seconds: 0.0 }
+    }
 }
 
 impl Backlog {
     /// Deals the parts out anew, each to the node that is free first. `ends` says when each node will be free.
     fn deal(&mut self, ends: &mut [f64]) {
-        for (node, ready_in, parts) in &mut self.crew {
-            let end = &mut ends[*node as usize];
-            *end = (*end - f64::from(std::mem::take(parts)) * self.part_seconds).max(*ready_in);
+        for share in &mut self.crew {
+            let end = &mut ends[share.node as usize];
+            *end = (*end - share.seconds).max(share.ready_in);
+            *share = Share::new(share.node, share.ready_in);
         }
-        for _ in 0..self.parts {
-            let first = self.crew.iter_mut().min_by(|a, b| ends[a.0 as usize].total_cmp(&ends[b.0 as usize]));
-            let Some((node, _, parts)) = first else { return };
-            *parts += 1;
-            ends[*node as usize] += self.part_seconds;
+        for seconds in &self.parts {
+            let first =
+                self.crew.iter_mut().min_by(|a, b| ends[a.node as usize].total_cmp(&ends[b.node as usize]));
+            let Some(share) = first else { return };
+            (share.parts, share.seconds) = (share.parts + 1, share.seconds + seconds);
+            ends[share.node as usize] += seconds;
         }
     }
 
-    fn parts_of(&self, node: NodeId) -> Option<u32> {
-        self.crew.iter().find(|member| member.0 == node).map(|member| member.2)
+    fn share_of(&self, node: NodeId) -> Option<&Share> {
+        self.crew.iter().find(|share| share.node == node)
     }
 }
 
@@ -109,10 +127,12 @@ impl Schedule {
         }
     }
 
-    /// The member of the crew that holds most of the task's state, or the first of those that hold as much.
+    /// The member of the crew that runs the region's undivided tasks, and so gathers its state. It stays the
+    /// same for as long as it is fit. The next is one that keeps few regions, and holds most of this one's state.
     pub(super) fn keeper(&self, task: TaskId, crew: &[NodeId]) -> Option<NodeId> {
-        if crew.len() < 2 {
-            return crew.first().copied();
+        let current = self.graph.region(task).and_then(|region| self.keepers.get(&region));
+        if crew.len() < 2 || current.is_some_and(|node| crew.contains(node)) {
+            return current.filter(|node| crew.contains(node)).or(crew.first()).copied();
         }
         let inputs =
             self.graph.spec(task.stage).inputs.iter().filter(|input| input.kind().class() == Class::State);
@@ -120,7 +140,18 @@ impl Schedule {
         let bytes_on = |node: &NodeId| -> u64 {
             files.iter().filter(|(_, file)| file.holders.contains(node)).map(|(_, file)| file.bytes).sum()
         };
-        crew.iter().copied().rev().max_by_key(bytes_on)
+        crew.iter().copied().min_by_key(|node| (self.regions_kept(*node), Reverse(bytes_on(node))))
+    }
+
+    fn regions_kept(&self, node: NodeId) -> usize {
+        self.keepers.values().filter(|keeper| **keeper == node).count()
+    }
+
+    /// Notes that `node` is running, or has run, this task.
+    pub(super) fn note_keeper(&mut self, task: TaskId, node: NodeId) {
+        if self.graph.get(task.stage).is_some_and(|spec| spec.width == Width::Regions) {
+            self.keepers.insert(task.index, node);
+        }
     }
 
     fn holders(&self, id: FileId) -> &[NodeId] {
@@ -208,14 +239,16 @@ impl Schedule {
         let forecast = plan.chosen.replication;
         let host_share = self.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
         let reserve = (host_share * (forecast + RESERVED_COPIES_PER_REGION)).min(RESERVE_REPLICATION_MAX);
-        let ordinary =
-            (forecast * (1.0 + FORECAST_MARGIN)).max(self.tally.first_exchange_bytes() as f64 / input_bytes);
+        let exchanged = self.tally.first_exchange_bytes() as f64 / input_bytes;
+        let unproven = if is_troubled { 0.0 } else { UNPROVEN_FORECAST_MARGIN * (forecast - exchanged) };
+        let margin = unproven.max(FORECAST_MARGIN * forecast);
+        let ordinary = (forecast + margin).max(exchanged);
         // A job that was planned to exceed its limit may still spend the reserve, but nothing else.
         let limit = if forecast > limit { ordinary + reserve } else { limit };
         let redos = survey.needs.iter().filter(|need| need.is_redo);
         let to_redo: u64 =
             redos.map(|need| self.tally.exchange_bytes_of(need.task, &need.wanted(&self.graph))).sum();
-        let extra = self.tally.replication() - self.tally.first_exchange_bytes() as f64 / input_bytes;
+        let extra = self.tally.replication() - exchanged;
         (limit - ordinary - extra - if is_troubled { 0.0 } else { reserve }) * input_bytes - to_redo as f64
     }
 
@@ -228,7 +261,6 @@ impl Schedule {
                 .into_iter()
                 .for_each(|region| needs.entry(region).or_default().push(need));
         }
-        let mut owed: Option<Vec<f64>> = None;
         for (region, needs) in &needs {
             // A task that is ready must be able to run. Otherwise the region's next task is provided for.
             let stages = || needs.chunk_by(|a, b| a.task.stage == b.task.stage);
@@ -246,7 +278,7 @@ impl Schedule {
                 {
                     continue;
                 }
-                let owed = owed.get_or_insert_with(|| self.work_owed(survey));
+                let owed = self.later_work_by_node();
                 let fit = self
                     .nodes
                     .ids()
@@ -275,23 +307,12 @@ impl Schedule {
                 // A node that cannot work now may be back by the time that the task is ready.
                 let is_timely = need.is_ready || !crew.is_empty();
                 if is_timely && (must_move || is_worthwhile && bytes as f64 <= self.allowance(survey, true)) {
-                    owed[target as usize] += work;
+                    self.keepers.insert(*region, target);
                     self.troubled_regions.insert(*region);
                     self.fetch_state(&anchors, target, arrivals);
                 }
             }
         }
-    }
-
-    /// For each node, the seconds of unfinished work in the regions whose state it holds.
-    fn work_owed(&self, survey: &Survey) -> Vec<f64> {
-        let mut owed = vec![0.0; self.nodes.ids().len()];
-        for tasks in survey.needs.chunk_by(|a, b| self.are_siblings(a.task, b.task)) {
-            let holders = self.anchors(tasks[0].task).first().map_or(&[][..], |id| self.holders(*id));
-            let seconds = tasks.len() as f64 * self.estimates.seconds(tasks[0].task) / holders.len() as f64;
-            holders.iter().for_each(|node| owed[*node as usize] += seconds);
-        }
-        owed
     }
 
     /// Whether two tasks are parts of one region in one stage.
@@ -340,14 +361,18 @@ impl Schedule {
             if anchors.is_empty() {
                 continue;
             }
-            let (crew, part_seconds) = (self.crew(&anchors, room), self.estimates.seconds(task));
+            let crew = self.crew(&anchors, room);
+            let mut parts: Vec<_> = tasks.iter().map(|task| self.estimates.seconds(*task)).collect();
+            parts.sort_by(|a, b| b.total_cmp(a));
             let fit = crew.iter().filter(|node| room.is_willing(**node)).map(|node| (*node, 0.0));
-            let fit: Vec<_> =
-                fit.chain(self.recruits(&anchors, room, arrivals)).map(|(n, due)| (n, due, 0)).collect();
+            let fit: Vec<_> = fit
+                .chain(self.recruits(&anchors, room, arrivals))
+                .map(|(node, due)| Share::new(node, due))
+                .collect();
             if self.graph.spec(task.stage).width == Width::Parts && !fit.is_empty() {
-                backlogs.push(Backlog { task, anchors, parts: tasks.len() as u32, part_seconds, crew: fit });
+                backlogs.push(Backlog { task, anchors, parts, crew: fit });
             } else if let Some(node) = self.keeper(task, &crew) {
-                ends[node as usize] += tasks.len() as f64 * part_seconds * self.slowdown(node);
+                ends[node as usize] += parts.iter().sum::<f64>() * self.slowdown(node);
             }
         }
         // Placement, too, serves first the regions that the fewest nodes can run.
@@ -374,7 +399,10 @@ impl Schedule {
             return;
         }
         let job_seconds = self.now + self.seconds_left(survey).unwrap_or(0.0);
-        let price = TIME_SHARE_PER_REPLICATION * job_seconds / self.setup.spec.input_bytes() as f64;
+        let discount =
+            f64::from(self.graph.regions().min(FULL_PRICE_REGIONS)) / f64::from(FULL_PRICE_REGIONS);
+        let price =
+            discount * TIME_SHARE_PER_REPLICATION * job_seconds / self.setup.spec.input_bytes() as f64;
         let allowances = [false, true].map(|is_troubled| self.allowance(survey, is_troubled));
         // What an unfit node is running will be run again elsewhere, so no stage waits for it.
         let awaited: Vec<_> = self.nodes.ids().filter(|node| room.is_willing(*node)).collect();
@@ -387,31 +415,28 @@ impl Schedule {
         while thefts.len() < 2 * thieves.len() {
             let (victim, _) = last(&ends);
             let shares = backlogs.iter().enumerate().filter_map(|(at, backlog)| {
-                Some((
-                    at,
-                    f64::from(backlog.parts_of(victim).filter(|parts| *parts > 0)?) * backlog.part_seconds,
-                ))
+                Some((at, backlog.share_of(victim).filter(|share| share.parts > 0)?.seconds))
             });
             let Some((at, _)) = shares.max_by(|a, b| a.1.total_cmp(&b.1)) else { break };
             let backlog = &mut backlogs[at];
-            let outsiders = thieves.iter().copied().filter(|node| backlog.parts_of(*node).is_none());
+            let outsiders = thieves.iter().copied().filter(|node| backlog.share_of(*node).is_none());
             let offers = outsiders.map(|node| (node, self.lacking_bytes(&backlog.anchors, node, arrivals)));
             let cost = |(node, bytes): &(NodeId, u64)| {
                 ends[*node as usize].max(setup_seconds(*bytes)) + price * *bytes as f64
             };
             let Some((thief, bytes)) = offers.min_by(|a, b| cost(a).total_cmp(&cost(b))) else { break };
             let is_due = ends[thief as usize] <= setup_seconds(bytes);
-            backlog.crew.push((thief, setup_seconds(bytes), 0));
+            backlog.crew.push(Share::new(thief, setup_seconds(bytes)));
             backlog.deal(&mut ends);
-            let taken = backlog.parts_of(thief).unwrap_or(0);
+            let taken = backlog.share_of(thief).map_or(0, |share| share.parts);
             let copied = bytes as f64 + f64::from(taken) * self.state_written(backlog.task);
             let is_troubled =
                 self.graph.region(backlog.task).is_some_and(|region| self.troubled_regions.contains(&region));
             // A thief can help again in the region's next stage of parts, if there is room left for the little
-            // that it will then lack. A region that a fault has set back is sure to need that help.
+            // that it will then lack.
             let has_sequel = self.has_later_parts(backlog.task, survey);
             spent += copied;
-            paid += price * if has_sequel && is_troubled { copied / 2.0 } else { copied };
+            paid += price * if is_troubled { RECOVERY_DISCOUNT * copied } else { copied };
             let kept = if has_sequel {
                 SEQUEL_SHARE * (self.stolen_bytes[usize::from(is_troubled)] + spent)
             } else {

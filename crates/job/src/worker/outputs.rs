@@ -1,6 +1,7 @@
 //! Storing a task's outputs. They get their names only once it has succeeded: a result file that a
 //! failing task dropped half-written would otherwise take the name from the whole one.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -16,7 +17,8 @@ const MIRROR_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Outputs {
-    sealed: Vec<(Kind, Sealed, Vec<u32>)>,
+    /// Each with the bytes under each of its keys, if it is mail.
+    sealed: Vec<(Kind, Sealed, BTreeMap<u32, u64>)>,
     /// `Write` and `Drop` cannot report a [`TaskError`], so it waits here.
     failure: Option<TaskError>,
 }
@@ -37,12 +39,12 @@ impl Attempt<'_> {
     pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
         let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
         let sealed = sealed.map_err(|error| self.cannot_store(error))?;
-        let mut keys = if self.assignment.mail.contains(&kind) {
-            sections.iter().map(|(key, _)| *key).collect()
-        } else {
-            Vec::new()
-        };
-        keys.dedup();
+        let mut keys = BTreeMap::new();
+        for (key, batch) in sections.iter().filter(|_| self.assignment.mail.contains(&kind)) {
+            let bytes =
+                batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
+            *keys.entry(*key).or_default() += bytes.sum::<usize>() as u64;
+        }
         self.outputs.lock().unwrap().sealed.push((kind, sealed, keys));
         Ok(())
     }
@@ -64,7 +66,8 @@ impl Attempt<'_> {
                 kind,
                 bytes: stat.bytes,
                 checksum: stat.checksum.into(),
-                keys,
+                keys: keys.keys().copied().collect(),
+                key_bytes: keys.into_values().collect(),
                 mirror: None,
             });
         }
@@ -123,7 +126,7 @@ impl Drop for Rows<'_> {
     fn drop(&mut self) {
         match self.writer.take().map(BlobWriter::seal) {
             Some(Ok(sealed)) => {
-                self.attempt.outputs.lock().unwrap().sealed.push((self.kind, sealed, Vec::new()))
+                self.attempt.outputs.lock().unwrap().sealed.push((self.kind, sealed, BTreeMap::new()))
             }
             Some(Err(error)) => self.attempt.fail_output(error),
             None => {}

@@ -208,6 +208,7 @@ impl Machines {
                     kind,
                     bytes,
                     checksum: content.to_string(),
+                    key_bytes: keys.iter().map(|key| (1000.0 * model.mail_size(kind, *key)) as u64).collect(),
                     keys,
                     mirror: mirror.map(name),
                 });

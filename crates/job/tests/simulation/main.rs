@@ -132,13 +132,19 @@ fn long_lists() -> Model {
 #[test]
 fn large_results_on_ample_disks_do_not_make_a_late_death_repeat_round_one() {
     let model = long_lists();
-    let mut world = World::new(&model, 1, 0);
-    world.fault_round = 3;
-    let report = world.run(&[forever(Trouble::Destroy, 5)]).unwrap();
-    let was_on_it = |task| report.timeline.iter().any(|span| span.task == task && span.node == "n5");
-    let late = report.timeline.iter().filter(|span| span.start >= report.faults[0].time);
-    let redone: Vec<_> = late.map(|span| span.task).filter(|task| task.stage <= Stage::Home).collect();
-    assert!(!redone.is_empty() && redone.iter().all(|task| was_on_it(*task)), "{redone:?}");
+    let redone_without = |victim| {
+        let mut world = World::new(&model, 1, 0);
+        world.fault_round = 3;
+        let (report, name) =
+            (world.run(&[forever(Trouble::Destroy, victim)]).unwrap(), machines::name(victim));
+        let was_on_it = |task| report.timeline.iter().any(|span| span.task == task && span.node == name);
+        let late = report.timeline.iter().filter(|span| span.start >= report.faults[0].time);
+        let redone: Vec<_> = late.map(|span| span.task).filter(|task| task.stage <= Stage::Home).collect();
+        assert!(redone.iter().all(|task| was_on_it(*task)), "without {name}: {redone:?}");
+        redone.len()
+    };
+    // A node whose region has no open points leaves nothing to redo, so each node is lost in turn.
+    assert!((0..8).map(redone_without).sum::<usize>() > 0);
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub struct Model {
     pub hardness: f64,
     /// How many times longer than their forecast some regions take.
     pub surprises: BTreeMap<u32, f64>,
+    /// Whether the last part of each region gets a quarter of its mail, and so of that work.
+    pub has_uneven_parts: bool,
     /// What the plan's times are multiplied by.
     pub forecast_scale: f64,
     /// Whether a node has memory for only one task of a region at a time.
@@ -79,6 +81,7 @@ impl Model {
             parts,
             hardness: 1.0,
             surprises: BTreeMap::new(),
+            has_uneven_parts: false,
             forecast_scale: 1.0,
             is_memory_tight: false,
             truth: BTreeMap::new(),
@@ -213,6 +216,16 @@ impl Model {
         }
     }
 
+    /// How much of this mail a reader gets, where the mean is 1.
+    pub fn mail_size(&self, kind: Kind, key: u32) -> f64 {
+        let is_for_parts = self.graph.readers(kind).any(|spec| spec.width == Width::Parts);
+        match key % self.parts {
+            _ if !is_for_parts || !self.has_uneven_parts => 1.0,
+            last if last + 1 == self.parts => f64::from(self.parts) / 4.0,
+            _ => 0.75 * f64::from(self.parts) / f64::from(self.parts - 1),
+        }
+    }
+
     /// The share of a region's work that a task of this stage is.
     fn parted_share(&self, stage: Stage) -> f64 {
         let spec = self.graph.spec(stage);
@@ -257,7 +270,9 @@ impl Model {
         let usual = match (spec.round, spec.width) {
             _ if self.parts > 1 && spec.is_regional() => {
                 let region = self.graph.region(task).unwrap();
+                let mail = spec.inputs.iter().filter(|input| matches!(input, Input::Mail(_)));
                 self.region_seconds(region)
+                    * mail.map(|input| self.mail_size(input.kind(), task.index)).product::<f64>()
                     * self.parted_share(task.stage)
                     * self.surprises.get(&region).unwrap_or(&1.0)
             }

@@ -34,6 +34,7 @@ fn print(model: &Model, title: &str, report: &Report) {
     if std::env::var_os("KESTREL_STAGES").is_none() {
         return;
     }
+    println!("  {} redone, {:?}", report.tasks_redone, report.faults);
     for spec in model.graph.stages().iter().filter(|spec| spec.is_regional()) {
         let mut spans: Vec<_> = report.timeline.iter().filter(|span| span.task.stage == spec.stage).collect();
         spans.sort_by(|a, b| a.end.total_cmp(&b.end));
@@ -136,6 +137,17 @@ fn idle_nodes_take_over_the_parts_of_a_late_region_only_as_far_as_the_limit_allo
 }
 
 #[test]
+fn the_part_with_most_mail_starts_first() {
+    let mut model = connected(6, None);
+    model.has_uneven_parts = true;
+    let report = run(&model, 0, &[]);
+    let stage = model.graph.stages().iter().rfind(|spec| spec.width == Width::Parts).unwrap().stage;
+    let spans = || report.timeline.iter().filter(|span| span.task.stage == stage);
+    let first_start = spans().map(|span| span.start).fold(f64::INFINITY, f64::min);
+    assert_eq!(spans().filter(|span| span.task.index % 16 == 15 && span.start == first_start).count(), 6);
+}
+
+#[test]
 fn many_nodes_rebuild_a_lost_region_and_repeat_nothing_that_the_living_have_done() {
     for limit in [None, Some(2.0)] {
         let model = connected(24, limit);
@@ -224,6 +236,10 @@ fn print_the_cost_of_a_lost_host_at_the_full_load() {
                 let mut world = World::new(&model, per_host as usize, 0);
                 world.fault_round = 3;
                 let report = world.run(&faults).unwrap();
+                world.steps.sort_by(f64::total_cmp);
+                let milliseconds =
+                    [0.5, 0.99].map(|at| 1e3 * world.steps[(at * world.steps.len() as f64) as usize]);
+                println!("median and 99th percentile of a step: {milliseconds:.1?} ms");
                 print(
                     &model,
                     &format!("{regions} regions, limit {limit}, {} hosts lost", faults.len()),

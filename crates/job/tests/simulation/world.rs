@@ -1,6 +1,7 @@
 //! Drives the real schedule as a coordinator would, in simulated time, and checks its commit.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
 
 use kestrel_job::protocol::path;
 use kestrel_job::schedule::{Action, Event, Failure, Member, Schedule, Setup, StoredFile};
@@ -42,6 +43,8 @@ pub struct World<'a> {
     /// Faults wait for this round, and count their times from its start.
     pub fault_round: u8,
     pub peak_bytes: u64,
+    /// The real seconds that each step of the schedule took.
+    pub steps: Vec<f64>,
     /// When the first copy of state was ordered.
     pub first_theft_at: f64,
     /// Now and then, the time and what the schedule said was left.
@@ -68,6 +71,7 @@ impl<'a> World<'a> {
             lost_unseen: Vec::new(),
             fault_round: 0,
             peak_bytes: 0,
+            steps: Vec::new(),
             first_theft_at: f64::INFINITY,
             seconds_left: Vec::new(),
         };
@@ -130,7 +134,9 @@ impl<'a> World<'a> {
         self.ping();
         let schedule = self.schedule.as_mut()?;
         let round = schedule.round();
+        let started = Instant::now();
         let actions = schedule.step(self.now, std::mem::take(&mut self.events));
+        self.steps.push(started.elapsed().as_secs_f64());
         assert!(schedule.round() >= round, "the round went back");
         for action in actions {
             match action {
