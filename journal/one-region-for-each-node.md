@@ -47,6 +47,19 @@ balls are largest. Against the earlier planner at 64 regions, whose polish alrea
 | `fashion` 10M | 4.29, 3.97 | 0.76, 0.71 | 2.21, 2.05 |
 | `cards` 10M, 200 regions | 0.21, 0.17 | 0.10, 0.09 | |
 
+## At the full load
+
+**Forecasts**, for 1.2 billion points on 400 nodes of 4 GiB, from `examples/round_zero.rs` on a fresh seed. The first two have scores.
+
+| | Regions | Parts | Replication | Largest task | Drafts | `survey` and `plan`, CPU s |
+|---|---|---|---|---|---|---|
+| `ledger` | 400 | 15 | 1.72 | 2.4 GiB | 1 | 8.2 |
+| `encoder` | 400 | 15 | 1.76 | 2.4 GiB | 1 | 6.8 |
+| `cards` | 2,022 | 1 | 1.10, direct | 1.1 GiB | | 5.2 |
+
+Another seed of `encoder` was about 0.15 higher (an estimate: it was forecast at 2.11 while scores cost more), which is just over the 1.9 that plans
+aim at, so it would get somewhat fewer regions than nodes. The forecast of disk, 9 to 10 times the input, adds up every file as if none were freed.
+
 ## What failed
 
 - **Descending on pivots and biases together,** with a price on load, as the polish did. At any useful rate one part swallowed the cloud:
