@@ -85,6 +85,10 @@ The price is the ratio of the two regions' loads to some power. `ledger` at 3M o
 | **1** | 1.47 (1.687) | 1.35 (1.570) | 1.33 (1.936) | 1.34 (1.801) |
 | 2 | 1.34 (1.706) | 1.41 (1.590) | 1.52 (1.961) | 1.46 (1.829) |
 
+**Hubs.** A reverse search has no natural limit. A dense group in the middle of a cloud of many dimensions is within nearly everyone's radius, and if it is sent as
+support, each of its points pairs with each of the cloud's: 21M pairs among 24,000 points. No benchmark has such data; one run that outgrew its memory made us look.
+Such points are now searched for in growing batches while the local radii shrink, which keeps k for each local point.
+
 **Not built:** a region larger than its node's memory. Its index must fit, at about 400 bytes a point, so 4 GiB holds about 8M points.
 
 ## Wrong guesses

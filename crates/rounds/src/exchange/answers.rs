@@ -8,7 +8,7 @@ use kestrel_task::{Metric, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::candidates::Finding;
+use super::candidates::{Block, Extent, Finding, Receiver};
 use crate::Context;
 use crate::radius::{FINAL, length};
 
@@ -59,14 +59,17 @@ pub struct Ranked {
     steps: Vec<u64>,
     exact: Vec<f64>,
     reverse: RemoteNeighbours,
+    hubs: Vec<(usize, u32)>,
     wanted_so_far: u32,
 }
 
 impl Ranked {
     /// Adds the next point: its nearest `k` candidates within its radius, and the local points that may list it.
     pub fn add(&mut self, k: usize, ids: &[u64], precision: Precision, finding: Finding) {
-        let Finding { point, candidates, .. } = finding;
-        for found in candidates.iter().filter(|found| found.is_reverse) {
+        let Finding { at, point, candidates, extent, .. } = finding;
+        let is_hub = extent == Extent::Unknown;
+        self.hubs.extend(is_hub.then_some((at, self.wanted_so_far)));
+        for found in candidates.iter().filter(|found| found.is_reverse && !is_hub) {
             self.reverse.pairs.push([found.position, self.wanted_so_far]);
             self.reverse.squared.push(found.squared);
         }
@@ -91,14 +94,24 @@ impl Ranked {
         }
     }
 
-    /// The reply, the exact distances behind it, and the reverse matches without their region and ids.
-    pub fn finish(self) -> (Answers, ExactDistances, RemoteNeighbours) {
+    /// The reply to the block's sender, the exact distances behind it, and the reverse matches.
+    pub fn finish(
+        self,
+        receiver: &Receiver,
+        block: Block,
+    ) -> Result<(Answers, ExactDistances, RemoteNeighbours)> {
+        let mut reverse = self.reverse;
+        for (position, squared, place) in receiver.nearest_hubs(&block, self.hubs)? {
+            reverse.pairs.push([position, place]);
+            reverse.squared.push(squared);
+        }
         let (references, steps) = (write_wide_numbers(&self.references), write_wide_numbers(&self.steps));
-        (
-            Answers { counts: write_numbers(&self.counts), ids: self.ids, references, steps },
+        let answers = Answers { counts: write_numbers(&self.counts), ids: self.ids, references, steps };
+        Ok((
+            answers,
             ExactDistances(self.exact),
-            self.reverse,
-        )
+            RemoteNeighbours { region: block.region, ids: block.ids, ..reverse },
+        ))
     }
 }
 

@@ -21,6 +21,9 @@ use crate::radius::{FINAL, length};
 /// The points that each thread searches for in one go. Their matches take about 500 bytes each until they are filtered.
 const SEARCHES_AT_ONCE: usize = 32_768;
 
+/// The hubs that are searched for before any radius has shrunk. Each may match every local point.
+const FIRST_HUBS: usize = 8;
+
 /// How much the receiver knows of the remote points.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Pass {
@@ -35,6 +38,8 @@ pub struct Block {
     pub region: u32,
     /// The points.
     pub incoming: Incoming,
+    /// Once they are whole, the ids of those that are wanted.
+    pub ids: Vec<u64>,
     /// The rule of their border, as the receiver sees it.
     pub rule: Rule,
     /// The receiver's own first pass to that region.
@@ -45,7 +50,7 @@ impl Block {
     /// A block that has no points yet.
     pub fn open(context: Context, region: u32) -> Result<Self> {
         let sent = RANKS.read_one(context.files, region)?.unwrap_or_default();
-        Ok(Self { region, incoming: Incoming::default(), rule: sent.rule.into(), sent })
+        Ok(Self { region, incoming: Incoming::default(), ids: Vec::new(), rule: sent.rule.into(), sent })
     }
 }
 
@@ -82,7 +87,7 @@ pub enum Extent {
     All,
     /// All the reverse ones, and the forward ones that are among the k nearest to the sketch.
     Nearest,
-    /// There are more of either kind. This never happens to a whole point.
+    /// There are more of either kind. A whole point has its nearest k forward ones, and is a *hub*: see [`Receiver::nearest_hubs`].
     Unknown,
 }
 
@@ -143,6 +148,55 @@ impl<'a> Receiver<'a> {
         }
     }
 
+    /// The reverse matches of a block's *hubs*: whole points that very many local points would list, as happens to a dense
+    /// group in the middle of a cloud. Each hub is its place in the block, and in the block's ids.
+    ///
+    /// A local point can list only its nearest k of them. So the hubs are searched for in growing batches, and each local
+    /// radius shrinks to the k-th distance so far. Returns `(position, squared distance, place in the ids)`.
+    pub fn nearest_hubs(&self, block: &Block, mut hubs: Vec<(usize, u32)>) -> Result<Vec<(u32, f64, u32)>> {
+        let (k, dim, mut nearest) = (self.context.spec.list_length(), self.context.spec.dim, Vec::new());
+        if hubs.is_empty() {
+            return Ok(nearest);
+        }
+        // In an order that looks random, a batch as large as all before it adds about k matches for each local point.
+        hubs.sort_unstable_by_key(|&(at, _)| xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()));
+        let counts = |(&code, &above): (&u32, &f32)| {
+            if length(code) <= block.rule.support_radius { above } else { 0.0 }
+        };
+        let (mut lengths, mut done) = (Vec::from_iter(self.radii.iter().zip(&self.lengths).map(counts)), 0);
+        while done < hubs.len() {
+            let batch = &hubs[done..hubs.len().min(done + done.max(FIRST_HUBS))];
+            done += batch.len();
+            let queries = Vec::from_iter(
+                batch.iter().flat_map(|&(at, _)| &block.incoming.coords[at * dim..][..dim]).copied(),
+            );
+            let balls =
+                vec![Ball { radius: -1.0, error: 0.0, reverse_radius_max: f64::INFINITY }; batch.len()];
+            let joined =
+                self.context.search(|stop| self.index.join(&queries, &balls, &lengths, usize::MAX, stop))?;
+            self.with_ranks(Some(&block.sent), |ranks| {
+                for (row, &(at, place)) in batch.iter().enumerate() {
+                    let (positions, squared) = joined.row(row).expect("there is no limit");
+                    let ours = positions
+                        .iter()
+                        .zip(squared)
+                        .filter(|&(&position, _)| block.incoming.points[at].rank <= ranks[position as usize]);
+                    nearest.extend(ours.map(|(&position, &squared)| (position, squared, place)));
+                }
+            });
+            nearest.par_sort_unstable_by_key(|&(position, squared, place)| {
+                (position, squared.to_bits(), block.ids[place as usize], place)
+            });
+            let lists = nearest.chunk_by(|a, b| a.0 == b.0).map(|list| &list[..list.len().min(k)]);
+            for &(position, squared, _) in lists.clone().filter_map(|list| list.get(k - 1)) {
+                lengths[position as usize] =
+                    lengths[position as usize].min((squared.sqrt() as f32).next_up());
+            }
+            nearest = lists.flatten().copied().collect();
+        }
+        Ok(nearest)
+    }
+
     /// Lends `visit` the rank of each position in `sent`. Without `sent` the table is empty.
     fn with_ranks(&self, sent: Option<&Ranks>, visit: impl FnOnce(&[u8])) {
         let Some(sent) = sent else { return visit(&[]) };
@@ -182,8 +236,7 @@ impl<'a> Receiver<'a> {
         let limits = Vec::from_iter(crowded.iter().map(reach).map(|reach| reach * reach));
         let nearest = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
         let reverse = Vec::from_iter(crowded.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
-        let reverse =
-            join(&queries, &reverse, if self.pass == Pass::Whole { usize::MAX } else { matches_max })?;
+        let reverse = join(&queries, &reverse, matches_max)?;
 
         let pairs = |(positions, squared): (&'_ [u32], &'_ [f64])| {
             Vec::from_iter(positions.iter().copied().zip(squared.iter().copied()))

@@ -4,7 +4,7 @@ use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flag
 use kestrel_plan::Plan;
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, MATCHED, MEASURED, REFINEMENTS, REVERSE_MATCHES,
-    Refinements, RemoteNeighbours, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors, TOLD,
+    Refinements, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors, TOLD,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
@@ -29,12 +29,20 @@ pub fn match_sketches(context: Context) -> Result<Facts> {
         kept.offer(block, &finding, finding.point.is_wanted)
     };
     let messages = SUPPORT.read(context.files, context.index)?;
-    receive(context, Pass::Coarse, messages, open_support(context)?, keep, |region, _, found: Kept| {
-        if !found.incoming.points.is_empty() {
-            replies.push((region, Survivors(write_flags(&found.flags))));
-            kept.push((region, found.incoming.store(context.spec.dim)));
-        }
-    })?;
+    receive(
+        context,
+        Pass::Coarse,
+        messages,
+        open_support(context)?,
+        keep,
+        |_, Block { region, .. }, found: Kept| {
+            if !found.incoming.points.is_empty() {
+                replies.push((region, Survivors(write_flags(&found.flags))));
+                kept.push((region, found.incoming.store(context.spec.dim)));
+            }
+            Ok(())
+        },
+    )?;
     SURVIVORS.write(context.files, replies)?;
     MATCHED.write(context.files, kept)?;
     Ok(Facts::default())
@@ -52,16 +60,25 @@ pub fn measure(context: Context) -> Result<Facts> {
     let (mut replies, mut kept) = (Vec::new(), Vec::new());
     let estimate = |measured: &mut Measured, block: &Block, finding: Finding| measured.add(k, block, finding);
     let messages = REFINEMENTS.read(context.files, context.index)?;
-    receive(context, Pass::Refined, messages, open, estimate, |region, _, measured: Measured| {
-        let Measured { kept: Kept { flags, incoming }, counts, steps } = measured;
-        if !incoming.points.is_empty() {
-            let are_wanted =
-                write_flags(&Vec::from_iter(incoming.points.iter().map(|point| point.is_wanted)));
-            let (counts, steps) = (write_numbers(&counts), write_numbers(&steps));
-            replies.push((region, Estimates { survivors: write_flags(&flags), are_wanted, counts, steps }));
-            kept.push((region, incoming.store(dim)));
-        }
-    })?;
+    receive(
+        context,
+        Pass::Refined,
+        messages,
+        open,
+        estimate,
+        |_, Block { region, .. }, measured: Measured| {
+            let Measured { kept: Kept { flags, incoming }, counts, steps } = measured;
+            if !incoming.points.is_empty() {
+                let are_wanted =
+                    write_flags(&Vec::from_iter(incoming.points.iter().map(|point| point.is_wanted)));
+                let (counts, steps) = (write_numbers(&counts), write_numbers(&steps));
+                replies
+                    .push((region, Estimates { survivors: write_flags(&flags), are_wanted, counts, steps }));
+                kept.push((region, incoming.store(dim)));
+            }
+            Ok(())
+        },
+    )?;
     ESTIMATES.write(context.files, replies)?;
     MEASURED.write(context.files, kept)?;
     Ok(Facts::default())
@@ -76,21 +93,17 @@ pub fn answer(context: Context) -> Result<Facts> {
             .ok_or_else(|| MEASURED.malformed())?;
         block.incoming =
             apply_details(context.spec.dim, &measured, message).ok_or_else(|| DETAILS.malformed())?;
+        block.ids.clone_from(&message.ids);
         Ok(())
     };
-    answer_whole(
-        context,
-        Precision::Rounded(context.spec.metric),
-        DETAILS.read(context.files, context.index)?,
-        open,
-        |message| message.ids,
-    )
+    let messages = DETAILS.read(context.files, context.index)?;
+    answer_whole(context, Precision::Rounded(context.spec.metric), messages, open)
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.
 pub fn join(context: Context) -> Result<Facts> {
     let messages = SUPPORT.read(context.files, context.index)?;
-    answer_whole(context, Precision::Exact, messages, open_support(context)?, |message| message.ids)
+    answer_whole(context, Precision::Exact, messages, open_support(context)?)
 }
 
 /// Runs a pass over a task's messages, a few senders at a time, so that memory does not grow with the traffic.
@@ -101,7 +114,7 @@ fn receive<M: Sync, T: Default + Send>(
     messages: Vec<(u32, M)>,
     open: impl Fn(&mut Block, &M) -> Result<()> + Sync,
     each: impl Fn(&mut T, &Block, Finding) + Sync,
-    mut close: impl FnMut(u32, M, T),
+    mut close: impl FnMut(&Receiver, Block, T) -> Result<()>,
 ) -> Result<()> {
     let (index, threads) = (load_index(context)?, rayon::current_num_threads());
     if index.points().is_empty() {
@@ -122,8 +135,9 @@ fn receive<M: Sync, T: Default + Send>(
                 break;
             }
         }
-        for (found, (region, message)) in receiver.find(&blocks, &each)?.into_iter().zip(&mut messages) {
-            close(region, message, found);
+        messages.by_ref().take(blocks.len()).for_each(drop);
+        for (found, block) in receiver.find(&blocks, &each)?.into_iter().zip(blocks) {
+            close(&receiver, block, found)?;
         }
     }
     Ok(())
@@ -138,6 +152,7 @@ fn open_support(context: Context) -> Result<impl Fn(&mut Block, &Support) -> Res
         let border = Border { rule: block.rule, separator, is_first: home < block.region };
         block.incoming =
             read_support(context.spec.dim, message, &border.reversed()).ok_or_else(|| SUPPORT.malformed())?;
+        block.ids.clone_from(&message.ids);
         Ok(())
     })
 }
@@ -236,28 +251,28 @@ fn apply_details(dim: usize, measured: &Incoming, message: &Details) -> Option<I
     (whole.points.iter().filter(|point| point.is_wanted).count() == message.ids.len()).then_some(whole)
 }
 
-/// The last pass of either exchange. `ids` gives those of a message's wanted points.
+/// The last pass of either exchange.
 fn answer_whole<M: Sync>(
     context: Context,
     precision: Precision,
     messages: Vec<(u32, M)>,
     open: impl Fn(&mut Block, &M) -> Result<()> + Sync,
-    ids: impl Fn(M) -> Vec<u64>,
 ) -> Result<Facts> {
     let (index, k) = (load_index(context)?, context.spec.list_length());
     let (mut replies, mut told, mut kept) = (Vec::new(), Vec::new(), Vec::new());
     let rank = |ranked: &mut Ranked, _: &Block, finding: Finding| {
         ranked.add(k, &index.points().ids, precision, finding)
     };
-    receive(context, Pass::Whole, messages, open, rank, |region, message, ranked: Ranked| {
-        let (answers, exact, reverse) = ranked.finish();
+    receive(context, Pass::Whole, messages, open, rank, |receiver, block, ranked: Ranked| {
+        let (region, (answers, exact, reverse)) = (block.region, ranked.finish(receiver, block)?);
         if !answers.ids.is_empty() {
             replies.push((region, answers));
             told.extend((precision != Precision::Exact).then_some((region, exact)));
         }
         if !reverse.pairs.is_empty() {
-            kept.push(RemoteNeighbours { region, ids: ids(message), ..reverse });
+            kept.push(reverse);
         }
+        Ok(())
     })?;
     if precision != Precision::Exact {
         TOLD.write(context.files, told)?;

@@ -129,3 +129,22 @@ fn a_long_border_is_divided_among_the_parts_of_its_receiver() {
         );
     }
 }
+
+/// In many dimensions the middle of a cloud is nearer to most points than their neighbours are, so nearly every
+/// point would list every one of a group of near-duplicates that lies there.
+#[test]
+fn a_dense_group_that_everyone_lists_is_not_paired_with_everyone() {
+    let mut points = shapes::Shape::Noise.points(&mut shapes::Random(5), 24_000, 48);
+    let middle =
+        Vec::from_iter((0..48).map(|axis| points.coords[axis..].iter().step_by(48).sum::<f32>() / 24e3));
+    for (at, x) in points.coords[..2000 * 48].iter_mut().enumerate() {
+        *x = middle[at % 48] + 1e-3 * (*x - middle[at % 48]);
+    }
+    let digest = run(&points, 1).digest();
+    for (exchange, regions) in [(Exchange::Sketch, 3), (Exchange::Direct, 4)] {
+        let job = run_by(exchange, &points, regions, 1);
+        assert_eq!(job.digest(), digest);
+        let pairs = job.bytes(Kind::ReverseMatches) / 16;
+        assert!(pairs < 4 * 5 * regions as usize * points.len(), "{pairs} pairs");
+    }
+}
