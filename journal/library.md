@@ -42,3 +42,25 @@ waiting for loads: each word of a query came from a column of its own, 4 KiB fro
 | And six queries to each read of a tile | 28.5 → 16.1 | 27.3 → 16.2 | 3.6 → 1.9 |
 
 The second row also has the search's planes, which came in between. The machine was shared, hence the old code's spread.
+
+## Beside the peers
+
+`make peers` on 8 cores of a 32-core Xeon that other work kept oversubscribed, so every time is rough. The table in
+[docs/benchmarks.md](../docs/benchmarks.md) was taken at a load of about 70. These single runs, at a load of about 200, came before the work on wide vectors:
+
+| Case | Kestrel, s | Best peer, s | Ratio | Ratio afterwards |
+|---|---|---|---|---|
+| uniform, 5M × 2, k = 1 | 1.25 | 3.69 | 3.0 | 4.9 |
+| uniform, 5M × 3, k = 15 | 1.67 | 13.46 | 8.1 | 7.7 |
+| Fashion-MNIST, k = 100 | 11.56 | 14.75 | 1.3 | 4.0 |
+| Fashion-MNIST, k = 1,000 | 25.07 | 44.26 | 1.8 | 2.5 |
+| isotropic unit vectors | 24.86 | 19.93 | 0.8 | 1.1 |
+| 1,000 queries | 0.98 | 0.26 | 0.3 | 0.4 |
+
+Much of the third row's gain is Faiss's slower run: against its faster one the ratio would be 2.3, which misses the aim of 3.
+In the last row the innermost loop is now a quarter of the CPU time, and copying the points and clearing fresh pages take as much.
+
+## Can the tests fail?
+
+With each remote query's limit lowered by one unit in the last place, `test_so_does_each_query` failed on at least five shapes of data.
+The recipe for scanpy was wrong when first written, with one neighbour too few, and its comparison with scanpy's own search said so.

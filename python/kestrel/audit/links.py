@@ -206,5 +206,6 @@ def _sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.nda
 def _scratch(count: int, dtype) -> np.ndarray:
     """An array in a nameless temporary file. Its space is taken now, so that a full disk is a plain error."""
     with tempfile.TemporaryFile(prefix="kestrel-") as file:
-        os.posix_fallocate(file.fileno(), 0, count * np.dtype(dtype).itemsize)
+        if hasattr(os, "posix_fallocate"):  # macOS has none, and there `memmap` only lengthens the file.
+            os.posix_fallocate(file.fileno(), 0, count * np.dtype(dtype).itemsize)
         return np.asarray(np.memmap(file, dtype, "r+", shape=count))
