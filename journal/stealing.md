@@ -58,8 +58,20 @@ So a planner that wants a cheap death should leave one host without a region.
 ## On real clusters
 
 `tests/jobs/test_stealing.py` and the parted seeds of the promise check steal, move and rebuild on real clusters.
-The one timed run, `ledger` 8M in 8 regions on 8 nodes, shared its machine with a load of 180, so only its CPU times and bytes mean
+A first run, `ledger` 8M in 8 regions on 8 nodes, shared its machine with a load of 180, so only its CPU times and bytes mean
 anything: the searches were 87% of round one's work on regions and 86% of the later rounds', and peak disk was 7.0 times the input.
+
+Later, the same data with default settings and `--scores` (8 regions of 5 parts), one run of each, under a load of about 60 on 32 cores.
+The first was verified, and all had its digest.
+
+| Case | Seconds | Busy | Replication |
+|---|---|---|---|
+| Undisturbed (straggler ratio 1.06, peak disk 6.0 times the input) | 85 | 66% | 1.61 |
+| A node killed in round three | 133 | 44% | 1.85 |
+
+The death added 57%, far from the aim of 25%. Rebuilding took 26 s, with room for few copies when each costs an eighth of the input.
+The light stages then took 34 s in place of 15, with one node running two regions. From a fifth of the way on, the time left
+was 0.60 to 1.03 of the truth, but for one reading of 0.34 near the end. 24 nodes have not been timed.
 
 ## Disk
 
