@@ -118,9 +118,9 @@ The first exchange took 24 bytes for each point in another region's lists: its i
 | Sightings | 1.4 | 0.003 | A flag for each: does a list here vouch for it? And the joins between parts of groups. |
 | All | 17.5 | **0.042** | |
 
-The scoring tasks took 2.4% of all tasks' time in that run, in one process on a busy machine.
+The scoring tasks took 2.4% of all tasks' time in that run, in one process on a busy machine. In one run on four nodes
+they took 3.7% of the CPU and the last 1.4 s of 17.0 s, and added 0.008 to the replication. Alternating runs on a quiet machine are still to be made.
 
 - Storing the fingerprints on two hosts would have counted them twice. Storing only the owners, and making the fingerprints again from the rows, does not.
 - We meant to send the vouching distance with the question, and save a stage. But a fingerprint may match several points, and the score would then depend on which collided.
 - Two stages of one task each add up histograms. Having every region read every other's would take a million reads at 1,000 regions.
-- Five cheap stages in place of three made the estimate of the time left too long, which the simulation caught. They now weigh less in it.

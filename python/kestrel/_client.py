@@ -51,15 +51,16 @@ class Client:
         id_column: str = "id",
         vector_column: str = "vector",
         round_float64: bool = False,
+        keep=(),
     ) -> Batch:
         """Adds points, given as to `kestrel.knn`, and returns once they are stored on two hosts.
 
         A batch is known by its contents, so the same points are never added twice. Ids must be
         distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
-        dataset have one `metric`, which its jobs use.
+        dataset have one `metric`, which its jobs use, and `keep` the same columns.
         """
         options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
-        with inputs.opened(points, ids, metric=metric, **options) as source:
+        with inputs.opened(points, ids, metric=metric, keep=keep, **options) as source:
             return ingest.ingest(self._config, self._etcd, dataset, source, batch).batch
 
     def datasets(self) -> list[datasets.Dataset]:

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from kestrel import _outliers, inputs, local, units
 from kestrel.errors import InputError
+from kestrel.kept import types_of
 from kestrel.options import JobOptions
 from kestrel.parallel import in_parallel
 
@@ -40,6 +41,8 @@ class Neighbors:
         The outlier scores, if they were asked for. Higher is odder.
     is_local : ndarray of shape (n,), bool, or None
         Whether each score's reason is "local", and not "far".
+    kept : pyarrow.Table or None
+        The columns that were kept, with a row for each of `ids`.
     """
 
     ids: np.ndarray
@@ -52,9 +55,16 @@ class Neighbors:
     point_ids: np.ndarray | None = field(default=None, repr=False, kw_only=True)
     #: Whether the first column is each point itself.
     includes_self: bool = field(default=False, kw_only=True)
+    kept: pa.Table | None = field(default=None, repr=False, kw_only=True)
+
+    def outliers(self, top: int = 5000, *, where=None, by: str | None = None) -> pa.Table:
+        """The points with the highest scores. See `kestrel.outliers`."""
+        others = slice(int(self.includes_self), None)
+        lists = replace(self, neighbors=self.neighbors[:, others], distances=self.distances[:, others])
+        return _outliers.rank(_outliers.TableRows(lists.to_arrow(), self.report), top, where, None, by)
 
     def to_arrow(self) -> pa.Table:
-        """The columns `id`, `neighbors` and `distances`, as `kestrel knn` writes them, without a copy."""
+        """The columns that `kestrel knn` writes, without a copy of the lists."""
         k = self.neighbors.shape[1]
         batch_rows = (1 << 30) // max(k, 1)  # A list array's offsets have 32 bits.
 
@@ -68,6 +78,8 @@ class Neighbors:
         columns = {"id": self.ids, "neighbors": lists(self.neighbors), "distances": lists(self.distances)}
         if self.scores is not None:
             columns |= {"score": self.scores, "reason": _outliers.reasons(self.is_local)}
+        if self.kept is not None:
+            columns |= zip(self.kept.column_names, self.kept.columns, strict=True)
         return pa.table(columns)
 
     def to_sparse(self):
@@ -118,6 +130,7 @@ def knn(
     id_column: str = "id",
     vector_column: str | Sequence[str] = "vector",
     round_float64: bool = False,
+    keep=(),
     scores: bool | str = False,
     regions: int | None = None,
     threads: int | None = None,
@@ -146,6 +159,9 @@ def knn(
         The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
     round_float64 : bool
         Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
+    keep : list of str, or beside a matrix, a table or a dict of arrays
+        Columns to carry to `kept` and to the outliers: with queries, the queries' own. If a table's ids are strings or UUIDs, its rows are numbered
+        and that column is kept too: as "key", if its name is "id".
     scores : bool, "combined", "k-distance" or "lof"
         Also compute outlier scores, which docs/scores.md defines. True means "combined".
     regions, threads : int, optional
@@ -182,9 +198,13 @@ def knn(
     }
     reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
     with contextlib.ExitStack() as stack:
-        source = stack.enter_context(inputs.opened(points, ids, metric=metric, **reading))
+        source, kept, _ = stack.enter_context(
+            inputs.opened(points, ids, metric=metric, keep=keep if queries is None else (), **reading)
+        )
         if queries is not None:
-            queries = stack.enter_context(inputs.opened(queries, query_ids, metric=metric, **reading))
+            queries, kept, _ = stack.enter_context(
+                inputs.opened(queries, query_ids, metric=metric, keep=keep, **reading)
+            )
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
         if options.scores:
             # Scores are computed from the stored rows.
@@ -195,6 +215,9 @@ def knn(
                 found = replace(found, neighbors=room(found.neighbors), distances=room(found.distances))
         else:
             found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
+        if kept:
+            columns = pa.concat_tables(kept.pieces()).drop_columns("id")
+            found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
     if warning := found.report["plan"]["warning"]:
         warnings.warn(warning, stacklevel=2)
     if not include_self:

@@ -9,29 +9,73 @@ import numpy as np
 from kestrel._native import Input
 from kestrel.errors import InputError
 from kestrel.lake import copies
+from kestrel.source import Source, open_files
 
 
 @contextlib.contextmanager
 def opened(
-    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
-) -> Iterator[Input]:
-    """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow."""
+    points,
+    ids=None,
+    *,
+    id_column="id",
+    vector_column="vector",
+    round_float64=False,
+    metric="euclidean",
+    keep=(),
+) -> Iterator[Source]:
+    """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow.
+
+    `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
+    """
+    keep = [keep] if isinstance(keep, str) else keep
     vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        with copies.of_inputs(paths, (id_column, vector_column)) as local_paths:
-            yield Input.open(local_paths, id_column, vector_column, round_float64, metric=metric)
+        with copies.of_inputs(paths, (id_column, vector_column), keep) as local_paths:
+            yield open_files(local_paths, id_column, vector_column, round_float64, metric, keep)
+        return
+    options = {
+        "id_column": id_column,
+        "vector_column": vector_column,
+        "round_float64": round_float64,
+        "metric": metric,
+    }
+    if not _is_arrow(points) and isinstance(keep, list | tuple):
+        if keep:
+            raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
+        yield Source(from_memory(points, ids, **options))
+        return
+    import pyarrow as pa
+
+    from kestrel.kept import KeptColumns, is_key
+
+    is_numbered = has_key = False
+    if _is_arrow(points):
+        table = points = _table(points, vector_column)
+        if ids is None:
+            has_key = id_column in table.column_names and is_key(table[id_column].type)
+            is_numbered = has_key or id_column not in table.column_names
+            ids = np.arange(len(table), dtype=np.uint64) if has_key else None
+        if vector_column == "vector" and vector_column not in table.column_names:
+            # Every other column is then a feature.
+            points = table.drop_columns(
+                [name for name in keep if name in table.column_names and name != id_column]
+            )
     else:
-        yield from_memory(
-            points,
-            ids,
-            id_column=id_column,
-            vector_column=vector_column,
-            round_float64=round_float64,
-            metric=metric,
-        )
+        keep = (table := pa.table(keep)).column_names
+    points = from_memory(points, ids, **options)
+    kept = (
+        KeptColumns.of_table(points, table, id_column, keep, has_key)
+        if has_key or set(keep) - {"id"}
+        else None
+    )
+    yield Source(points, kept, is_numbered)
+
+
+def _is_arrow(points) -> bool:
+    return hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__")
 
 
 def from_memory(
@@ -45,7 +89,7 @@ def from_memory(
 
 def to_arrays(points, ids=None, id_column="id", vector_column="vector") -> tuple[np.ndarray, tuple | None]:
     """A matrix of floats, and any ids as uint64 together with the name of the type that they came in."""
-    if hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__"):
+    if _is_arrow(points):
         points, ids = _from_arrow(points, ids, id_column, vector_column)
     matrix = _float_matrix(points)
     return matrix, None if ids is None else _typed_ids(ids, len(matrix))
@@ -95,20 +139,24 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     return np.ascontiguousarray(ids, np.uint64), ids.dtype.name
 
 
-def _from_arrow(source, ids, id_column: str, vector_column: str):
+def _table(source, vector_column: str):
     import pyarrow as pa
 
     try:
-        table = pa.table(source)
+        return pa.table(source)
     except pa.ArrowInvalid:
         # A stream of anything but records is one column, such as a Polars series of arrays.
-        table = pa.table(
+        return pa.table(
             {
                 vector_column: pa.chunked_array(
                     source if hasattr(source, "__arrow_c_stream__") else [pa.array(source)]
                 )
             }
         )
+
+
+def _from_arrow(source, ids, id_column: str, vector_column: str):
+    table = _table(source, vector_column)
 
     def column(name: str, role: str):
         if name not in table.column_names:

@@ -6,11 +6,15 @@ import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from kestrel import _native, units
 from kestrel.errors import InputError
 from kestrel.options import JobOptions
 from kestrel.parallel import in_parallel
+
+if TYPE_CHECKING:
+    from kestrel.kept import KeptColumns
 
 REPORT_NAME = "_report.json"
 #: The type of the ids in every file that a task writes.
@@ -29,6 +33,7 @@ def run_job(
     threads: int | None = None,
     memory: int | None = None,
     shard_rows: int | None = None,
+    kept: "KeptColumns | None" = None,
     observe: Callable[[dict], None] = lambda event: None,
 ) -> dict:
     """Writes the result and its report into the empty `folder`, and returns the report.
@@ -61,6 +66,11 @@ def run_job(
     if id_type != ENGINE_ID_TYPE:
         files = list(folder.glob("*.parquet"))
         list(in_parallel(lambda file: _native.cast_ids_in_place(file, id_type), files, threads))
+    if kept:
+        from kestrel.kept import add_to_folder, types_of
+
+        add_to_folder(folder, kept)
+        report["kept"] = types_of(kept.schema)
     (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
     return report
 

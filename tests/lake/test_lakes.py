@@ -226,3 +226,10 @@ def test_of_two_runs_that_both_reach_the_commit_only_one_is_left(folder):
         "_report.json",
         *report["files"],
     ]
+
+
+def test_a_tables_columns_and_partitions_can_be_kept(tmp_path):
+    table = rows(0, 100).append_column("card", [np.arange(100) * 3]).append_column("day", [["a", "b"] * 50])
+    write_deltalake(tmp_path / "t", table, partition_by="day")
+    found = kestrel.knn(tmp_path / "t", 3, keep=["card", "day"])
+    assert found.kept.to_pylist() == table.select(["card", "day"]).take(found.ids).to_pylist()

@@ -129,7 +129,7 @@ BAD_TABLES = {
     'has no column "vector", only "id", "x"; name the right one with --vector-column': (
         table().rename_columns(["id", "x"])
     ),
-    'column "id" does not hold integers': table(IDS.astype(str)),
+    'column "id" does not hold integers': table(IDS.astype(float)),
     'column "id" does not hold integers; ids': table(IDS.tolist(), id_type=pa.timestamp("us")),
     'column "vector" is not a list of float32': table(vectors=[[1]] * ROWS, vector_type=pa.list_(pa.int32())),
     "has vectors of 4097 dimensions": table([1], np.zeros((1, 4097))),

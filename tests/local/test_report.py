@@ -10,6 +10,8 @@ import sys
 
 import kestrel
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 
@@ -24,16 +26,18 @@ function inspect(page) {
   const meet = (a, b) => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom;
   const within = (a, b) => a.left >= b.left - 1 && a.right <= b.right + 1 && a.top >= b.top - 1 && a.bottom <= b.bottom + 1;
   const labels = all("svg text").map((e) => [e.textContent, place(e)]);
-  const rows = (query) => all(query + " tbody tr").map((row) => [...row.cells].map((cell) => cell.textContent));
+  const rows = (query) => all(query + " > .scroll > table > tbody > tr:not(.below)").map((row) => [...row.cells].map((cell) => cell.textContent));
   document.body.textContent = JSON.stringify({
     title: words("h1")[0], figures: words(".figures dd"), labels: labels.map(([text]) => text),
     colliding: labels.filter((a) => labels.some((b) => a !== b && meet(a[1], b[1]))).map(([text]) => text),
-    clipped: all("svg > *").filter((e) => !within(place(e), place(e.ownerSVGElement))).map((e) => e.outerHTML),
+    clipped: all("svg > :not(svg, .halo)").filter((e) => !within(place(e), place(e.ownerSVGElement))).map((e) => e.outerHTML),
     overflows: page.documentElement.scrollWidth > page.documentElement.clientWidth,
     foreign: all("script, link, [src], [href]").length, timeline: place(all("#timeline svg")[0]),
     tasks: all(".task").map(place), marks: all("svg .fault").map(place), lost: all("svg .lost").map(place),
     limit: all(".limit").map(place), rounds: all("#traffic .bar").map(place), bins: words("#scores .bar"),
-    faults: rows("#timeline"), outliers: rows("#outliers"), groups: rows("#groups"),
+    faults: rows("#timeline"), outliers: rows("#outliers"), groups: rows("#groups"), sections: all("section").map((e) => e.id),
+    opened: all(".below").map((e) => place(e).height > 0), near: all(".near").map((e) => [...e.querySelectorAll("tbody code")].map((c) => c.textContent)),
+    dots: all(".below:nth-child(2) .neighbour").map(place), middle: all(".below:nth-child(2) .point").map(place),
   });
 }
 """
@@ -44,9 +48,9 @@ def run(*arguments, cwd=None) -> subprocess.CompletedProcess:
     return subprocess.run(command, capture_output=True, text=True, cwd=cwd, check=False)
 
 
-def view(folder, scratch, width: int = 1280) -> dict:
+def view(folder, scratch, width: int = 1280, options=()) -> dict:
     """Makes the folder's page and checks what must hold of any."""
-    made = run("report", folder, "-o", "-")
+    made = run("report", folder, "-o", "-", *options)
     assert made.returncode == 0, made.stderr
     frame = f'<iframe width={width} onload="inspect(contentDocument)" srcdoc="{html.escape(made.stdout)}">'
     (scratch / "frame.html").write_text(f"<meta charset=utf-8><script>{INSPECTOR}</script>{frame}</iframe>")
@@ -93,13 +97,39 @@ def span(node: str, index: int, start: float, end: float, ending: str = "done") 
 
 @pytest.mark.parametrize("width", [1280, 420])
 def test_the_page_shows_every_task_and_every_score(scored, tmp_path, width):
-    page, top = view(scored, tmp_path, width), kestrel.outliers(scored, 15)
+    page, top = view(scored, tmp_path, width), kestrel.outliers(scored, 20)
     assert page["figures"][0] == f"{POINTS:,}"
     assert len(page["tasks"]) == report_of(scored)["tasks_run"]
     assert sum(int(tip.split()[0].replace(",", "")) for tip in page["bins"]) == POINTS
-    assert [int(row[1]) for row in page["outliers"]] == top["id"].to_pylist()
-    assert [float(row[2]) for row in page["outliers"]] == pytest.approx(top["score"].to_pylist(), rel=1e-3)
-    assert [row[:2] for row in page["groups"]] == [[str(POINTS - PILE), str(PILE)]]
+    assert [int(row[-1]) for row in page["outliers"]] == top["id"].to_pylist()
+    assert [float(row[1].replace(",", "")) for row in page["outliers"]] == pytest.approx(
+        top["score"].to_pylist(), rel=1e-3
+    )
+    assert [(row[0], row[3]) for row in page["groups"]] == [(str(PILE), str(POINTS - PILE))]
+    assert page["sections"][:3] == ["groups", "outliers", "timeline"]
+
+
+def test_an_open_row_shows_its_neighbours_at_their_true_distances(scored, tmp_path):
+    page, top = view(scored, tmp_path), kestrel.outliers(scored, 20)
+    assert page["opened"] == [True] + [False] * 19
+    assert [list(map(int, ids)) for ids in page["near"]] == top["neighbors"].to_pylist()
+    middle, *dots = (
+        complex(e["left"] + e["right"], e["top"] + e["bottom"]) for e in page["middle"] + page["dots"]
+    )
+    drawn, true = np.abs(np.array(dots) - middle), np.array(top["distances"][0].as_py())
+    np.testing.assert_allclose(drawn / drawn[-1], true / true[-1], atol=0.01)
+
+
+def test_cards_are_listed_with_their_kept_columns_as_text(tmp_path):
+    points, cards = with_pile().astype(np.float32), [f"<img src=//x/{row % 50}>" for row in range(POINTS)]
+    pq.write_table(
+        pa.table({"id": range(POINTS), "vector": list(points), "card": cards}), tmp_path / "in.parquet"
+    )
+    out = tmp_path / "out"
+    assert run("knn", tmp_path / "in.parquet", out, "--scores", "--keep=card").returncode == 0
+    page, top = view(out, tmp_path, options=["--by=card"]), kestrel.outliers(out, 20, by="card").to_pylist()
+    assert [row[1:3] for row in page["outliers"]] == [[row["card"], str(row["count"])] for row in top]
+    assert page["groups"][0][-1] == cards[POINTS - PILE]
 
 
 @pytest.mark.parametrize("limit", [1.0, 3.0])

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
-use kestrel_tables::{Element, InputOptions, Problem, TableError};
+use kestrel_tables::{Element, IdSource, InputOptions, Problem, TableError};
 use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyIndexError;
@@ -48,8 +48,14 @@ impl Input {
         first_id: u64,
         metric: &str,
     ) -> PyResult<Self> {
-        let options =
-            InputOptions { id_column, vector_column, round_float64, first_id, metric: parse_metric(metric)? };
+        let options = InputOptions {
+            id_column,
+            vector_column,
+            round_float64,
+            first_id,
+            may_number_rows: true,
+            metric: parse_metric(metric)?,
+        };
         interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
     }
 
@@ -96,6 +102,23 @@ impl Input {
         self.0.id_type().to_string()
     }
 
+    /// Whether these are tables without integer ids, whose rows are numbered.
+    #[getter]
+    fn is_numbered(&self) -> bool {
+        self.0.id_source().is_some_and(|source| source != IdSource::Column)
+    }
+
+    /// Whether they have a key of another type in place of ids.
+    #[getter]
+    fn has_key(&self) -> bool {
+        self.0.id_source() == Some(IdSource::NumberedBesideKey)
+    }
+
+    /// Each file that has rows, with the id of its first row if its rows are numbered.
+    fn files(&self) -> Vec<(&str, u64)> {
+        self.0.files().collect()
+    }
+
     /// The most rows that a shard should have.
     #[getter]
     fn shard_rows(&self) -> u64 {
@@ -117,12 +140,15 @@ impl Input {
         Ok(PyByteArray::new(py, bytemuck::cast_slice(&ids)))
     }
 
-    /// The rows from `start` up to `stop`, in the form and order in which a cluster stores them.
-    fn shard(&self, py: Python<'_>, start: u64, stop: u64) -> PyResult<Blob> {
+    /// The rows from `start` up to `stop`, in the form and order in which a cluster stores them, with
+    /// `id_offset` added to their ids.
+    #[pyo3(signature = (start, stop, id_offset=0))]
+    fn shard(&self, py: Python<'_>, start: u64, stop: u64, id_offset: u64) -> PyResult<Blob> {
         if start >= stop || stop > self.0.rows() {
             return Err(PyIndexError::new_err(format!("rows {start} to {stop} of {}", self.0.rows())));
         }
-        let encode = |mut points| {
+        let encode = |mut points: kestrel_search::Points| {
+            points.ids.iter_mut().for_each(|id| *id = id.wrapping_add(id_offset));
             kestrel_task::lead_with_glimpse(&mut points);
             kestrel_tables::encode_shard(&points)
         };

@@ -1,5 +1,7 @@
-//! Turning the files that tasks wrote into a user's: joined with their scores, and with the user's type of id.
+//! Turning the files that tasks wrote into a user's: joined with their scores and kept columns, and with the user's type of id.
 
+use std::fs::{self, File};
+use std::io::BufWriter;
 use std::path::PathBuf;
 
 use bytes::Bytes;
@@ -8,18 +10,29 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
-/// The Parquet file `rows` with the column of the Parquet file `scores` added.
+/// The Parquet file `rows` with the columns of the Parquet file `more` added.
 #[pyfunction]
-fn attach_scores<'py>(py: Python<'py>, rows: &[u8], scores: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
-    let mut joined = Vec::with_capacity(rows.len() + scores.len());
+fn attach_columns<'py>(py: Python<'py>, rows: &[u8], more: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
+    let mut joined = Vec::with_capacity(rows.len() + more.len());
     py.detach(|| {
-        kestrel_tables::attach_scores(
+        kestrel_tables::attach_columns(
             &Bytes::copy_from_slice(rows),
-            &Bytes::copy_from_slice(scores),
+            &Bytes::copy_from_slice(more),
             &mut joined,
         )
     })?;
     Ok(PyBytes::new(py, &joined))
+}
+
+/// Adds the columns of the Parquet file at `more` to the one at `path`.
+#[pyfunction]
+fn attach_columns_in_place(py: Python<'_>, path: PathBuf, more: PathBuf) -> PyResult<()> {
+    Ok(py.detach(|| {
+        let draft = path.with_extension("wide");
+        let sink = BufWriter::new(File::create(&draft)?);
+        kestrel_tables::attach_columns(&File::open(&path)?, &File::open(more)?, sink)?;
+        fs::rename(draft, path)
+    })?)
 }
 
 /// The result file `rows`, with ids of `id_type`.
@@ -49,8 +62,9 @@ pub fn parse_id_type(name: &str) -> PyResult<IdType> {
 }
 
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add_function(wrap_pyfunction!(attach_columns_in_place, module)?)?;
     module.add_function(wrap_pyfunction!(cast_ids, module)?)?;
     module.add_function(wrap_pyfunction!(cast_ids_in_place, module)?)?;
     module.add_function(wrap_pyfunction!(common_id_type, module)?)?;
-    module.add_function(wrap_pyfunction!(attach_scores, module)?)
+    module.add_function(wrap_pyfunction!(attach_columns, module)?)
 }

@@ -212,6 +212,39 @@ impl StoreClient {
         remotely(py, |stop| self.0.find_row(&to_peer(peer), to_files(files)?, id, stop))
     }
 
+    fn find_ids(
+        &self,
+        py: Python<'_>,
+        peer: Address,
+        file: (String, String),
+        ids: Vec<u64>,
+    ) -> PyResult<Vec<usize>> {
+        remotely(py, |stop| self.0.find_ids(&to_peer(peer), to_files(vec![file])?.remove(0), ids, stop))
+    }
+
+    #[classattr]
+    const IDS_READ_MAX: usize = kestrel_store::IDS_READ_MAX;
+
+    /// The ids at `positions`, which ascend, as little-endian uint64.
+    fn read_ids(
+        &self,
+        py: Python<'_>,
+        peer: Address,
+        file: (String, String),
+        positions: pyo3::buffer::PyBuffer<u32>,
+    ) -> PyResult<Vec<u8>> {
+        let positions = positions.to_vec(py)?;
+        let run = |next: &mut u32, rows: &[u32]| {
+            let skipped = rows[0].wrapping_sub(std::mem::replace(next, rows[0] + rows.len() as u32));
+            Some((skipped, rows.len() as u32))
+        };
+        remotely(py, |stop| {
+            let runs = positions.chunk_by(|a, b| a + 1 == *b).scan(0, run).collect();
+            let ids = self.0.read_ids(&to_peer(peer), to_files(vec![file])?.remove(0), runs, stop)?;
+            Ok(ids.into_iter().flat_map(u64::to_le_bytes).collect())
+        })
+    }
+
     #[classattr]
     const ROWS_READ_MAX: usize = kestrel_store::ROWS_READ_MAX;
 

@@ -24,5 +24,5 @@ pub use flight::{Client, Credentials, Held, Peer, Server, ServerConfig, Stop};
 pub use folder::{Folder, Listed, Space};
 pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
-pub use lookup::{ROWS_READ_MAX, Row};
+pub use lookup::{IDS_READ_MAX, ROWS_READ_MAX, Row};
 pub use name::Name;

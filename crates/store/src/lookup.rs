@@ -8,7 +8,9 @@ use arrow_array::types::{Float32Type, UInt64Type};
 use arrow_array::{ArrowPrimitiveType, RecordBatch};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ParquetRecordBatchReaderBuilder, RowSelection, RowSelector,
+};
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,9 @@ use crate::{Checksum, ErrorKind, Folder, Name, Result, StoreError};
 
 /// Bounds an answer to about 15 MB at the largest k.
 pub const ROWS_READ_MAX: usize = 512;
+
+/// Bounds a request about ids, and its answer, to about 5 MB.
+pub const IDS_READ_MAX: usize = 1 << 18;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row {
@@ -32,7 +37,7 @@ impl Folder {
     /// Which of `files` has `id`, and at which row. Reads only their ids.
     pub fn find_row(&self, files: &[(Name, Checksum)], id: u64) -> Result<Option<(usize, usize)>> {
         for (index, file) in files.iter().enumerate() {
-            if let Some(position) = self.as_parquet(file, |blob| position_of(blob, id))? {
+            if let Some(position) = self.as_parquet(file, |blob| positions_of(blob, &[id]))?.pop() {
                 return Ok(Some((index, position)));
             }
         }
@@ -47,6 +52,21 @@ impl Folder {
             );
         }
         self.as_parquet(file, |blob| rows_at(blob, positions))
+    }
+
+    /// The rows of `file` that have any of `ids`. Reads only its ids.
+    pub fn find_ids(&self, file: &(Name, Checksum), mut ids: Vec<u64>) -> Result<Vec<usize>> {
+        ids.sort_unstable();
+        self.as_parquet(file, |blob| positions_of(blob, &ids))
+    }
+
+    /// The ids of some rows of a result file or a shard. Each `(skipped, taken)` of `runs` passes over so many rows
+    /// and then takes so many.
+    pub fn read_ids(&self, file: &(Name, Checksum), runs: &[(u32, u32)]) -> Result<Vec<u64>> {
+        if runs.iter().map(|run| run.1 as usize).sum::<usize>() > IDS_READ_MAX {
+            return Err(ErrorKind::Invalid.because(format_args!("ask for up to {IDS_READ_MAX} ids")));
+        }
+        self.as_parquet(file, |blob| ids_at(blob, runs))
     }
 
     fn as_parquet<T>(
@@ -64,18 +84,44 @@ impl Folder {
     }
 }
 
-fn position_of(blob: &BlobCursor, id: u64) -> parquet::errors::Result<Option<usize>> {
+fn id_reader(blob: &BlobCursor) -> parquet::errors::Result<ParquetRecordBatchReaderBuilder<BlobCursor>> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(blob.clone())?;
     let only_ids = ProjectionMask::columns(reader.parquet_schema(), ["id"]);
-    let mut rows_before = 0;
-    for batch in reader.with_projection(only_ids).with_batch_size(1 << 16).build()? {
+    Ok(reader.with_projection(only_ids).with_batch_size(1 << 16))
+}
+
+/// `wanted` ascends.
+fn positions_of(blob: &BlobCursor, wanted: &[u64]) -> parquet::errors::Result<Vec<usize>> {
+    let (mut positions, mut rows_before) = (Vec::new(), 0);
+    for batch in id_reader(blob)?.build()? {
         let batch = batch?;
-        if let Some(row) = ids(&batch).ok_or_else(not_a_result)?.iter().position(|&other| other == id) {
-            return Ok(Some(rows_before + row));
-        }
+        let rows = (rows_before..).zip(ids(&batch).ok_or_else(not_a_result)?);
+        positions.extend(rows.filter(|(_, id)| wanted.binary_search(id).is_ok()).map(|(row, _)| row));
         rows_before += batch.num_rows();
+        if positions.len() >= wanted.len() {
+            break;
+        }
     }
-    Ok(None)
+    Ok(positions)
+}
+
+fn ids_at(blob: &BlobCursor, runs: &[(u32, u32)]) -> parquet::errors::Result<Vec<u64>> {
+    let (reader, mut found) = (id_reader(blob)?, Vec::new());
+    let end: i64 = runs.iter().map(|&(skipped, taken)| i64::from(skipped) + i64::from(taken)).sum();
+    if end > reader.metadata().file_metadata().num_rows() {
+        return Err(no_such_row());
+    }
+    let selectors = runs.iter().flat_map(|&(skipped, taken)| {
+        [RowSelector::skip(skipped as usize), RowSelector::select(taken as usize)]
+    });
+    for batch in reader.with_row_selection(selectors.collect()).build()? {
+        found.extend_from_slice(ids(&batch?).ok_or_else(not_a_result)?);
+    }
+    Ok(found)
+}
+
+fn no_such_row() -> ParquetError {
+    ParquetError::EOF("there is no such row".into())
 }
 
 fn rows_at(blob: &BlobCursor, mut positions: &[usize]) -> parquet::errors::Result<Vec<Row>> {
@@ -99,7 +145,7 @@ fn rows_at(blob: &BlobCursor, mut positions: &[usize]) -> parquet::errors::Resul
         }
         start = end;
     }
-    if positions.is_empty() { Ok(rows) } else { Err(ParquetError::EOF("there is no such row".into())) }
+    if positions.is_empty() { Ok(rows) } else { Err(no_such_row()) }
 }
 
 fn not_a_result() -> ParquetError {

@@ -37,8 +37,10 @@ pub enum Problem {
     Damaged(String),
     #[error("has no column \"{name}\", only {found}; name the right one with --{role}-column")]
     NoColumn { role: &'static str, name: String, found: String },
-    #[error("column \"{0}\" does not hold integers; ids must be uint64, or int64 and not negative")]
+    #[error("column \"{0}\" does not hold integers; ids must be uint64, int64 and not negative, or strings")]
     IdType(String),
+    #[error("does not hold its ids as {other} does; give column \"{column}\" one type in every file")]
+    OtherIds { column: String, other: String },
     #[error(
         "column \"{0}\" is not a list of float32, or of other floats or 8-bit integers; cast it to list<float32>"
     )]

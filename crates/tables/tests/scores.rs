@@ -5,7 +5,7 @@ use std::io::{Read, Seek, Write};
 
 use bytes::Bytes;
 use kestrel_tables::{
-    Reason, ResultWriter, Rows, Score, StoredRows, attach_scores, encode_group, fill_scores, write_scores,
+    Reason, ResultWriter, Rows, Score, StoredRows, attach_columns, encode_group, fill_scores, write_scores,
 };
 
 const K: usize = 7;
@@ -50,7 +50,7 @@ fn filling_in_place_equals_splicing() {
     fill_scores(&file, &scores(GROUPS)).unwrap();
     file.rewind().unwrap();
     file.read_to_end(&mut filled).unwrap();
-    attach_scores(&rows(false).into(), &scores(GROUPS), &mut spliced).unwrap();
+    attach_columns(&Bytes::from(rows(false)), &scores(GROUPS), &mut spliced).unwrap();
     assert!(filled == spliced);
 }
 

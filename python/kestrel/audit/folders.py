@@ -16,6 +16,7 @@ from kestrel.audit.links import check_links, check_neighbors_exist
 from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece, vectors_of
 from kestrel.brute_force import unit_vectors
 from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.kept import is_key
 from kestrel.lake.pinning import RAW_TYPES, SUFFIXES
 
 _PIECE_ROWS = 1 << 18
@@ -30,15 +31,23 @@ class _RowGroups:
     columns: Sequence[str]
     rows: int
     #: Of the first column.
-    id_type: pa.DataType
+    id_type: pa.DataType | None
+    #: Where rows are numbered in place of ids, the number of the first.
+    first_id: int | None = None
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         with pq.ParquetFile(self.path) as file:
             group = file.metadata.row_group(self.groups[0])
             values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
             size = min(1 << 16, 1 + _BATCH_VALUES * (group.num_rows + 1) // (values + 1))
+            start = self.first_id
             for batch in file.iter_batches(size, self.groups, self.columns, use_threads=False):
-                yield batch.select(self.columns)
+                if start is None:
+                    yield batch.select(self.columns)
+                else:
+                    yield batch.select(self.columns).add_column(
+                        0, "id", pa.array(np.arange(start, start := start + len(batch), dtype="u8"))
+                    )
 
 
 @dataclass(frozen=True)
@@ -137,7 +146,7 @@ def _pieces(paths: Sequence[str | os.PathLike], columns: list[str], *optional: s
         is_matrix = is_npy or path.suffix.lower() in RAW_TYPES
         try:
             found = list(
-                _matrix_pieces(path, rows) if is_matrix else _parquet_pieces(path, columns, optional)
+                _matrix_pieces(path, rows) if is_matrix else _parquet_pieces(path, columns, optional, rows)
             )
         except (pa.ArrowException, ValueError) as error:
             raise InputError(f"cannot read {path}: {error}") from None
@@ -170,8 +179,16 @@ def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
         yield _MatrixRows(matrix[start : start + step], first_id + start)
 
 
-def _parquet_pieces(path: Path, columns: list[str], optional: Sequence[str]) -> Iterator[Piece]:
+def _parquet_pieces(
+    path: Path, columns: list[str], optional: Sequence[str], first_id: int
+) -> Iterator[Piece]:
     with pq.ParquetFile(path) as file:
+        schema = file.schema_arrow
+        # Only an input can be without integer ids.
+        is_numbered = not optional and (
+            is_key(schema.field(columns[0]).type) if columns[0] in schema.names else columns[0] == "id"
+        )
+        columns = columns[is_numbered:]
         if columns[-1] not in file.schema_arrow.names:
             columns = [*columns[:-1], *columns[-1].split(",")]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
@@ -185,5 +202,5 @@ def _parquet_pieces(path: Path, columns: list[str], optional: Sequence[str]) -> 
     for group, size in enumerate(sizes):
         groups, rows = [*groups, group], rows + size
         if rows >= _PIECE_ROWS or group == len(sizes) - 1:
-            yield _RowGroups(path, groups, columns, rows, id_type)
-            groups, rows = [], 0
+            yield _RowGroups(path, groups, columns, rows, *((None, first_id) if is_numbered else (id_type,)))
+            groups, rows, first_id = [], 0, first_id + rows

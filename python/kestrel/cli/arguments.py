@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import sys
 
 from kestrel import units
 from kestrel.errors import InputError
@@ -65,6 +66,56 @@ def add_metric_option(parser: argparse.ArgumentParser, help: str) -> None:
     parser.add_argument(
         "--metric", choices=METRICS, default=METRICS[0], help=f"{help} (default: %(default)s)"
     )
+
+
+def add_keep_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--keep",
+        type=lambda text: [name for name in text.split(",") if name],
+        action="extend",
+        default=[],
+        metavar="COLUMN,...",
+        help="carry these columns to `outliers` and the export; a key that is not an integer is always kept",
+    )
+
+
+def open_input(arguments: argparse.Namespace, paths: list, keep: list[str], first_id: int = 0):
+    """The `Source` that `add_input_options` and the metric describe."""
+    from kestrel.source import open_files
+
+    columns = arguments.id_column, arguments.vector_column
+    source = open_files(paths, *columns, arguments.round_float64, arguments.metric, keep, first_id)
+    if source.remark:
+        print(f"note: {source.remark}", file=sys.stderr)
+    return source
+
+
+def add_ranking_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group(
+        "which points to list; their scores still compare them with all"
+    ).add_argument
+    add("--batch", metavar="NAME", help="only those of this batch")
+    add(
+        "--where",
+        action="append",
+        default=[],
+        metavar="COLUMN=VALUE",
+        help="only those with this kept value; repeat it to allow more values, or to test more columns",
+    )
+    add(
+        "--by", metavar="COLUMN", help="each value of this kept column once, with its worst point and a count"
+    )
+
+
+def ranking(arguments: argparse.Namespace) -> dict:
+    """The keywords of `outliers` that `add_ranking_options` describes."""
+    where = {}
+    for condition in arguments.where:
+        name, equals, value = condition.partition("=")
+        if not equals:
+            raise InputError(f"--where is {condition!r}; give a column and a value, such as day=2026-03-01")
+        where.setdefault(name, []).append(value)
+    return {"where": where, "batch": arguments.batch, "by": arguments.by}
 
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:

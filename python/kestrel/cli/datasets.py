@@ -31,6 +31,7 @@ def register(commands) -> None:
     parser.add_argument("--json", action="store_true")
     shared.add_metric_option(parser, "of all the dataset's jobs; the same for each of its batches")
     shared.add_input_options(parser)
+    shared.add_keep_option(parser)
 
     parser = shared.add_cluster_command(commands, "datasets", list_datasets, "list the datasets")
     parser.add_argument("--json", action="store_true")
@@ -65,7 +66,6 @@ def register(commands) -> None:
 
 
 def ingest(arguments) -> None:
-    from kestrel import _native
     from kestrel.data.ingest import ingest
     from kestrel.errors import InputError
     from kestrel.lake import copies
@@ -73,12 +73,12 @@ def ingest(arguments) -> None:
     if not 0 <= arguments.first_id < 2**64:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
     config, etcd = shared.connect(arguments)
-    options = arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.first_id
-    with copies.of_inputs(arguments.paths, options[:2]) as paths:
-        points = _native.Input.open(paths, *options, arguments.metric)
+    columns = arguments.id_column, arguments.vector_column
+    with copies.of_inputs(arguments.paths, columns, arguments.keep) as paths:
+        source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
         try:
-            show = lambda rows: _status(f"stored {rows:,} of {points.rows:,} points")
-            batch, is_new = ingest(config, etcd, arguments.dataset, points, arguments.batch, show)
+            show = lambda rows: _status(f"stored {rows:,} of {source.points.rows:,} points")
+            batch, is_new = ingest(config, etcd, arguments.dataset, source, arguments.batch, show)
         finally:
             _status("")
     if arguments.json:
@@ -151,7 +151,7 @@ def drain(arguments) -> None:
 
 
 def _fields(batch) -> dict:
-    shown = ("name", "points", "dim", "id_type", "shards", "size", "digest", "ingested_at")
+    shown = ("name", "points", "dim", "id_type", "kept", "shards", "size", "digest", "ingested_at")
     return {name: getattr(batch, name) for name in shown}
 
 

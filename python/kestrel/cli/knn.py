@@ -33,6 +33,7 @@ def register(commands) -> None:
     shared.add_metric_option(parser, "the distance")
     shared.add_job_options(parser)
     shared.add_input_options(parser)
+    shared.add_keep_option(parser)
     parser.add_argument("--threads", type=int, metavar="T", help="default: one for each core")
     parser.add_argument(
         "--memory",
@@ -69,6 +70,7 @@ def _on_ray(arguments) -> dict:
     import logging
 
     from kestrel.cli.progress import JobDisplay, Progress
+    from kestrel.errors import InputError
     from kestrel.ray.job import run_job
     from kestrel.ray.pool import Resources
     from kestrel.ray.shards import Reading
@@ -80,6 +82,10 @@ def _on_ray(arguments) -> dict:
             case {"progress": state}:
                 display.show(state)
 
+    if arguments.keep:
+        raise InputError(
+            "--keep does not work with --ray; leave it out, and join the columns to the result by id"
+        )
     # Lost workers are in the report. Ray's account of each runs to many lines.
     if not os.environ.get("KESTREL_TRACEBACK"):
         logging.getLogger("kestrel").setLevel(logging.ERROR)
@@ -105,7 +111,7 @@ def _on_ray(arguments) -> dict:
 
 
 def _in_this_process(arguments) -> dict:
-    from kestrel import _native, local, staging
+    from kestrel import local, staging
     from kestrel.cli.progress import Progress
     from kestrel.errors import InputError
     from kestrel.lake import copies
@@ -123,15 +129,19 @@ def _in_this_process(arguments) -> dict:
                 progress.advance(task, percent / 100)
 
     options = shared.job_options(arguments)
-    reading = arguments.id_column, arguments.vector_column, arguments.round_float64, 0, arguments.metric
+    columns = arguments.id_column, arguments.vector_column
+    # The rows of a result are the queries', if there are any, and so are its kept columns.
+    keep = [] if arguments.queries else arguments.keep
     with (
-        copies.of_inputs(arguments.input, reading[:2]) as paths,
-        copies.of_inputs(arguments.queries or [], reading[:2]) as query_paths,
+        copies.of_inputs(arguments.input, columns, keep) as paths,
+        copies.of_inputs(arguments.queries or [], columns, arguments.keep) as query_paths,
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
-        points = _native.Input.open(paths, *reading)
-        queries = _native.Input.open(query_paths, *reading) if query_paths else None
+        points, kept, _ = shared.open_input(arguments, paths, keep)
+        queries = None
+        if query_paths:
+            queries, kept, _ = shared.open_input(arguments, query_paths, arguments.keep)
         return local.run_job(
             points,
             folder,
@@ -139,5 +149,6 @@ def _in_this_process(arguments) -> dict:
             queries=queries,
             threads=arguments.threads,
             memory=arguments.memory,
+            kept=kept,
             observe=observe,
         )

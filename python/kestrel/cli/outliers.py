@@ -1,6 +1,7 @@
 """`kestrel outliers`: the points with the highest scores, and the groups of near-duplicates."""
 
 import contextlib
+import csv
 import sys
 
 from kestrel.cli import arguments as shared
@@ -25,12 +26,13 @@ def register(commands) -> None:
         "--format", choices=["table", "csv", "parquet"], help="default: by where the output goes"
     )
     parser.add_argument("--output", metavar="FILE", help="write here; a name ending in .parquet gets Parquet")
+    shared.add_ranking_options(parser)
     parser.add_argument("--quiet", action="store_true", help="leave out the groups")
 
 
 def run(arguments) -> None:
     result = shared.open_result(arguments)
-    found = result.outliers(arguments.top)
+    found = result.outliers(arguments.top, **shared.ranking(arguments))
     form = arguments.format or _default_format(arguments.output)
     if not arguments.quiet:
         _print_groups(result.report["duplicate_groups"])
@@ -47,36 +49,30 @@ def _default_format(output: str | None) -> str:
     return "table" if sys.stdout.isatty() else "csv"
 
 
-def _rows(found):
-    """NumPy prints a float32 with just the digits that it has."""
-    numbers = (found[name].to_numpy() for name in ("id", "score", "reason", "k_distance"))
-    return zip(*numbers, found["neighbors"].to_pylist(), strict=True)
-
-
 def _print_csv(found) -> None:
-    print("id,score,reason,k_distance,neighbors")
-    for point, score, reason, reach, neighbors in _rows(found):
-        print(point, score, reason, reach, " ".join(map(str, neighbors)), sep=",")
+    from kestrel.cells import texts
+
+    columns = {name: texts(found[name]) for name in found.column_names[:-2]}
+    columns["neighbors"] = (" ".join(map(str, ids)) for ids in found["neighbors"].to_pylist())
+    csv.writer(sys.stdout, lineterminator="\n").writerows([columns, *zip(*columns.values(), strict=True)])
 
 
 def _print_table(found) -> None:
-    def some(neighbors: list[int]) -> str:
-        return " ".join(map(str, neighbors[:_NEIGHBOURS_SHOWN])) + " ..." * (
-            len(neighbors) > _NEIGHBOURS_SHOWN
-        )
+    from kestrel.cells import printable, short_number, texts
 
-    print_table(
-        [
-            {
-                "id": str(point),
-                "score": f"{score:.4g}",
-                "reason": reason,
-                "k-distance": f"{reach:.4g}",
-                "neighbours": some(neighbors),
-            }
-            for point, score, reason, reach, neighbors in _rows(found)
-        ]
+    def some(neighbors: list[int]) -> str:
+        more = " ..." if len(neighbors) > _NEIGHBOURS_SHOWN else ""
+        return " ".join(map(str, neighbors[:_NEIGHBOURS_SHOWN])) + more
+
+    columns = {name: map(printable, texts(found[name])) for name in found.column_names[:-3]}
+    columns["score"], columns["k-distance"] = (
+        map(short_number, found[name].to_pylist()) for name in ("score", "k_distance")
     )
+    columns["neighbours"] = map(some, found["neighbors"].to_pylist())
+    if rows := [dict(zip(columns, row, strict=True)) for row in zip(*columns.values(), strict=True)]:
+        print_table(rows)
+    else:
+        print("no point matches")
 
 
 def _print_parquet(found) -> None:

@@ -12,10 +12,11 @@ def register(commands) -> None:
         "report",
         run,
         "write an HTML page about a finished job",
-        "The page shows each node's tasks and faults, the bytes of each round, and any outlier scores. "
+        "The page shows any groups of near-duplicates and top outliers, and then each node's tasks and faults. "
         "It is one file, with no scripts, and loads nothing.",
     )
     shared.add_result_argument(parser)
+    shared.add_ranking_options(parser)
     parser.add_argument("-o", "--output", metavar="FILE", help="or - for stdout (default: ID.html)")
 
 
@@ -23,7 +24,7 @@ def run(arguments) -> None:
     from kestrel.report import render
 
     result, name = shared.open_result(arguments), Path(arguments.source).absolute().name
-    page = render(result, name).encode(errors="replace")
+    page = render(result, name, shared.ranking(arguments)).encode(errors="replace")
     if arguments.output == "-":
         sys.stdout.buffer.write(page)
         return

@@ -18,6 +18,7 @@ from kestrel.data.manifest import (
     Result,
     Shard,
     Snapshot,
+    is_shard,
     pack,
     unpack,
     with_current_copies,
@@ -77,8 +78,17 @@ def commit_result(result: Result, files: list[DurableFile], report: dict) -> lis
         *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files), records),
         Put(keys.result(result.job), result.encode()),
         Put(keys.report(result.job), pack(report)),
-        Delete(keys.pin(result.dataset, result.job)),
+        *settle_pin(result, report),
     ]
+
+
+def settle_pin(result: Result, report: dict) -> list[Clause]:
+    """A committed job lets go of its batches, unless its kept columns lie in them. Then it holds them until it is deleted."""
+    return (
+        pin(result.dataset, result.job)
+        if report.get("kept")
+        else [Delete(keys.pin(result.dataset, result.job))]
+    )
 
 
 def delete_result(job: str, dataset: str, folder: str) -> list[Clause]:
@@ -112,7 +122,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None, *, revision: int 
     encoded, moved = {entry.key: entry.value for entry in manifests}, moved_copies(copies)
     shards = []
     for batch in batches:
-        files = Manifest.decode(encoded[keys.manifest(batch.folder)]).files
+        files = filter(is_shard, Manifest.decode(encoded[keys.manifest(batch.folder)]).files)
         shards += [
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]

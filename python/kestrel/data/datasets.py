@@ -81,7 +81,7 @@ class Vacancy:
         dataset_key, batch_key = keys.dataset(self.dataset), keys.batch(self.dataset, batch.name)
         content_key = keys.content(self.dataset, batch.digest)
         same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
-        record = {"dim": batch.dim, "metric": batch.metric, "slots_dropped": 0}
+        record = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
         return [same_dataset, Absent(batch_key), Absent(content_key)], [
             *([Put(dataset_key, record)] if self.created is None else []),
             Put(batch_key, batch.encode()),
@@ -90,7 +90,9 @@ class Vacancy:
         ]
 
 
-def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, metric: str) -> Batch | Vacancy:
+def admit(
+    etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, metric: str, kept: dict[str, str]
+) -> Batch | Vacancy:
     """The batch that already holds these points, or else room for them. Raises if they do not fit."""
     wanted = name or default_name(digest)
     gets = [Get(keys.dataset(dataset)), Get(keys.batch(dataset, wanted)), Get(keys.content(dataset, digest))]
@@ -103,6 +105,8 @@ def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, met
         raise InputError(
             f"dataset {dataset} has the metric {known}, not {metric}; give --metric {known}, or ingest another dataset"
         )
+    if existing:
+        _check_kept(dataset, existing[0].value.get("kept", {}), kept)
     if namesake:
         batch = Batch.decode(namesake[0].value)
         if batch.digest != digest:
@@ -113,8 +117,20 @@ def admit(etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, met
     if twin and name:
         raise ConflictError(f"these very points are already batch {twin[0].value} of dataset {dataset}")
     if twin:
-        return admit(etcd, dataset, twin[0].value, digest, dim, metric)
+        return admit(etcd, dataset, twin[0].value, digest, dim, metric, kept)
     return Vacancy(dataset, existing[0].created if existing else None)
+
+
+def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
+    if known.keys() != kept.keys():
+        listed = [", ".join(names) or "no columns" for names in (known, kept)]
+        raise InputError(
+            f"dataset {dataset} keeps {listed[0]}, and this batch {listed[1]}; --keep the same in each"
+        )
+    if known != kept:
+        from kestrel.kept import describe_difference
+
+        raise InputError(f"{describe_difference(known, kept, f'dataset {dataset}', 'this batch')}; cast it")
 
 
 def default_name(digest: str) -> str:

@@ -1,5 +1,6 @@
 """From a client's points to an acknowledged batch."""
 
+import contextlib
 from collections.abc import Callable
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -8,10 +9,11 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.data import catalog, datasets, keys
-from kestrel.data.manifest import Batch, Manifest
+from kestrel.data import catalog, datasets, kept_files, keys
+from kestrel.data.manifest import Batch, Manifest, is_shard
 from kestrel.data.upload import FolderLost, Upload, takers
 from kestrel.errors import DataLostError, UnavailableError
+from kestrel.source import Source
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
 _LEASE_SECONDS = 10
@@ -29,13 +31,16 @@ class _Offer(NamedTuple):
     name: str | None
     digest: str
     points: _native.Input
+    kept: kept_files.KeptFiles
+    #: Added to every id.
+    id_offset: int
 
 
 def ingest(
     config: Config,
     etcd: Etcd,
     dataset: str,
-    points: _native.Input,
+    source: Source,
     name: str | None = None,
     progress: Callable[[int], None] = lambda _: None,
 ) -> Acknowledgement:
@@ -47,41 +52,56 @@ def ingest(
     if name is not None:
         datasets.check_name("batch", name)
     takers(etcd)
-    digest = None
-    for _ in range(_ATTEMPTS):
-        with Session(etcd, _LEASE_SECONDS) as session:
-            upload = Upload(config, session, dataset, points)
-            try:
-                # Announced before the slow validation, so that slices sent together learn of each other.
-                upload.announce()
-                digest = digest or points.validate()
-                return _add(etcd, _Offer(dataset, name, digest, points), upload, progress)
-            except FolderLost:
-                continue
+    offer = None
+    with contextlib.ExitStack() as stack:
+        for _ in range(_ATTEMPTS):
+            with Session(etcd, _LEASE_SECONDS) as session:
+                upload = Upload(config, session, dataset, source.points)
+                try:
+                    # Announced before the slow validation, so that slices sent together learn of each other.
+                    upload.announce()
+                    offer = offer or _validated(dataset, name, source, stack)
+                    return _add(etcd, offer, upload, progress)
+                except FolderLost:
+                    continue
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
+
+
+def _validated(dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack) -> _Offer:
+    digest = kept_files.with_keys(source.points.validate(), source.kept)
+    # Row numbers start at a place among 2^62 that the contents choose, so batches need not agree on ranges, and a
+    # repeated ingest gives the same ids. A job would notice if two ranges met.
+    id_offset = int(digest, 16) % 2**62 if source.is_numbered else 0
+    kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
+    return _Offer(dataset, name, digest, source.points, kept, id_offset)
 
 
 def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]) -> Acknowledgement:
     dataset, points, name = offer.dataset, offer.points, offer.name or datasets.default_name(offer.digest)
     is_open, unanswered = True, None
     while not isinstance(
-        room := datasets.admit(etcd, dataset, offer.name, offer.digest, points.dim, points.metric), Batch
+        room := datasets.admit(
+            etcd, dataset, offer.name, offer.digest, points.dim, points.metric, offer.kept.types
+        ),
+        Batch,
     ):
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
             raise unanswered or FolderLost
-        files = upload.store(progress)
+        files = upload.store(progress, offer.kept.files, offer.id_offset)
         size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
         batch = Batch(
             name,
             upload.folder,
             points.rows,
             points.dim,
-            len(files),
+            sum(map(is_shard, files)),
             size,
             offer.digest,
             now,
             id_type=points.id_type,
+            kept=offer.kept.types,
+            kept_order=tuple(offer.kept.types),
             metric=points.metric,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)

@@ -11,7 +11,7 @@ A folder that the catalog has never heard of is not dead but an *orphan*: see `o
     writing/FOLDER              who may still add files; put before the first byte is stored
     manifests/FOLDER            the durable files and where they were first put; never changes
     copies/FOLDER/FILE          where one file is now, if repair has moved it
-    datasets/DATASET            its dimension, and the ring slots that dropped batches had
+    datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points
     dropped/DATASET/FOLDER      a dropped batch, for as long as an older pin needs it

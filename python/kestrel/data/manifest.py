@@ -96,6 +96,10 @@ class Batch(_Record):
     added: int = 0
     #: The integer type that the ids came in, which results give back. Shards hold them as uint64.
     id_type: str = "uint64"
+    #: The type of each column that is kept beside the points, in files of their own.
+    kept: dict[str, str] = field(default_factory=dict, hash=False)
+    #: Their names in the order in which they were given, which the catalog's encoding of `kept` loses.
+    kept_order: tuple[str, ...] = ()
     #: For cosine, the shards hold unit vectors.
     metric: str = "euclidean"
 
@@ -147,6 +151,11 @@ class Snapshot:
     @property
     def points(self) -> int:
         return sum(batch.points for batch in self.batches)
+
+
+def is_shard(file: DurableFile) -> bool:
+    """Whether this file of a batch holds points, and not kept columns."""
+    return not file.name.startswith("kept-")
 
 
 def with_current_copies(files: Iterable[DurableFile], moved: dict[str, Copies]) -> list[DurableFile]:

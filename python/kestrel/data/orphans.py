@@ -12,7 +12,7 @@ from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Absent, Clause, Delete, Etcd, Get, Modified, Put
 from kestrel.data import catalog, datasets, keys
-from kestrel.data.manifest import Batch, Manifest, Result
+from kestrel.data.manifest import Batch, Manifest, Result, unpack
 from kestrel.errors import ConflictError, DataLostError, NotFoundError
 
 
@@ -67,7 +67,9 @@ def adopt(config: Config, etcd: Etcd, orphan: Orphan) -> None:
 def _batch_clauses(etcd: Etcd, records: dict, manifest: Manifest) -> tuple[list[Clause], list[Clause]]:
     ((key, value),) = records.items()
     batch = Batch.decode(value)
-    room = datasets.admit(etcd, key.split("/")[1], batch.name, batch.digest, batch.dim, batch.metric)
+    room = datasets.admit(
+        etcd, key.split("/")[1], batch.name, batch.digest, batch.dim, batch.metric, batch.kept
+    )
     if isinstance(room, Batch):
         raise ConflictError(f"{manifest.owner} is in the catalog again: discard {batch.folder}")
     return room.clauses(batch, manifest)
@@ -87,7 +89,7 @@ def _job_clauses(etcd: Etcd, records: dict, manifest: Manifest) -> tuple[list[Cl
     return [Modified(job_key, unfinished.modified if unfinished else 0)], [
         *catalog.seal_folder(result.folder, manifest, sorted(records)),
         *(Put(key, value) for key, value in records.items()),
-        Delete(keys.pin(result.dataset, result.job)),
+        *catalog.settle_pin(result, unpack(records[keys.report(result.job)])),
     ]
 
 

@@ -55,11 +55,24 @@ class SealedFolder:
         """Some rows of a result file, ascending, without moving the rest."""
         step, rows = self._client.ROWS_READ_MAX, []
         for start in range(0, len(positions), step):
-            ask = partial(
-                self._client.read_rows, file=self._named(file), positions=positions[start : start + step]
-            )
-            rows += self._from_any(file, partial(_first_answer, ask), self._deadline())
+            rows += self._ask(self._client.read_rows, file, positions=positions[start : start + step])
         return rows
+
+    def read_ids(self, file: DurableFile, positions) -> bytes:
+        """The ids at an array of ascending positions in a result file or a shard, as little-endian uint64."""
+        step, ids = self._client.IDS_READ_MAX, []
+        for start in range(0, len(positions), step):
+            some = positions[start : start + step].astype("uint32")
+            ids.append(self._ask(self._client.read_ids, file, positions=some))
+        return b"".join(ids)
+
+    def find_ids(self, file: DurableFile, ids: list[int]) -> list[int]:
+        """The positions in a result file of those of a few `ids` that it holds."""
+        return self._ask(self._client.find_ids, file, ids=ids)
+
+    def _ask(self, call: Callable[..., Answer], file: DurableFile, **question) -> Answer:
+        ask = partial(call, file=self._named(file), **question)
+        return self._from_any(file, partial(_first_answer, ask), self._deadline())
 
     def find_row(self, files: list[DurableFile], point: int) -> Place | None:
         """Has each node search its share of these result files."""

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
+import io
 import itertools
 import json
 import operator
@@ -27,11 +29,10 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
     from kestrel._knn import Neighbors
+    from kestrel.data.stored_rows import StoredRows
 
 # A slow consumer keeps this many files waiting in memory.
 _FILES_AHEAD = 4
-# For more of a file's rows than this, fetching all of it is quicker than asking its node for each.
-_ROWS_PICKED_MAX = 2048
 
 
 class NeighborList(NamedTuple):
@@ -75,27 +76,38 @@ class JobResult:
         """Those of rows. With scores, each has a sidecar that holds them."""
         return [file for file in self._folder.files if "-rows-" in file.name]
 
+    @cached_property
+    def rows(self) -> StoredRows:
+        """What `outliers` and the report read."""
+        from kestrel.data.stored_rows import StoredRows
+
+        return StoredRows(self._config, self._etcd, self.report, self._folder, self._files)
+
+    @contextlib.contextmanager
+    def _fetching(self) -> Iterator[Callable[[DurableFile], bytes]]:
+        """Yields what makes a user's file of a stored one. Kept columns are first joined, in the temporary folder."""
+        if not self.report.get("kept"):
+            yield self._fetch
+            return
+        from kestrel.kept import Aligned
+
+        counts = itertools.accumulate((file.rows for file in self._files), initial=0)
+        starts = dict(zip(self._files, counts, strict=False))
+
+        def fetch(file: DurableFile) -> bytes:
+            rows, kept = self._fetch(file), io.BytesIO()
+            aligned.write_beside(_parquet(rows).metadata, starts[file], kept)
+            return _native.attach_columns(rows, kept.getvalue())
+
+        with Aligned(self.rows.ids(), self.rows.kept(list(self.report["kept"])), len(self)) as aligned:
+            yield fetch
+
     def _fetch(self, file: DurableFile) -> bytes:
         rows, id_type = self._folder.fetch(file), id_type_of(self.report)
         if self.report["scores"]:
-            rows = _native.attach_scores(rows, self._fetch_scores(file))
+            scores = self._folder.file(file.name.replace("-rows-", "-scores-"))
+            rows = _native.attach_columns(rows, self._folder.fetch(scores))
         return rows if id_type == ENGINE_ID_TYPE else _native.cast_ids(rows, id_type)
-
-    def _fetch_scores(self, file: DurableFile) -> bytes:
-        return self._folder.fetch(self._folder.file(file.name.replace("-rows-", "-scores-")))
-
-    def _scores(self, file: DurableFile) -> pa.Table:
-        return _parquet(self._fetch_scores(file)).read(use_threads=False)
-
-    def _rows(self, file: DurableFile, positions) -> pa.Table:
-        import pyarrow as pa
-
-        from kestrel._outliers import row_schema
-
-        if len(positions) > _ROWS_PICKED_MAX:
-            return _parquet(self._folder.fetch(file)).read().take(positions)
-        rows = self._folder.read_rows(file, positions.tolist())
-        return pa.table(list(zip(*rows, strict=True)), schema=row_schema(self.report))
 
     def neighbors(self, point: int) -> NeighborList:
         """Looks up one id. Each node searches its own files, so this is quick at any size."""
@@ -105,31 +117,34 @@ class JobResult:
             raise NotFoundError(f"job {self.record.job} has no point with id {point}")
         file, position = place
         (row,) = self._folder.read_rows(file, [position])
-        return NeighborList(*row, self._scores(file)[0][position].as_py() if self.report["scores"] else None)
+        if not self.report["scores"]:
+            return NeighborList(*row)
+        return NeighborList(*row, self.rows.scores_in(self._files.index(file))[0][position].as_py())
 
-    def outliers(self, top: int = 5000) -> pa.Table:
-        """The points with the highest scores, as `kestrel.outliers` gives them.
+    def outliers(
+        self, top: int = 5000, *, where=None, batch: str | None = None, by: str | None = None
+    ) -> pa.Table:
+        """The points with the highest scores, as `kestrel.outliers` gives them, and of one `batch` if it is named.
 
-        Reads the scores, which are a fiftieth of the result, and then only the rows that win.
+        Reads the scores, which are a fiftieth of the result, the kept columns, and then only the rows that win.
         """
         from kestrel import _outliers
 
-        _outliers.require_scores(self.report, f"job {self.record.job}")
-        return _outliers.highest(
-            self._files, self._scores, self._rows, top, _outliers.row_schema(self.report)
-        )
+        return _outliers.rank(self.rows, top, where, batch, by)
 
     def scores(self) -> Iterator[pa.Table]:
         """Streams every `score` and `reason` once, in the order of `batches`, without reading any list."""
         from kestrel import _outliers
 
-        _outliers.require_scores(self.report, f"job {self.record.job}")
-        return in_parallel(self._scores, self._files)
+        _outliers.require_scores(self.rows)
+        return in_parallel(self.rows.scores_in, range(len(self._files)))
 
     def batches(self, columns: Sequence[str] | None = None) -> Iterator[pa.RecordBatch]:
-        """Streams every row once, as `id`, `neighbors`, `distances` and any scores, always in one order."""
-        for data in in_parallel(self._fetch, self._files, _FILES_AHEAD):
-            yield from _parquet(data).iter_batches(columns=columns)
+        """Streams every row once, as `id`, `neighbors`, `distances` and any scores and kept columns, in one order."""
+        needs_kept = columns is None or any(name in self.report.get("kept", ()) for name in columns)
+        with self._fetching() if needs_kept else contextlib.nullcontext(self._fetch) as fetch:
+            for data in in_parallel(fetch, self._files, _FILES_AHEAD):
+                yield from _parquet(data).iter_batches(columns=columns)
 
     def __arrow_c_stream__(self, requested_schema=None):
         """Lets Polars, DuckDB and others stream the rows themselves."""
@@ -153,7 +168,9 @@ class JobResult:
         from kestrel._knn import gather
 
         table = self.to_arrow()
-        return gather(table.to_batches(), np.sort(table["id"].to_numpy()), self.report)
+        order, names = np.argsort(table["id"].to_numpy()), list(self.report.get("kept", ()))
+        found = gather(table.to_batches(), table["id"].to_numpy()[order], self.report)
+        return dataclasses.replace(found, kept=table.select(names).take(order)) if names else found
 
     def to_sparse(self):
         """The graph of distances. Row and column `i` are the point with the `i`-th lowest id."""
@@ -168,9 +185,10 @@ class JobResult:
         with (
             prefix.new_prefix(out, self.record.folder)
             if store.is_url(out)
-            else _new_folder(out, fsync) as put
+            else _new_folder(out, fsync) as put,
+            self._fetching() as fetch,
         ):
-            for _ in in_parallel(lambda file: put(file.name, self._fetch(file)), files):
+            for _ in in_parallel(lambda file: put(file.name, fetch(file)), files):
                 pass
             put(REPORT_NAME, (json.dumps(self.report, indent=2) + "\n").encode())
 

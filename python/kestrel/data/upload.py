@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from kestrel import _native
@@ -54,21 +55,27 @@ class Upload:
         #: The last error of each node that gave one. Such nodes are tried last.
         self._failures: dict[str, _native.StoreError] = {}
         self._bounds: list[int] = []
+        #: Files of kept columns, with their rows. They are numbered after the shards.
+        self._kept: Sequence[tuple[Path, int]] = ()
+        self._id_offset = 0
         self._stored: dict[int, _Stored] = {}
 
     def announce(self) -> None:
         """Opens the folder."""
         self._note(shards=0)
 
-    def store(self, progress: Callable[[int], None]) -> list[DurableFile]:
-        """Sends every shard. Called again, it resends those with a holder that has died or restarted
-        since, and so may have lost its disk."""
+    def store(
+        self, progress: Callable[[int], None], kept: Sequence[tuple[Path, int]] = (), id_offset: int = 0
+    ) -> list[DurableFile]:
+        """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
+        died or restarted since, and so may have lost its disk."""
+        self._kept, self._id_offset = kept, id_offset
         self._takers = takers(self._etcd)
         pending = self._in_doubt() if self._stored else self._plan()
         while pending:
             for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
                 self._stored[index] = shard
-                progress(self._bounds[len(self._stored)])
+                progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
             self._takers = takers(self._etcd)
             pending = self._in_doubt()
         return [shard.file for shard in self._stored.values()]
@@ -88,7 +95,7 @@ class Upload:
         record, *others = self._note(count, Get(keys.dataset(self._dataset)), *census)
         first_slot = self._sum("shards", others) + (record[0].value["slots_dropped"] if record else 0)
         ring = Ring({name: member.host for name, member in self._takers.items()}, self._dataset)
-        return {index: ring.holders(first_slot + index) for index in range(count)}
+        return {index: ring.holders(first_slot + index % count) for index in range(count + len(self._kept))}
 
     def _note(self, shards: int, *gets: Clause) -> list[list[Entry]]:
         note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
@@ -113,9 +120,16 @@ class Upload:
             if any((member.name, member.incarnation) not in stays for member in shard.members)
         }
 
-    def _store(self, index: int, planned: Iterable[str]) -> _Stored:
+    def _file(self, index: int) -> tuple[str, _native.Blob | bytes, int]:
+        """Its name, its bytes and its rows."""
+        if (number := index - len(self._bounds) + 1) >= 0:
+            path, rows = self._kept[number]
+            return path.name, path.read_bytes(), rows
         start, stop = self._bounds[index : index + 2]
-        name, data = f"shard-{index:05}.parquet", self._points.shard(start, stop)
+        return f"shard-{index:05}.parquet", self._points.shard(start, stop, self._id_offset), stop - start
+
+    def _store(self, index: int, planned: Iterable[str]) -> _Stored:
+        name, data, rows = self._file(index)
         path, nodes = f"{self.folder}/{name}", self._takers
         holders: list[Member] = []
         checksum = ""
@@ -135,10 +149,10 @@ class Upload:
             except _native.StoreError as error:
                 self._failures[member.name] = error
         names = tuple(member.name for member in holders)
-        return _Stored(DurableFile(name, len(data), checksum, stop - start, names), holders)
+        return _Stored(DurableFile(name, len(data), checksum, rows, names), holders)
 
     def _send(
-        self, member: Member, path: str, data: _native.Blob, holders: list[Member], checksum: str
+        self, member: Member, path: str, data: _native.Blob | bytes, holders: list[Member], checksum: str
     ) -> str:
         """The second holder pulls from the first, so the client's link carries each byte once."""
         if holders:

@@ -15,7 +15,7 @@ _SPARE_BYTES = 16 << 10
 #: For the comparison that a holder is unchanged, beside its name: the key's prefix and a revision.
 _HOLDER_BYTES = 80
 #: What the job's record leaves out of the report.
-_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches")
+_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
 
 
 def commit_writes(

@@ -162,6 +162,8 @@ class Execution:
             "job": job.id,
             "dataset": job.dataset,
             "batches": [batch.name for batch in snapshot.batches],
+            "batch_folders": [batch.folder for batch in snapshot.batches],
+            "kept": {name: snapshot.batches[0].kept[name] for name in snapshot.batches[0].kept_order},
             "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
             "coordinator": self._context.node.name,
         }

@@ -21,11 +21,12 @@ _COPY_BYTES = 16 << 20
 
 @contextlib.contextmanager
 def of_inputs(
-    paths: Sequence[str | os.PathLike], columns: Sequence[str]
+    paths: Sequence[str | os.PathLike], columns: Sequence[str], keep: Sequence[str] = ()
 ) -> Iterator[list[str | os.PathLike]]:
     """`paths` as plain local files and folders. What is remote, or a table, is copied to the temporary folder.
 
     An input is read several times, and must not change in between. Errors name the originals, not the copies.
+    A table's copy has only the `columns` of ids and vectors, and those to `keep`.
     """
     logs.refuse_local_tables(filter(_is_plain, paths))
     if all(map(_is_plain, paths)):
@@ -33,7 +34,7 @@ def of_inputs(
         return
     with tempfile.TemporaryDirectory(prefix="kestrel-input-") as spool:
         copies = [
-            [path] if _is_plain(path) else _copy_input(path, columns, Path(spool, str(number)))
+            [path] if _is_plain(path) else _copy_input(path, columns, keep, Path(spool, str(number)))
             for number, path in enumerate(paths)
         ]
         try:
@@ -69,7 +70,9 @@ def _is_plain(path: str | os.PathLike) -> bool:
     return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
 
 
-def _copy_input(path: str | os.PathLike, columns: Sequence[str], spool: Path) -> list[Path]:
+def _copy_input(
+    path: str | os.PathLike, columns: Sequence[str], keep: Sequence[str], spool: Path
+) -> list[Path]:
     import pyarrow.parquet as pq
 
     from kestrel.lake import pinning
@@ -97,6 +100,11 @@ def _copy_input(path: str | os.PathLike, columns: Sequence[str], spool: Path) ->
         return target
 
     pinned = pinning.pin(path, columns)
+    # A partition's value is in the name of its folder, which the copy keeps.
+    known, url = pinning.column_names(columns), pinned.files[0].object.url
+    if pinned.is_table and (more := [name for name in keep if name not in known and f"/{name}=" not in url]):
+        columns = columns[0], ",".join([columns[1], *more])
+        pinned = pinning.pin(path, columns)
     if not (copies := list(filter(None, in_parallel(copy, pinned.files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
     return copies

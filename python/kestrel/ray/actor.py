@@ -134,7 +134,7 @@ class JobWorker(TaskRunner):
         """Writes a file of the result to the store, as its readers want it. Returns its size."""
         data, id_type = self._fetch(rows), self._briefing.input.id_type
         if scores:
-            data = _native.attach_scores(data, self._fetch(scores))
+            data = _native.attach_columns(data, self._fetch(scores))
         if id_type != ENGINE_ID_TYPE:
             data = _native.cast_ids(data, id_type)
         _native.failpoint("upload.before")

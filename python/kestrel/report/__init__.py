@@ -2,6 +2,7 @@
 
 from importlib import resources
 
+from kestrel.parallel import in_parallel
 from kestrel.report import findings, timeline, traffic
 from kestrel.report.markup import Markup, section, tag
 from kestrel.units import format_bytes, format_count, format_seconds
@@ -12,33 +13,35 @@ _HEAD = Markup(
 )
 
 
-def render(result, name: str) -> str:
-    """`result` is a `JobResult` or a `FolderResult`. `name` is the title of one that was no cluster's job."""
+def render(result, name: str, ranking: dict) -> str:
+    """`result` is a `JobResult` or a `FolderResult`. `name` is the title of one that was no cluster's job.
+    `ranking` holds the keywords of its `outliers`."""
     report = result.report
     title = report.get("job", name)
-    if report["scores"]:
-        scores = findings.distribution(result.scores(), report["scores"])
-        lists = [
-            findings.outliers(result.outliers(findings.OUTLIERS_SHOWN)),
-            findings.duplicate_groups(report),
-        ]
+    if report["scores"] or any(ranking.values()):
+        lists = findings.lists(result.rows, result.outliers(findings.OUTLIERS_SHOWN, **ranking), ranking)
+        every_score = in_parallel(result.rows.scores_in, range(result.rows.part_count))
+        scores = findings.distribution(every_score, report["scores"])
     else:
         scores, lists = section("scores", "Scores", "This job was run without --scores."), []
     style = Markup(resources.files(__name__).joinpath("style.css").read_text())
     head = tag("head", _HEAD, tag("title", f"{title} · Kestrel"), tag("style", style))
     charts = timeline.render(report), tag("div", traffic.render(report), scores, class_="pair")
-    body = tag("body", _header(title, report), _figures(report), charts, lists)
+    body = tag("body", _header(title, report), lists, _figures(report), charts)
     return "<!doctype html>\n" + tag("html", head, body, lang="en") + "\n"
 
 
 def _header(title: str, report: dict) -> Markup:
-    about = ["Exact nearest neighbours", "digest " + report["digest"]]
-    if "dataset" in report:
-        about[0] += f" of {report['dataset']}"
+    window = format_count(report["points"], "point")
+    if batches := report.get("batches"):
+        span = batches[0] if len(batches) == 1 else f"{batches[0]} to {batches[-1]}"
+        window += f" of {report['dataset']}, in {len(batches):,} batch{'es' * (len(batches) > 1)}: {span}"
+    about = [f"Exact {report['k']} nearest neighbours", "digest " + report["digest"]]
     warning = (report["plan"] or {}).get("warning")
     return tag(
         "header",
         tag("h1", tag("span", "Kestrel"), " ", title),
+        tag("p", window, class_="window"),
         tag("p", " · ".join(about), class_="caption"),
         warning and tag("p", warning, class_="warning"),
     )

@@ -1,18 +1,26 @@
-"""What the scores say: their distribution, the top outliers, and the groups of near-duplicates."""
+"""What the scores say: the groups of near-duplicates, the top outliers, and the distribution."""
 
+import itertools
 import math
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
 
 import numpy as np
 import pyarrow as pa
 
+from kestrel import _outliers
+from kestrel.cells import short_number, texts
+from kestrel.report import neighbourhood
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
 from kestrel.units import format_count
 
 WIDTH, LEFT, RIGHT, TOP, BOTTOM = 530, 48, 510, 22, 202
-OUTLIERS_SHOWN = 15
-GROUPS_SHOWN = 15
-NEIGHBOURS_SHOWN = 3
+OUTLIERS_SHOWN = 20
+GROUPS_SHOWN = 3
+NEIGHBOURS_SHOWN = 20
+#: Longer values of kept columns are cut short.
+CELL_CHARACTERS_MAX = 60
+REASONS = {"far": "far from everything", "local": "odd among its neighbours"}
 BARS_MAX = 72
 #: Scores are counted in fine bins of their logarithm, from 10^-2 to beyond the largest float32.
 BINS_PER_DECADE, DECADE_MIN, DECADE_MAX = 500, -2, 39
@@ -66,28 +74,44 @@ def _short(value: float) -> str:
     return f"{value / 1000**thousands:g}{['', 'k', 'M', 'G'][thousands]}" if thousands < 4 else f"{value:.0e}"
 
 
-def outliers(found: pa.Table) -> Markup:
-    points = found.to_pylist()
-    digits = max((len(str(other)) for point in points for other in point["neighbors"]), default=1)
-
-    def row(rank: int, point: dict) -> list[object]:
-        ids = "  ".join(f"{other:<{digits}}" for other in point["neighbors"][:NEIGHBOURS_SHOWN])
-        nearest = tag("code", ids, class_="faint")
-        score = tag("b", f"{point['score']:.4g}")
-        return [rank, tag("code", point["id"]), score, point["reason"], f"{point['k_distance']:.4g}", nearest]
-
-    rows = (row(rank, point) for rank, point in enumerate(points, 1))
-    listed = table(["", "Id", "Score", "Reason", "k-distance", "Nearest neighbours"], rows, numeric=[0, 2, 4])
-    caption = "“kestrel outliers” lists more."
-    return section("outliers", "Top outliers", caption, listed)
+def lists(result: _outliers.Rows, found: pa.Table, ranking: dict) -> list[Markup | None]:
+    """The sections about groups and about the outliers `found`, which `ranking` chose."""
+    near = sorted({other for others in found["neighbors"].to_pylist() for other in others[:NEIGHBOURS_SHOWN]})
+    rows = {row["id"]: row for row in _outliers.rows_of(result, np.array(near, np.uint64)).to_pylist()}
+    names, kept = _outliers.kept_names(result.report), defaultdict(list)
+    if names:
+        ids = [*near, *(group["id"] for group in result.report["duplicate_groups"])]
+        columns = _outliers.columns_of(result, pa.array(ids, pa.uint64()))
+        kept |= zip(columns["id"].to_pylist(), _cells(columns, names), strict=True)
+    return [_groups(result.report, names, kept), _top(found, ranking, names, kept, rows)]
 
 
-def duplicate_groups(report: dict) -> Markup | None:
-    def listed(groups: list[dict]) -> Markup:
-        rows = (
-            [tag("code", each["id"]), f"{each['points']:,}", f"{each['k_distance']:.2g}"] for each in groups
+def _cells(rows: pa.Table, names: Sequence[str]) -> list[list[str]]:
+    def cut(value: str) -> str:
+        return value if len(value) <= CELL_CHARACTERS_MAX else value[:CELL_CHARACTERS_MAX] + "…"
+
+    columns = [texts(rows[name]) for name in names]
+    return [[cut(column[row]) for column in columns] for row in range(len(rows))]
+
+
+def _groups(report: dict, names: list[str], kept: Mapping[int, list[str]]) -> Markup | None:
+    def row(group: dict) -> list[object]:
+        likeness = (
+            f"within {group['k_distance']:.2g} of their neighbours" if group["k_distance"] else "all equal"
         )
-        return table(["Lowest id", "Points", "Largest k-distance"], rows, numeric=[1, 2])
+        share = f"{group['points'] / report['points']:.2%}"
+        return [
+            tag("b", f"{group['points']:,}"),
+            share,
+            likeness,
+            tag("code", group["id"]),
+            *kept[group["id"]],
+        ]
+
+    def listed(groups: list[dict]) -> Markup:
+        return table(
+            ["Points", "Share", "Likeness", "One of them: id", *names], map(row, groups), numeric=[0, 1]
+        )
 
     if not (found := report["duplicate_groups"]):
         return None
@@ -96,3 +120,56 @@ def duplicate_groups(report: dict) -> Markup | None:
         body.append(tag("details", tag("summary", format_count(len(rest), "smaller group")), listed(rest)))
     caption = "Vectors that are equal or nearly so, as a bot leaves them. Their scores are ordinary."
     return section("groups", "Groups of near-duplicates", caption, body)
+
+
+def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: Mapping[int, dict]) -> Markup:
+    by = ranking["by"]
+    leading = [by, _outliers.count_name(names)] if by else []
+    shown = [*leading, *(name for name in names if name != by)]
+    points = found.select(["id", "score", "reason", "k_distance", "neighbors", "distances"]).to_pylist()
+
+    def row(rank: int, point: dict, cells: list[str]) -> list[object]:
+        opener = tag("details", tag("summary", rank), open="" if rank == 1 else None)
+        reason = tag("span", REASONS[point["reason"]], class_=f"reason {point['reason']}")
+        score, k_distance = (short_number(point[name]) for name in ("score", "k_distance"))
+        return [opener, *cells, tag("b", score), reason, k_distance, tag("code", point["id"])]
+
+    listed = table(
+        ["", *shown, "Score", "Reason", "k-distance", "Id"],
+        map(row, itertools.count(1), points, _cells(found, shown)),
+        numeric=[len(shown) + 1, len(shown) + 3],
+        details=(_neighbours(point, names, kept, rows) for point in points),
+    )
+    conditions = [f"batch {ranking['batch']}"] * bool(ranking["batch"])
+    conditions += [f"{name} = {' or '.join(values)}" for name, values in ranking["where"].items()]
+    title = "Top outliers" + f" by {by}" * bool(by) + "".join(f", {each}" for each in conditions)
+    caption = (
+        "Open a row to see its neighbours. “kestrel outliers” lists more." if points else "No point matches."
+    )
+    return section("outliers", title, caption, listed if points else None)
+
+
+def _neighbours(point: dict, names: list[str], kept: Mapping, rows: Mapping[int, dict]) -> Markup:
+    near = point["neighbors"][:NEIGHBOURS_SHOWN]
+
+    def row(other: int, distance: float) -> list[object]:
+        return [
+            short_number(distance),
+            short_number(neighbourhood.k_distance(rows[other])),
+            *kept[other],
+            tag("code", other),
+        ]
+
+    listed = table(
+        ["Distance", "Its k-distance", *names, "Neighbour"],
+        map(row, near, point["distances"]),
+        numeric=[0, 1],
+    )
+    caption = "Distances from the red point are to scale. Each disc is a neighbour's own k-distance."
+    drawn = neighbourhood.picture(point, near, rows)
+    return tag(
+        "div",
+        drawn and tag("figure", drawn, tag("figcaption", caption, class_="caption")),
+        listed,
+        class_="near",
+    )

@@ -1,6 +1,7 @@
 """HTML and SVG elements. Text is escaped unless it is already `Markup`, so no name can become a tag."""
 
 import html
+import itertools
 import math
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -36,8 +37,14 @@ def section(name: str, title: str, caption: str, *body: object) -> Markup:
     return tag("section", tag("h2", title), tag("p", caption, class_="caption"), body, id=name)
 
 
-def table(columns: Sequence[str], rows: Iterable[Sequence[object]], numeric: Sequence[int] = ()) -> Markup:
-    """The columns numbered in `numeric` are aligned to the right."""
+def table(
+    columns: Sequence[str],
+    rows: Iterable[Sequence[object]],
+    numeric: Sequence[int] = (),
+    details: Iterable[Markup] = (),
+) -> Markup:
+    """The columns numbered in `numeric` are aligned to the right. Each of `details` shows under its row while a
+    `details` element in that row is open."""
 
     def row(cell: str, values: Sequence[object]) -> Markup:
         cells = (
@@ -45,7 +52,9 @@ def table(columns: Sequence[str], rows: Iterable[Sequence[object]], numeric: Seq
         )
         return tag("tr", cells)
 
-    body = tag("table", tag("thead", row("th", columns)), tag("tbody", (row("td", each) for each in rows)))
+    below = (tag("tr", tag("td", each, colspan=len(columns)), class_="below") for each in details)
+    lines = itertools.zip_longest((row("td", each) for each in rows), below)
+    body = tag("table", tag("thead", row("th", columns)), tag("tbody", lines))
     return tag("div", body, class_="scroll")
 
 

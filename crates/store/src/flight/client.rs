@@ -233,6 +233,28 @@ impl Client {
         self.command(peer, Command::ReadRows { file, positions }, stop)
     }
 
+    /// See [`Folder::find_ids`].
+    pub fn find_ids(
+        &self,
+        peer: &Peer,
+        file: (Name, Checksum),
+        ids: Vec<u64>,
+        stop: Stop,
+    ) -> Result<Vec<usize>> {
+        self.command(peer, Command::FindIds { file, ids }, stop)
+    }
+
+    /// See [`Folder::read_ids`].
+    pub fn read_ids(
+        &self,
+        peer: &Peer,
+        file: (Name, Checksum),
+        runs: Vec<(u32, u32)>,
+        stop: Stop,
+    ) -> Result<Vec<u64>> {
+        self.command(peer, Command::ReadIds { file, runs }, stop)
+    }
+
     pub fn space(&self, peer: &Peer, stop: Stop) -> Result<Space> {
         self.command(peer, Command::Space, stop)
     }

@@ -203,6 +203,8 @@ impl Node {
             Command::Ping
                 | Command::List(_)
                 | Command::FindRow { .. }
+                | Command::FindIds { .. }
+                | Command::ReadIds { .. }
                 | Command::ReadRows { .. }
                 | Command::Confirm(_)
         ) {
@@ -215,6 +217,8 @@ impl Node {
             | Command::Confirm(_)
             | Command::Verify(_)
             | Command::FindRow { .. }
+            | Command::FindIds { .. }
+            | Command::ReadIds { .. }
             | Command::ReadRows { .. } => self.slowly(move || Ok(perform(command, &node))).await,
             _ => on_disk_thread(move || Ok(perform(command, &node))).await,
         }
@@ -230,6 +234,8 @@ fn perform(command: Command, node: &Node) -> Bytes {
         Command::Verify(name) => wire::encode(&folder.verify(&name)),
         Command::FindRow { files, id } => wire::encode(&folder.find_row(&files, id)),
         Command::ReadRows { file, positions } => wire::encode(&folder.read_rows(&file, &positions)),
+        Command::FindIds { file, ids } => wire::encode(&folder.find_ids(&file, ids)),
+        Command::ReadIds { file, runs } => wire::encode(&folder.read_ids(&file, &runs)),
         Command::Confirm(files) => wire::encode(&folder.confirm(&files)),
         Command::Copy { name, checksum, sources, durability } => {
             let client = node.client.get_or_init(|| Client::new(node.config.credentials.clone())).clone();

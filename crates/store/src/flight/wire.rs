@@ -63,6 +63,8 @@ pub enum Command {
     Verify(Name),
     FindRow { files: Vec<(Name, Checksum)>, id: u64 },
     ReadRows { file: (Name, Checksum), positions: Vec<usize> },
+    FindIds { file: (Name, Checksum), ids: Vec<u64> },
+    ReadIds { file: (Name, Checksum), runs: Vec<(u32, u32)> },
     Confirm(Vec<(Name, Checksum)>),
     Copy { name: Name, checksum: Checksum, sources: Vec<Peer>, durability: Durability },
     Delete(Vec<Name>),

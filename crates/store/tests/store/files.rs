@@ -231,6 +231,9 @@ fn a_lookup_finds_any_row_of_a_result_and_reports_corruption_as_such() {
         assert_eq!(failure(disk.folder.read_rows(&files[0], &refused)), ErrorKind::Invalid);
     }
     assert_eq!(disk.folder.find_row(&files, id(ROWS)), Ok(None));
+    assert_eq!(disk.folder.find_ids(&files[0], vec![id(7), id(ROWS), id(2)]), Ok(vec![2, 7]));
+    assert_eq!(disk.folder.read_ids(&files[0], &[(2, 2), (3, 1)]), Ok(vec![id(2), id(3), id(7)]));
+    assert_eq!(failure(disk.folder.read_ids(&files[0], &[(ROWS as u32, 1)])), ErrorKind::Invalid);
     disk.damage(&file, |bytes| bytes[1000] ^= 1);
     assert_eq!(failure(disk.folder.find_row(&files, id(0))), ErrorKind::Corrupt);
 }

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::array::{Array, raw_element};
 use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
-use super::table::{Origin, Table};
+use super::table::{IdSource, Origin, Table};
 use super::values::normalise;
 use super::{Element, InputOptions, overlap};
 use crate::error::distrusting;
@@ -71,6 +71,13 @@ impl Source {
         match self {
             Self::Table(table) => table.rows(),
             Self::Array(array) => array.rows,
+        }
+    }
+
+    fn id_source(&self) -> Option<IdSource> {
+        match self {
+            Self::Table(table) => Some(table.id_source),
+            Self::Array(_) => None,
         }
     }
 
@@ -132,7 +139,24 @@ impl Input {
         }
         let dim = parts.first().ok_or_else(|| Problem::NoRows.in_file(name))?.parse(Source::first_dim)?;
         parts.iter().try_for_each(|part| part.parse(|source| source.check_dim(dim)))?;
+        let mut tables = parts.iter().filter_map(|part| Some((part, part.source.id_source()?)));
+        if let Some((first, source)) = tables.next()
+            && let Some((other, _)) = tables.find(|(_, other)| *other != source)
+        {
+            let problem = Problem::OtherIds { column: options.id_column.clone(), other: first.name.clone() };
+            return Err(problem.in_file(&other.name));
+        }
         Ok(Self { parts, dim, options: options.clone() })
+    }
+
+    /// Where the ids of the input's tables come from. `None` if it has only arrays.
+    pub fn id_source(&self) -> Option<IdSource> {
+        self.parts.iter().find_map(|part| part.source.id_source())
+    }
+
+    /// The name of each file that has rows, with the id of its first row if its rows are numbered.
+    pub fn files(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.parts.iter().map(|part| (&part.name[..], self.options.first_id.wrapping_add(part.rows.start)))
     }
 
     pub fn dim(&self) -> usize {
@@ -179,11 +203,10 @@ impl Input {
         {
             let wanted = overlap(&rows, part.rows.start, part.source.rows());
             let (first, first_row) = (points.len(), wanted.start);
+            let first_id = first_id.wrapping_add(part.rows.start);
             part.parse(|source| match source {
-                Source::Table(table) => table.read(wanted, round_float64, &mut points),
-                Source::Array(array) => {
-                    array.read(wanted, first_id.wrapping_add(part.rows.start), round_float64, &mut points)
-                }
+                Source::Table(table) => table.read(wanted, first_id, round_float64, &mut points),
+                Source::Array(array) => array.read(wanted, first_id, round_float64, &mut points),
             })?;
             if metric == Metric::Cosine {
                 part.parse(|_| normalise(&mut points, first, first_row))?;
@@ -198,7 +221,7 @@ impl Input {
         for part in &self.parts {
             let first_id = self.options.first_id.wrapping_add(part.rows.start);
             match &part.source {
-                Source::Table(table) => part.parse(|_| table.all_ids(&mut ids))?,
+                Source::Table(table) => part.parse(|_| table.all_ids(first_id, &mut ids))?,
                 Source::Array(array) => array.read_ids(0..array.rows, first_id, &mut ids),
             }
         }

@@ -13,6 +13,7 @@ use kestrel_search::Points;
 use kestrel_task::Metric;
 
 pub use input::Input;
+pub use table::IdSource;
 pub use values::Element;
 
 use crate::TableError;
@@ -31,6 +32,9 @@ pub struct InputOptions {
     pub round_float64: bool,
     /// Arrays have no ids, so their rows are numbered, across all files, starting here.
     pub first_id: u64,
+    /// Whether a table's rows are numbered too if its ids are strings or bytes, or if it has no column `id`
+    /// and no other was named.
+    pub may_number_rows: bool,
     /// For cosine, every vector is read as a unit vector.
     pub metric: Metric,
 }
@@ -42,6 +46,7 @@ impl Default for InputOptions {
             vector_column: "vector".into(),
             round_float64: false,
             first_id: 0,
+            may_number_rows: false,
             metric: Metric::Euclidean,
         }
     }
@@ -65,7 +70,7 @@ pub fn decode_shard_head(bytes: Bytes, rows: u64) -> Result<Points, TableError> 
         }
         let rows = rows.min(table.rows());
         let mut points = Points::with_capacity(dim, rows as usize);
-        table.read(0..rows, false, &mut points)?;
+        table.read(0..rows, 0, false, &mut points)?;
         Ok(points)
     })
     .map_err(|problem| problem.in_file("a shard"))

@@ -39,11 +39,23 @@ impl Origin {
     }
 }
 
+/// Where a table's ids come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IdSource {
+    /// Its column of integers.
+    Column,
+    /// Its rows are numbered, because its key is a string, a UUID or the like.
+    NumberedBesideKey,
+    /// Its rows are numbered, because it has no key.
+    Numbered,
+}
+
 pub(super) struct Table {
     origin: Origin,
     /// Those that have rows.
     groups: Vec<Group>,
     pub id_type: IdType,
+    pub id_source: IdSource,
     /// The type of the lists' values, or of each coordinate's column.
     elements: Vec<Element>,
     has_lists: bool,
@@ -51,7 +63,7 @@ pub(super) struct Table {
 
 struct Group {
     rows: Range<u64>,
-    ids: ColumnChunkMetaData,
+    ids: Option<ColumnChunkMetaData>,
     /// One for each of the table's `elements`.
     vectors: Vec<ColumnChunkMetaData>,
 }
@@ -63,9 +75,19 @@ impl Table {
             Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
         };
         let schema = metadata.file_metadata().schema_descr();
-        let (ids, id_type) = only_leaf(schema, "id", &options.id_column)?
-            .and_then(|leaf| Some((leaf, integer_type(&schema.column(leaf))?)))
-            .ok_or_else(|| Problem::IdType(options.id_column.clone()))?;
+        let (id_source, ids, id_type) = match only_leaf(schema, "id", &options.id_column) {
+            Err(_) if options.may_number_rows && options.id_column == "id" => {
+                (IdSource::Numbered, None, IdType::UINT64)
+            }
+            Ok(Some(leaf)) if options.may_number_rows && is_key(&schema.column(leaf)) => {
+                (IdSource::NumberedBesideKey, None, IdType::UINT64)
+            }
+            leaf => {
+                let leaf = leaf?;
+                let id_type = leaf.and_then(|leaf| integer_type(&schema.column(leaf)));
+                (IdSource::Column, leaf, id_type.ok_or_else(|| Problem::IdType(options.id_column.clone()))?)
+            }
+        };
         let names = &options.vector_column;
         let has_lists = !names.contains(',') || only_leaf(schema, "vector", names).is_ok();
         let leaf = |name: &str| {
@@ -82,15 +104,17 @@ impl Table {
         for group in metadata.row_groups().iter().filter(|group| group.num_rows() != 0) {
             let count =
                 u32::try_from(group.num_rows()).map_err(|_| Problem::damaged("a bad count of rows"))?;
-            let (ids, vectors) =
-                (group.column(ids).clone(), vectors.iter().map(|&leaf| group.column(leaf).clone()).collect());
+            let (ids, vectors) = (
+                ids.map(|ids| group.column(ids).clone()),
+                vectors.iter().map(|&leaf| group.column(leaf).clone()).collect(),
+            );
             groups.push(Group { rows: rows..rows + u64::from(count), ids, vectors });
             rows += u64::from(count);
         }
         if i64::try_from(rows) != Ok(metadata.file_metadata().num_rows()) {
             return Err(Problem::damaged("its row groups do not add up"));
         }
-        Ok(Self { origin, groups, id_type, elements, has_lists })
+        Ok(Self { origin, groups, id_type, id_source, elements, has_lists })
     }
 
     pub fn rows(&self) -> u64 {
@@ -127,7 +151,7 @@ impl Table {
             return Err(Problem::Ragged { row: 0, found: self.elements.len().to_string(), dim });
         }
         self.groups.iter().try_for_each(|group| {
-            self.column(group, &group.ids, 1).check_size()?;
+            group.ids.iter().try_for_each(|ids| self.column(group, ids, 1).check_size())?;
             let length = if self.has_lists { dim } else { 1 };
             group.vectors.iter().try_for_each(|chunk| self.column(group, chunk, length).check_size())
         })
@@ -137,13 +161,19 @@ impl Table {
         Column { origin: &self.origin, chunk, rows: group.rows.clone(), length }
     }
 
-    /// Appends `rows` to `points`.
-    pub fn read(&self, rows: Range<u64>, may_round: bool, points: &mut Points) -> Result<(), Problem> {
+    /// Appends `rows` to `points`. If they are numbered, the first row of the table has the id `first_id`.
+    pub fn read(
+        &self,
+        rows: Range<u64>,
+        first_id: u64,
+        may_round: bool,
+        points: &mut Points,
+    ) -> Result<(), Problem> {
         let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
         for group in self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end) {
             let wanted = overlap(&rows, group.rows.start, group.rows.end - group.rows.start);
             let (first, first_row, dim) = (points.len(), group.rows.start + wanted.start, points.dim);
-            self.read_ids(&self.column(group, &group.ids, 1), wanted.clone(), &mut points.ids)?;
+            self.read_ids(group, wanted.clone(), first_id, &mut points.ids)?;
             let read = |at: usize, points: &mut Points| {
                 let column = self.column(group, &group.vectors[at], points.dim);
                 let mut coordinates = Coordinates::new(points, self.elements[at], may_round, first_row);
@@ -169,13 +199,23 @@ impl Table {
     }
 
     /// Appends every row's id.
-    pub fn all_ids(&self, ids: &mut Vec<u64>) -> Result<(), Problem> {
-        self.groups.iter().try_for_each(|group| {
-            self.read_ids(&self.column(group, &group.ids, 1), 0..group.rows.end - group.rows.start, ids)
-        })
+    pub fn all_ids(&self, first_id: u64, ids: &mut Vec<u64>) -> Result<(), Problem> {
+        self.groups
+            .iter()
+            .try_for_each(|group| self.read_ids(group, 0..group.rows.end - group.rows.start, first_id, ids))
     }
 
-    fn read_ids(&self, column: &Column, wanted: Range<u64>, ids: &mut Vec<u64>) -> Result<(), Problem> {
+    fn read_ids(
+        &self,
+        group: &Group,
+        wanted: Range<u64>,
+        first_id: u64,
+        ids: &mut Vec<u64>,
+    ) -> Result<(), Problem> {
+        let Some(column) = group.ids.as_ref().map(|chunk| self.column(group, chunk, 1)) else {
+            ids.extend(wanted.map(|row| first_id.wrapping_add(group.rows.start + row)));
+            return Ok(());
+        };
         let (start, first_row) = (ids.len(), column.rows.start + wanted.start);
         let widen = |&bytes: &[u8; 4]| match self.id_type.is_signed {
             true => i64::from(i32::from_le_bytes(bytes)) as u64,
@@ -205,6 +245,15 @@ fn only_leaf(schema: &SchemaDescriptor, role: &'static str, name: &str) -> Resul
         return Err(Problem::NoColumn { role, name: name.into(), found: found.join(", ") });
     };
     Ok(leaves.next().is_none().then_some(leaf))
+}
+
+/// Whether it is a flat column of strings, bytes or UUIDs. Decimals and halves are stored as bytes too.
+fn is_key(column: &ColumnDescriptor) -> bool {
+    let is_flat = column.path().parts().len() == 1 && column.max_rep_level() == 0;
+    is_flat
+        && matches!(column.physical_type(), Physical::BYTE_ARRAY | Physical::FIXED_LEN_BYTE_ARRAY)
+        && matches!(column.logical_type_ref(), None | Some(LogicalType::String | LogicalType::Uuid))
+        && matches!(column.converted_type(), ConvertedType::NONE | ConvertedType::UTF8)
 }
 
 /// `None` for anything but a flat column of plain integers: decimals and times are stored as integers too.

@@ -8,7 +8,7 @@ use parquet::basic::{Compression, Encoding};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
@@ -163,16 +163,6 @@ impl Chunk {
             .set_data_page_offset(chunk.data_page_offset() - start as i64)
             .build()?;
         Ok(Self { bytes: file.get_bytes(start, length as usize)?, metadata, rows })
-    }
-
-    /// The chunks of one row group of a whole `file`.
-    pub fn all_of(file: &Bytes, group: &RowGroupMetaData) -> impl Iterator<Item = Self> {
-        let rows = group.num_rows() as usize;
-        group.columns().iter().map(move |metadata| Self {
-            bytes: file.clone(),
-            metadata: metadata.clone(),
-            rows,
-        })
     }
 }
 

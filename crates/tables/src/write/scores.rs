@@ -81,18 +81,26 @@ pub(super) fn side_by_side(fields: [&[TypePtr]; 2]) -> io::Result<SchemaDescript
     Ok(SchemaDescriptor::new(Arc::new(schema)))
 }
 
-/// Writes a result file with its scores as the last columns. Nothing is decoded.
-pub fn attach_scores(rows: &Bytes, scores: &Bytes, sink: impl Write + Send) -> io::Result<()> {
-    let [rows_footer, scores_footer] = footers(rows, scores)?;
-    let fields = [&rows_footer, &scores_footer].map(|footer| footer.file_metadata().schema().get_fields());
+/// Writes the file `rows` with the columns of `more`, such as its scores, after its own. Both must have the same
+/// row groups. Nothing is decoded, and one row group is in memory at a time.
+pub fn attach_columns(
+    rows: &impl ChunkReader,
+    more: &impl ChunkReader,
+    sink: impl Write + Send,
+) -> io::Result<()> {
+    let [rows_footer, more_footer] = footers(rows, more)?;
+    let fields = [&rows_footer, &more_footer].map(|footer| footer.file_metadata().schema().get_fields());
     let mut file = FileWriter::new(sink, &side_by_side(fields)?)?;
-    for (row_group, score_group) in rows_footer.row_groups().iter().zip(scores_footer.row_groups()) {
-        file.append_group(Chunk::all_of(rows, row_group).chain(Chunk::all_of(scores, score_group)))?;
+    for (left, right) in rows_footer.row_groups().iter().zip(more_footer.row_groups()) {
+        let count = left.num_rows() as usize;
+        let left = left.columns().iter().map(|chunk| Chunk::copy_of(rows, chunk, count));
+        let right = right.columns().iter().map(|chunk| Chunk::copy_of(more, chunk, count));
+        file.append_group(left.chain(right).collect::<Result<Vec<_>, _>>().map_err(io_error)?)?;
     }
     file.finish()
 }
 
-/// Overwrites the blank last columns of `rows`, which then equals what [`attach_scores`] writes.
+/// Overwrites the blank last columns of `rows`, which then equals what [`attach_columns`] writes.
 pub fn fill_scores(rows: &File, scores: &Bytes) -> io::Result<()> {
     let [rows_footer, scores_footer] = footers(rows, scores)?;
     for (row_group, score_group) in rows_footer.row_groups().iter().zip(scores_footer.row_groups()) {
@@ -107,12 +115,12 @@ pub fn fill_scores(rows: &File, scores: &Bytes) -> io::Result<()> {
     Ok(())
 }
 
-fn footers(rows: &impl ChunkReader, scores: &Bytes) -> io::Result<[ParquetMetaData; 2]> {
+fn footers(rows: &impl ChunkReader, scores: &impl ChunkReader) -> io::Result<[ParquetMetaData; 2]> {
     let rows = ParquetMetaDataReader::new().parse_and_finish(rows).map_err(io_error)?;
     let scores = ParquetMetaDataReader::new().parse_and_finish(scores).map_err(io_error)?;
     let sizes = |footer: &ParquetMetaData| Vec::from_iter(footer.row_groups().iter().map(|g| g.num_rows()));
     if sizes(&rows) != sizes(&scores) {
-        return Err(io::Error::other("the scores belong to other rows"));
+        return Err(io::Error::other("the columns belong to other rows"));
     }
     Ok([rows, scores])
 }

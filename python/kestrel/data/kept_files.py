@@ -1,0 +1,64 @@
+"""A batch's kept columns, as the files that `ingest` stores beside its shards."""
+
+import contextlib
+import hashlib
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from kestrel.kept import KeptColumns
+
+
+class KeptFiles(NamedTuple):
+    """Empty for a batch that keeps nothing."""
+
+    #: Each column's type.
+    types: dict[str, str]
+    #: Parquet files of `id` and the kept columns, each with its count of rows.
+    files: list[tuple[Path, int]]
+
+
+def with_keys(digest: str, columns: "KeptColumns | None") -> str:
+    """Where rows were numbered, equal vectors under other keys are other points."""
+    if not (columns and columns.key):
+        return digest
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    # Two hashes, so that neither depends on where the pieces end.
+    lengths, values = hashlib.sha256(digest.encode()), hashlib.sha256()
+    for piece in columns.pieces():
+        keys = piece[columns.key].combine_chunks()
+        keys = pc.fill_null(getattr(keys, "storage", keys).cast(pa.binary()), b"")
+        offsets = np.frombuffer(keys.buffers()[1], np.int32)[keys.offset :][: len(keys) + 1]
+        lengths.update(np.diff(offsets))
+        values.update(keys.buffers()[2][offsets[0] : offsets[-1]])
+    return hashlib.sha256(lengths.digest() + values.digest()).hexdigest()[: len(digest)]
+
+
+@contextlib.contextmanager
+def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles]:
+    """Reads every value into the temporary folder, so that a bad one is met before anything is stored."""
+    if not columns:
+        yield KeptFiles({}, [])
+        return
+    import pyarrow as pa
+    import pyarrow.compute as pc
+    import pyarrow.parquet as pq
+
+    from kestrel.kept import types_of
+    from kestrel.parallel import in_parallel
+
+    def write(numbered: tuple[int, pa.Table]) -> tuple[Path, int]:
+        number, piece = numbered
+        piece = piece.set_column(0, "id", pc.add(piece["id"], pa.scalar(id_offset, pa.uint64())))
+        pq.write_table(
+            piece, path := Path(folder, f"kept-{number:05}.parquet"), use_dictionary=columns.schema.names
+        )
+        return path, len(piece)
+
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        yield KeptFiles(types_of(columns.schema), list(in_parallel(write, enumerate(columns.pieces()), 4)))

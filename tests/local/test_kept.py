@@ -1,0 +1,176 @@
+"""Kept columns reach the result and the outliers, and filters and groups equal a plain computation."""
+
+import csv
+import datetime
+import io
+import uuid
+
+import kestrel
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import _outliers, cli, errors, kept
+
+ROWS = 6000
+KEEP = ["card", "day", "amount"]
+
+
+def transactions() -> pa.Table:
+    random = np.random.default_rng(0)
+    # Whole coordinates make many scores tie.
+    vectors = np.round(3 * random.normal(size=(ROWS, 3))).astype(np.float32)
+    return pa.table(
+        {
+            "id": random.permutation(ROWS).astype(np.int32) * 7,
+            "vector": list(vectors),
+            "card": [f'card "{number}",' if number else None for number in random.zipf(1.3, ROWS) % 300],
+            "day": [datetime.date(2026, 3, 1 + row % 30) for row in range(ROWS)],
+            "amount": random.random(ROWS),
+        }
+    )
+
+
+def knn(folder, table: pa.Table, *options: str) -> int:
+    (folder / "in").mkdir(exist_ok=True)
+    for start in range(0, len(table), 2500):
+        pq.write_table(table[start : start + 2500], folder / f"in/{start}.parquet", row_group_size=700)
+    return cli.main(
+        ["knn", str(folder / "in"), str(folder / "out"), "--quiet", "--regions=4", "--scores", *options]
+    )
+
+
+@pytest.fixture(scope="module")
+def out(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("kept")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(kept, "JOIN_ROWS", 900)
+        patch.setattr(kept, "PIECE_ROWS", 1100)
+        assert knn(folder, transactions(), "--keep", ",".join(KEEP)) == 0
+    return folder / "out"
+
+
+def test_the_result_has_the_columns_of_each_row(out):
+    assert (
+        pq.read_table(out, columns=["id", *KEEP]).sort_by("id").to_pydict()
+        == transactions().drop_columns("vector").sort_by("id").to_pydict()
+    )
+    assert cli.main(["verify", str(out.parent / "in"), str(out)]) == 0
+
+
+def expected(out, top: int, where: dict, by: str | None) -> list[dict]:
+    rows = sorted(pq.read_table(out).to_pylist(), key=lambda row: (-row["score"], row["id"]))
+    rows = [row for row in rows if all(row[name] in values for name, values in where.items())]
+    if not by:
+        return rows[:top]
+    firsts = list({row[by]: None for row in rows})[:top]
+    firsts = [next(row for row in rows if row[by] == value) for value in firsts]
+    return [
+        first | {"count": sum(row[by] == first[by] and row["score"] >= firsts[-1]["score"] for row in rows)}
+        for first in firsts
+    ]
+
+
+@pytest.mark.parametrize("limits", [{}, {"SELECTED_MAX": 10}, {"CONTENDERS_MAX": 10}], ids=str)
+@pytest.mark.parametrize("by", [None, "card"])
+@pytest.mark.parametrize(
+    "where",
+    [
+        {},
+        {"day": [datetime.date(2026, 3, 2), datetime.date(2026, 3, 9)]},
+        {"card": ['card "40",']},
+        {"card": ["no"]},
+    ],
+    ids=["all", "two days", "a rare card", "none"],
+)
+def test_filters_and_groups_equal_a_plain_computation(out, monkeypatch, where, by, limits):
+    for name, value in limits.items():
+        monkeypatch.setattr(_outliers, name, value)
+    for top in 1, 30, 10**6:
+        found = kestrel.outliers(out, top, where=where, by=by)
+        assert found.drop_columns("k_distance").to_pylist() == expected(out, top, where, by)
+
+
+def test_a_result_in_memory_gives_the_same_table(out):
+    found = kestrel.knn(transactions(), scores=True, keep=KEEP)
+    options = {"where": {"day": "2026-03-05"}, "by": "card"}
+    assert found.outliers(20, **options).to_pylist() == kestrel.outliers(out, 20, **options).to_pylist()
+    assert found.kept == transactions().select(KEEP)
+    matrix = kestrel.knn([[0], [1], [9]], 1, scores="k-distance", keep={"name": ["a", "b", "c"]})
+    assert matrix.outliers(1)["name"].to_pylist() == ["c"]
+
+
+def test_the_command_prints_cards_first(out, capsys):
+    assert cli.main(["outliers", str(out), "--top=9", "--where=day=2026-03-05", "--by=card"]) == 0
+    header, *rows = csv.reader(io.StringIO(capsys.readouterr().out))
+    assert header[:6] == ["card", "score", "count", "id", "day", "amount"]
+    cards = expected(out, 9, {"day": [datetime.date(2026, 3, 5)]}, "card")
+    assert [(row[0], float(row[5])) for row in rows] == [
+        (card["card"] or "", card["amount"]) for card in cards
+    ]
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"by": "shop"}, "no kept column 'shop'; it keeps card, day, amount"),
+        ({"where": {"day": "soon"}}, "cannot be compared"),
+    ],
+)
+def test_a_bad_question_gets_one_line(out, options, message):
+    with pytest.raises(errors.InputError, match=message):
+        kestrel.outliers(out, **options)
+
+
+@pytest.mark.parametrize("kind", ["string", "uuid", "none"])
+def test_rows_without_integer_ids_are_numbered(tmp_path, kind):
+    keys = [uuid.UUID(int=row * 977) for row in range(ROWS)]
+    table = transactions().select(["vector"])
+    if kind != "none":
+        keys = (
+            pa.array([str(key) for key in keys])
+            if kind == "string"
+            else pa.array([key.bytes for key in keys], pa.uuid())
+        )
+        table = table.append_column("id", keys)
+    assert knn(tmp_path, table) == cli.main(["verify", str(tmp_path / "in"), str(tmp_path / "out")]) == 0
+    top = kestrel.outliers(tmp_path / "out", 50)
+    assert top.to_pylist() == kestrel.knn(table, scores=True).outliers(50).to_pylist()
+    if kind != "none":
+        assert top["key"].to_pylist() == keys.take(top["id"].combine_chunks()).to_pylist()
+        one = kestrel.outliers(tmp_path / "out", where={"key": str(keys[5].as_py())}, by="key")
+        assert one["id"].to_pylist() == [5]
+
+
+def test_a_column_may_come_from_a_folders_name(tmp_path):
+    for number in range(2):
+        (folder := tmp_path / f"in/night=n{number}").mkdir(parents=True)
+        pq.write_table(transactions()[100 * number : 100 * number + 100], folder / "a.parquet")
+    assert (
+        kestrel.knn(tmp_path / "in", keep=["night"]).kept["night"].to_pylist() == ["n0"] * 100 + ["n1"] * 100
+    )
+
+
+@pytest.mark.parametrize(
+    ("spoil", "keep", "message"),
+    [
+        (lambda table: table.drop_columns("day"), "day", "z.parquet has no column 'day' to keep"),
+        (
+            lambda table: table.set_column(3, "day", table["day"].cast(pa.string())),
+            "day",
+            "column 'day' is date32[day] in",
+        ),
+        (
+            lambda table: table.set_column(0, "id", table["id"].cast(pa.string())),
+            "day",
+            "does not hold its ids as",
+        ),
+        (lambda table: table, "score", "cannot keep column 'score'"),
+    ],
+)
+def test_a_bad_column_gets_one_line_and_leaves_nothing(tmp_path, capsys, spoil, keep, message):
+    (tmp_path / "in").mkdir()
+    pq.write_table(spoil(transactions()[:10]), tmp_path / "in/z.parquet")
+    assert knn(tmp_path, transactions()[10:], "--keep", keep) == errors.InputError.exit_code
+    (line,) = capsys.readouterr().err.splitlines()
+    assert message in line and [path.name for path in tmp_path.iterdir()] == ["in"]
