@@ -43,7 +43,7 @@ tests are in `crates/job/tests/simulation`.
 |---|---|---|---|
 | A host that came back within seconds had no workers for two minutes. No data or job was lost. | Seed 33, at `7b7d40d`, in 1 run of 117. | Its new actors never started, most likely because Ray sent them to the host's dead raylet. The placer waited 120 s before it tried again; it now waits 30 s, and longer each time. | The `recovers` rule of the promise check. The race itself cannot be staged. |
 
-## Found by aimed tests from outside
+## Found by tests aimed at one weakness
 
 | Bug | Cause | The test that holds it |
 |---|---|---|

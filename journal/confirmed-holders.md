@@ -4,7 +4,7 @@
 comes back with an empty disk owns up only to the copies that are on record by then, and open folders are not repaired. So a
 disk that is replaced between the two steps loses its copies unseen, while `status` says that every file is on two hosts.
 
-An outside trial showed it: with the coordinator held at `commit.before` and one disk replaced, the job committed with files
+A trial showed it: with the coordinator held at `commit.before` and one disk replaced, the job committed with files
 on one host; with two in turn, `run` exited 0 and `export` exited 10. Ingest had met the same gap and compared its holders'
 memberships, but only 120 of them, since etcd takes 128 comparisons in a transaction. Repair had the gap too, until the new
 holder's next maintenance pass.

@@ -1,7 +1,7 @@
 # Revoking a credential, and strangers at the door
 
 **The problem.** The documented rotation was to replace the token files. But etcd asks only for a certificate, and every holder
-of `secrets/` has the authority's key, so an outside trial ran `drop` and `delete` with the old folder afterwards.
+of `secrets/` has the authority's key, so a trial ran `drop` and `delete` with the old folder afterwards.
 
 | Option | Verdict |
 |---|---|

@@ -10,7 +10,7 @@ Times are CPU times on a busy 32-thread machine, so they run high.
 
 ## The design
 
-The plan is a tree. Each node parts its share of a sample by the first of these that applies (`crates/plan/src/grow.rs`):
+The plan is a tree. Each node parts its share of a sample by the first of these that applies (`crates/plan/src/build/grow.rs`):
 
 1. **A sphere** around a knot that is at least eight times tighter than its surroundings: a bot.
 2. **One pivot for each cluster**, if there are gaps. Farthest-first seeding reaches every cluster before it splits any.

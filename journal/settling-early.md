@@ -1,6 +1,6 @@
 # Storing most rows in round one
 
-**Problem.** The number that matters has a machine dying in round three. If every list waits for round four, two
+**Problem.** The main job has a machine dying in round three. If every list waits for round four, two
 things go wrong. A lost region's whole search is lost with it, and that search is most of the job. And the results,
 which are larger than the input and are stored twice, are all written at the end, while no core has work.
 

@@ -1,0 +1,115 @@
+# The journal
+
+Each entry is one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Entries
+keep the figures and the words of their day. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is, and the tables below say
+what still stands. To follow the method, read [prior-work](prior-work.md), [half-depth-exchange](half-depth-exchange.md) and
+[one-region-for-each-node](one-region-for-each-node.md).
+
+## Words that the entries assume
+
+- **The main job** is the one that Kestrel is tuned for: the 20 nearest neighbours of every one of many card transactions in 24 dimensions, on a cluster of
+  one-core nodes, of which one dies as round three begins. It is timed from submit to commit. On one machine it has 50M points and 32 nodes (`bench/main_job.py`).
+- **The full load** is that job at 1.2 billion points on 400 nodes of 4 GiB.
+- **An aim** is a target that we set before the work, and a *miss* is a result that fell short of it. Aims are not promises, and no test enforces one. The chief ones are:
+  replication under 2, forecast to within 15%; the full load in 5 minutes; 75% of each machine's speed kept when there are eight times as many; at most 25% more time
+  when a node dies; and a straggler ratio of at most 1.3.
+- **The straggler ratio** is the busiest worker's time over the mean. **The digest** is a hash of all of a result's rows, whatever their order, so runs with one digest gave one answer.
+- **The load**, said of a machine, is its load average. Most runs shared 32 cores with other work, so their CPU times and bytes are worth more than their wall times.
+- **The promise check** is `tests/faults`. **The independent verifier** is a NumPy brute force that was written apart from Kestrel, and is not in this repository; `kestrel verify` does the same work.
+
+| Dataset | Its 24 dimensions hold | Shape |
+|---|---|---|
+| `cards` | Well-separated merchants, a bot with 3% of the points, and rare frauds. `python -m kestrel.cards` makes such data. | clustered |
+| `botnoise` | The same, with a bot that is noise in every dimension. | clustered |
+| `ledger` | Tabular transactions passed through a neural network: thousands of curved sheets, with near-duplicates, a bot and frauds. It is the most realistic. | connected |
+| `encoder` | Transaction features passed through a random network: one cloud with no gaps. | connected |
+| `fashion` | Every 8 × 8 patch of Fashion-MNIST, as its lowest cosine coefficients. | connected |
+| `noise` | Gaussian noise. | none |
+
+Only the generator of `cards` is in this repository.
+
+Entries up to commit `7134446` describe an earlier exchange, called *frugal*, whose stages were `support`, `tighten` and `reach`. In it a point *visited* a region
+as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* were regions of noise that read each other whole.
+
+## The method
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [prior-work](prior-work.md) | What do we take from PkNN and PGBJ? | Search at home first, and bound by bisectors; but give each point its own radius. | Mostly. Support is now pushed, by a rule for each pair of regions. |
+| [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes. |
+| [exchange](exchange.md) | The same, at first. | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
+| [direct-exchange](direct-exchange.md) | What can spare bytes buy? | Whole points, in one pass. | The choice and its budget do. The protocol was replaced. |
+| [codec](codec.md) | How few bytes can a point travel in? | Predict it from its neighbours and its own earlier coordinates. | Yes. |
+| [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on stealing. |
+| [outlier-scores](outlier-scores.md) | Which score survives near-duplicates? | The rarer of a far and a local measure. | Yes. |
+| [library](library.md) | How do cosine, queries and arrays fit in? | As a way of reading, as stages of their own, and as a sink for rows. | Yes. |
+
+## The planner
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [regions](regions.md) | Where should borders run? | Around dense cores, then along gaps, then between balanced pivots. | The tree and its bounds do. Tiles and the polish are gone. |
+| [forecast](forecast.md) | Can replication be known before any point moves? | Yes, from a sample, and probes into a 32nd of the data. | The design does. Its prices and errors are older than the next entry's. |
+| [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes. |
+
+## The search inside a region
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [search](search.md) | How can an exact search be fast? | Batches of queries, local axes, and integer arithmetic with a proved margin. | In outline. The next two rebuilt much of it. |
+| [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
+| [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
+
+## Scheduling and recovery
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [scheduling](scheduling.md) | How is any order of failures handled? | Each step works out afresh what is still needed. | Yes. The rule for slow nodes changed in [many-nodes](many-nodes.md). |
+| [recovery](recovery.md) | What does a late death cost? | A serial chain, which pings, correspondents and spare copies shorten. | The means do. The figures are of the earlier exchange. |
+| [stealing](stealing.md) | What evens out one region on each node? | Copies of its index, so that idle nodes can take parts. | Yes. A death still costs more than the aim. |
+
+## Storage and the cluster
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [store](store.md) | Where do files live? | In checksummed Arrow files, served over Flight. | Yes. |
+| [ingest](ingest.md) | What makes an ingest safe to repeat, and even? | A batch is known by its contents, and shards take slots on a ring. | Yes. `verify` has since grown. |
+| [collection](collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
+| [confirmed-holders](confirmed-holders.md) | What if a disk is replaced just before a commit? | The transaction compares every holder's membership. | Yes. |
+| [ray-and-etcd](ray-and-etcd.md) | Why these two, and at what cost? | Calls and consensus are not our idea. A node idles at about 100 MiB. | Yes. |
+| [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
+| [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
+| [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
+| [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |
+| [own-ray](own-ray.md) | Can a job run on the user's Ray and bucket? | Yes, with the same schedule, and a manifest for its commit. | Yes. |
+
+## Input and output
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [reading-input](reading-input.md) | How is a slice of a huge Parquet file read? | By its page headers, without expanding levels. | Yes. |
+| [result-encoding](result-encoding.md) | How is a row stored? | As ordinary Parquet, in pages that we lay out. | Yes. |
+| [kept-columns](kept-columns.md) | How do other columns reach the outliers? | They stay beside their batch, and the reader joins them. | Yes. |
+| [one-process](one-process.md) | What does `kestrel knn` spend beside the search? | Mostly fresh memory. Several small regions can beat one. | The choices do. The figures are old. |
+
+## Scale
+
+These five are one story, in this order. All ran `cards`, with the earlier exchange.
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [scale](scale.md) | What can one machine show of 400 nodes? | That the job finishes, and that connections are the main cost. | As history. |
+| [separate-machines](separate-machines.md) | What breaks on real machines? | A connection for each pair of nodes stops a job at 1,000. | As history. |
+| [many-nodes](many-nodes.md) | What mends that? | Relays, tasks at low priority, and a fairer test of slowness. | Yes. |
+| [full-load-plan](full-load-plan.md) | What in the geometry slows a large job? | Far outliers, and regions that each wait for all the others. | For clustered data. |
+| [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
+
+## Measurements and checks
+
+| Entry | Question | Answer | Does it stand? |
+|---|---|---|---|
+| [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
+| [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
+| [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
+| [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
+| [silent-wrong-answers](silent-wrong-answers.md) | Can exact lists still mislead? | Yes: by hashes, by the type of ids, and by a lenient `verify`. All are mended. | Yes. |
