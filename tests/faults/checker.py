@@ -107,6 +107,7 @@ class Checker:
             counts["jobs committed"] += bool(job.committed)
             counts["jobs cancelled"] += cancelled and failed
             counts["jobs that failed first"] += failed and not cancelled
+            counts["jobs verified"] += any(op.ok for op in job.of("verify"))
             counts["exports compared"] += len(job.exports)
             counts.update({f"jobs with {trait}" for op in job.exports for trait in op.got.get("traits", ())})
         return counts
@@ -128,7 +129,7 @@ class Checker:
             truth = self.points.brute_force(batches, job.runs[0].sent["k"])
             if difference := differ(rows, truth):
                 yield Violation("exact", f"{op}: {difference}")
-            elif "scores" in job.runs[0].sent and not scores_agree(rows, truth):
+            elif "scores" in job.runs[0].sent and not scores_agree(rows, truth, job.runs[0].sent):
                 yield Violation("exact", f"{op}: the scores are missing or wrong")
             for lookup in job.of("neighbors"):
                 if lookup.ok and not lookup_agrees(lookup, truth):
@@ -268,7 +269,10 @@ def differ(rows: Rows, truth: Rows) -> str | None:
     return f"{len(wrong)} of {len(rows.ids)} rows differ from brute force, first id {rows.ids[wrong[0]]}"
 
 
-def scores_agree(rows: Rows, truth: Rows) -> bool:
+def scores_agree(rows: Rows, truth: Rows, options: dict) -> bool:
+    """The values of a combined score are left to `verify`, and to the rule of the same answer."""
+    if options.get("scoring") == "combined":
+        return rows.lof is not None and bool((rows.lof >= 1).all())
     return rows.lof is not None and np.allclose(rows.lof, local_outlier_factor(truth), rtol=1e-5, atol=0)
 
 

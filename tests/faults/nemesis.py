@@ -16,7 +16,7 @@ from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, RECOVERY_SECONDS, Clus
 from .history import Op
 from .machines import Host
 from .operations import Operations
-from .schedule import DESTRUCTIVE, OPERATIONS, PHASES, READERS, SCRIPTS, Fault, Schedule
+from .schedule import DESTRUCTIVE, OPERATIONS, PHASES, READERS, SCRIPTS, STAGE_POINTS, STAGES, Fault, Schedule
 from .workload import SCORED, Workload
 
 CATCH_SECONDS = 10
@@ -114,7 +114,9 @@ class Nemesis:
     def undisturbed(self) -> Iterator[None]:
         """Waits for the faults under way to end, and keeps new ones from so much as holding a process."""
         with contextlib.ExitStack() as locks:
-            for name in sorted({"store.read", *(name for names in PHASES.values() for name in names)}):
+            for name in sorted(
+                {"store.read", *STAGE_POINTS, *(name for names in PHASES.values() for name in names)}
+            ):
                 locks.enter_context(self._failpoint_locks[name])
             with self.having(self.cluster.hosts):
                 yield
@@ -144,6 +146,9 @@ class Nemesis:
             host = self.doom(rng.choice(self.cluster.hosts))
             with self.having([host]), actions.empty_disk(self.cluster, Victim([host]), rng):
                 self.history.note("fault", "empty disk", hosts=[host.name])
+        elif fault.phase == "any stage":
+            options = {"regions": rng.choice([3, 5, 8]), **STAGES[fault.failpoint.split(".")[1]]}
+            self.workload.spawn(f"bait-{fault.seed}", partial(self.workload.submit, **options))
         else:
             acts = {
                 "ingest": self.workload.ingest,

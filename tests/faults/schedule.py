@@ -99,6 +99,33 @@ SLOW_PARTS = [f"task.{stage}.start" for stage in ("search", "match", "join")]
 AMID_THEFTS = [f"task.{stage}.end" for stage in ("index", "search", "search", "match", "match", "join")]
 
 
+FIRST_STAGED_SEED = 10**9
+
+
+def is_staged(seed: int) -> bool:
+    """Seeds from a billion on aim at every stage of every kind of job, whatever else their digits make them."""
+    return seed >= FIRST_STAGED_SEED
+
+
+COMBINED = {"scores": True, "scoring": "combined"}
+STAGES = {
+    stage: options
+    for stages, options in [
+        ("route check-ids repeats finish", {}),
+        ("home", {"parts": 1}),
+        ("index search", {"parts": 3}),
+        ("sketch match refine measure complete answer merge resolve", {"max-replication": 2}),
+        ("send join", {"max-replication": "inf"}),
+        ("score-ask score-scale score-answer score-measure score-combine score-rank scores", COMBINED),
+    ]
+    for stage in stages.split()
+}
+"""The stages after the plan, each with the options that give a job that stage."""
+STAGE_POINTS = [f"task.{stage}.{side}" for stage in STAGES for side in ("start", "end")]
+LOSSES = ["kill node", "kill node", "power loss", "empty disk", "pause node"]
+"""The actions after which tasks must be redone."""
+
+
 @dataclass(frozen=True)
 class Fault:
     action: str
@@ -150,7 +177,22 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
             faults[2 * index + 1] = replace(faults[2 * index + 1], action=action, target="", failpoint="")
     if is_parted(seed):
         faults = [amid_thefts(fault) for fault in faults]
+    if is_staged(seed) and not only:
+        faults = [at_any_stage(fault, seed, lease_seconds) for fault in faults]
     return Schedule(one_at_a_time, faults, closing_fault(seed))
+
+
+def at_any_stage(fault: Fault, seed: int, lease_seconds: float) -> Fault:
+    """Moves a plain fault to any stage, and turns half of them into the loss of a worker or the coordinator."""
+    if not fault.failpoint or fault.phase in ("exchange", "thefts"):
+        return fault
+    rng = Random(f"{fault.seed} stage")
+    points = [point for point in STAGE_POINTS if not (is_parted(seed) and point in SLOW_PARTS)]
+    fault = replace(fault, phase="any stage", failpoint=rng.choice(points))
+    if rng.random() < 0.5:
+        return fault
+    target, seconds = rng.choice(["holder", "holder", "coordinator"]), lease_seconds + rng.randint(1, 3)
+    return replace(fault, action=rng.choice(LOSSES), target=target, seconds=seconds)
 
 
 def amid_thefts(fault: Fault) -> Fault:

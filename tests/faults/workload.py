@@ -13,7 +13,7 @@ from random import Random
 
 from .client import Client
 from .history import Op, Outcome
-from .schedule import is_parted, is_wide
+from .schedule import COMBINED, is_parted, is_staged, is_wide
 
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
@@ -80,6 +80,9 @@ class Workload:
         elif is_parted(self._seed):
             regions = {"regions": rng.choice([2, 2, 3]), "parts": rng.choice([8, 16])}
         scores = rng.choice([{}, {}, {}, SCORED])
+        if is_staged(self._seed):
+            regions = rng.choice([{}, {"parts": 2}, {"parts": 5}]) | regions
+            scores = rng.choice([scores, COMBINED])
         limit = UNLIMITED if int(name[-1], 16) % 2 else {}
         self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **limit, **options}
         return name
@@ -153,6 +156,9 @@ class Workload:
             if rerun or first.outcome != Outcome.OK:
                 self.run(client, job)
                 self.persist(lambda: client.export(job))
+            # The checker has no formula for these scores, and `verify` computes every one again.
+            if self.jobs[job].get("scoring") == COMBINED["scoring"]:
+                self.persist(lambda: client.verify(job))
 
         rng = Random(f"{self._seed} settle")
         self.new_job(rng)
