@@ -9,7 +9,7 @@ mod kernels;
 mod shapes;
 
 use kestrel_search::Points;
-use kestrel_task::messages::Candidates;
+use kestrel_task::messages::{Answers, Candidates, Outgoing};
 use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
 
 use job::{Job, deal, spec};
@@ -80,6 +80,11 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     );
     assert!(job.bytes(Kind::Matched) < 100 * job.total(Stage::Sketch, |facts| facts.copies) as usize);
     assert!(job.bytes(Kind::Details) + job.bytes(Kind::Answers) < 60_000 * 4 * DIM);
+    let blocks = |kind| job.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| batch);
+    let completed = blocks(Kind::Completed).map(|batch| job::decode::<Outgoing>(batch).positions.len());
+    let named = blocks(Kind::Answers).map(|batch| job::decode::<Answers>(batch).ids.len());
+    let revealed = completed.sum::<usize>() + named.sum::<usize>();
+    assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");
 }
 
 /// The hard shapes have ties across walls, and limits that are subnormal, huge or infinite.
