@@ -222,7 +222,10 @@ impl Schedule {
             self.estimates.learn(winner.task, service);
         }
         let rivals = self.attempts.values().filter(|rival| rival.task == winner.task);
-        let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, self.service(rival))).collect();
+        // The same goes for the loser of a race, which may have waited for a peer that the winner did without.
+        let own_service =
+            |rival: &Attempt| self.service(rival).min(self.now - self.nodes[rival.node].waited_at);
+        let rivals: Vec<_> = rivals.map(|rival| (rival.node, rival.start, own_service(rival))).collect();
         for (node, start, rival_service) in rivals {
             if start > winner.start {
                 self.pace.note_false_alarm(winner.task.stage);
@@ -240,6 +243,9 @@ impl Schedule {
         computing_seconds: f64,
         is_waiting: bool,
     ) {
+        if is_waiting {
+            self.nodes[node].waited_at = self.now;
+        }
         let reading = [self.now, cpu_seconds, computing_seconds];
         let Some(before) = self.nodes[node].speed.reading.replace(reading) else {
             self.nodes[node].active_at = self.now;

@@ -60,6 +60,8 @@ pub struct Node {
     pub delivered_at: f64,
     /// When its worker was last seen to compute, or to wait for a peer.
     pub active_at: f64,
+    /// When it was last seen to wait for one.
+    pub waited_at: f64,
     /// Several hosts cannot reach it, though the coordinator can.
     shunned: Penalty,
     /// It cannot reach a node that others can.

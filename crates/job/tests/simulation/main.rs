@@ -229,3 +229,16 @@ fn a_redone_task_that_writes_other_bytes_fails_the_job() {
     let ending = world.run(&[forever(Trouble::Kill, 2)]);
     assert!(matches!(&ending, Err(Failure::Stuck(why)) if why.contains("ran twice")), "{:?}", ending.err());
 }
+
+#[test]
+fn a_node_that_waits_for_a_silent_peer_is_not_slow_for_losing_a_race() {
+    let blamed = |(parts, seed): (u32, u64)| {
+        let (model, start) = (Model::with_parts(seed, 10, 20, 10, parts), Dice(seed).between(0.0, 3.0));
+        let fault = Fault { trouble: Trouble::Mute, node: 6, start, end: start + 2.0 };
+        let faults = World::new(&model, 1, seed).run(&[fault]).unwrap().faults;
+        let healthy = faults.into_iter().filter(|fault| fault.node.as_deref() != Some("n6"));
+        Vec::from_iter(healthy.filter(|fault| fault.what.contains("is slow")).map(|fault| (seed, fault)))
+    };
+    let cases = Vec::from_iter((0..40).flat_map(|seed| [(1, seed), (8, seed)]));
+    assert_eq!(cases.into_par_iter().flat_map(blamed).collect::<Vec<_>>(), []);
+}
