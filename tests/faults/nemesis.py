@@ -16,7 +16,18 @@ from .cluster import ETCD, LEASE_SECONDS, NODE, RAY_HEAD, RECOVERY_SECONDS, Clus
 from .history import Op
 from .machines import Host
 from .operations import Operations
-from .schedule import DESTRUCTIVE, OPERATIONS, PHASES, READERS, SCRIPTS, STAGE_POINTS, STAGES, Fault, Schedule
+from .schedule import (
+    DESTRUCTIVE,
+    DRAINED_DEPOSAL,
+    OPERATIONS,
+    PHASES,
+    READERS,
+    SCRIPTS,
+    STAGE_POINTS,
+    STAGES,
+    Fault,
+    Schedule,
+)
 from .workload import SCORED, Workload
 
 CATCH_SECONDS = 10
@@ -79,7 +90,7 @@ class Nemesis:
 
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
-        if fault.action in OPERATIONS:
+        if fault.action in (*OPERATIONS, DRAINED_DEPOSAL):
             return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
         if fault.action in SCRIPTS:
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}

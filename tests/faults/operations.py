@@ -75,6 +75,20 @@ class Operations:
                 self._insist("drain", node, "--undo")
             self._nemesis.recover()
 
+    def drain_and_depose(self, fault: Fault, rng: Random) -> None:
+        """A coordinator that holds no file of its job is deposed, so that nothing but its lease can stop its commit.
+
+        One that holds a file loses its membership with its lease, and the check of the holders refuses it first.
+        """
+        status = self._nemesis.look()
+        _, pid = self._cluster.coordinator(status) or (None, None)
+        nodes = [node["name"] for node in status["nodes"] if node["pid"] == pid]
+        for node in nodes:
+            self._insist("drain", node)
+        self._nemesis.depose(fault, rng)
+        for node in nodes:
+            self._insist("drain", node, "--undo")
+
     def replace_member(self, fault: Fault, rng: Random) -> None:
         """A member of etcd, dead or alive, is moved to a spare host, while other faults may strike."""
         with self._changing_members:

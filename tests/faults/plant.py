@@ -15,12 +15,14 @@ from .machines import sh
 BUGS = {
     # The patch in planted/: the fault that should expose it, the promises that it should break, and a first seed.
     "early-acknowledgement": ("ambush an acknowledgement", {"durable"}, 2),
-    "no-lease-check": ("depose a coordinator", {"fenced"}, 2),
+    "no-lease-check": (schedule.DRAINED_DEPOSAL, {"fenced"}, schedule.FIRST_STAGED_SEED),
     "early-result": ("depose a coordinator", {"atomic"}, 2),
     "unchecked-commit-holders": ("replace disks before a commit", {"durable"}, 2),
     "unchecked-ingest-holders": ("replace disks before an acknowledgement", {"durable"}, 2),
     "dropped-support": (None, {"exact"}, 2),
     "dropped-answer": (None, {"exact"}, 1002),
+    "shallow-support": (None, {"exact"}, 2),
+    "unresolved-ties": (None, {"exact"}, 2),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
     "founded-again": ("exodus", {"durable", "included", "recovers"}, 2002),
 }

@@ -124,6 +124,8 @@ STAGES = {
 STAGE_POINTS = [f"task.{stage}.{side}" for stage in STAGES for side in ("start", "end")]
 LOSSES = ["kill node", "kill node", "power loss", "empty disk", "pause node"]
 """The actions after which tasks must be redone."""
+DRAINED_DEPOSAL = "drain and depose"
+"""Takes the place of a plain deposal in staged runs that have one fault at a time. See `operations`."""
 
 
 @dataclass(frozen=True)
@@ -184,6 +186,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
 
 def at_any_stage(fault: Fault, seed: int, lease_seconds: float) -> Fault:
     """Moves a plain fault to any stage, and turns half of them into the loss of a worker or the coordinator."""
+    if fault.action == "depose a coordinator" and seed % 2 == 0:
+        return replace(fault, action=DRAINED_DEPOSAL)
     if not fault.failpoint or fault.phase in ("exchange", "thefts"):
         return fault
     rng = Random(f"{fault.seed} stage")

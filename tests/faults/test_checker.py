@@ -1,15 +1,19 @@
 """The checker, held against histories made by hand: it must catch each bad one, and pass each legal one."""
 
+import subprocess
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from .campaign import REPOSITORY
 from .checker import Checker
 from .client import read_rows
 from .history import History, Op, Outcome
+from .plant import BUGS
 from .points import Points, Rows, local_outlier_factor
 
 POINTS = Points(seed=1, dim=5, batch_points=40)
@@ -71,6 +75,12 @@ def test_an_export_whose_ids_changed_their_type_is_malformed(tmp_path):
     assert read_rows(tmp_path, "uint64").ids.tolist() == [1, 2]
     with pytest.raises(ValueError, match="went in as int64"):
         read_rows(tmp_path, "int64")
+
+
+@pytest.mark.parametrize("bug", BUGS)
+def test_a_planted_bug_still_fits_the_code(bug):
+    patch = Path(__file__).with_name("planted") / f"{bug}.patch"
+    subprocess.run(["git", "apply", "--check", patch], cwd=REPOSITORY, check=True)
 
 
 def swap_a_tie(rows):

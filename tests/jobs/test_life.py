@@ -97,14 +97,19 @@ def test_status_tells_a_person_how_far_a_job_is_and_who_holds_it_up(cluster, fai
     assert re.search(
         r"watched .* round 3 of 4, \d+% done, about .* left, .* replication [\d.]+ so far", shown
     )
-    # A region none of whose sketches survived has nothing to refine, and that counts as done.
-    assert re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 \d/\d\d\n +slowest nodes: node\d", shown)
+    tasks = re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 (\d+)/(\d+)\n +slowest nodes: node\d", shown)
+    assert tasks
     assert "every one is on two hosts" in shown
     refusal(cluster, errors.NotCommittedError, "report", "watched", "-o", "-")
 
     failpoints.release()
     cluster.kestrel("run", "cards", "--job=watched", "--scores", *points.options)
     cluster.kestrel("export", "watched", tmp_path / "out")
+    # While `refine` was held, only the tasks that had nothing to do, and never ran, could count as done.
+    timeline = json.loads((tmp_path / "out/_report.json").read_text())["timeline"]
+    stages = ("refine", "measure", "complete", "answer")
+    ran = {tuple(span["task"].values()) for span in timeline if span["task"]["stage"] in stages}
+    assert int(tasks[2]) <= int(tasks[3]) - len(ran) < int(tasks[3])
     page = cluster.kestrel("report", "watched", "-o", "-").stdout
     assert page == cluster.kestrel("report", tmp_path / "out", "-o", "-").stdout
     assert all(words in page for words in ("node2", "Top outliers", "60,000"))

@@ -35,6 +35,12 @@ from .sandbox import BUCKET, Sandbox, descendants, finish, send, wait_for
 
 #: In the order in which a job comes to them. It reaches each, whatever its plan.
 MOMENTS = ["task.sample.start", "task.plan.start", "task.route.end", "task.check-ids.end", "upload.before"]
+#: Seeds from this one on have a connected cloud and regions in parts, and their faults strike later stages.
+FIRST_CONNECTED_SEED = 1000
+LATE_MOMENTS = [
+    *(f"task.{stage}.end" for stage in ("index", "search", "sketch", "match", "measure", "answer", "finish")),
+    "upload.before",
+]
 DRIVER_MOMENTS = ["commit.before", "commit.after"]
 #: Rows compared with brute force in each run, beside the check that every id has one row.
 SAMPLE = 300
@@ -170,6 +176,7 @@ class Run:
             "--regions",
             5,
             *["--scores"] * self._scores,
+            *["--parts=3"] * self._is_connected,
         ]
         self._drivers.append((self._sandbox.popen("knn", *urls, *options), k))
         return self._drivers[-1][0]
@@ -180,6 +187,8 @@ class Run:
         cards.write(
             folder, self._random.randrange(20_000, 60_000), self._random.randint(1, 5), seed=self._seed
         )
+        if self._is_connected:
+            self._make_connected(folder)
         sandbox.s3.upload(folder, f"{self._prefix}/in")
         reader = Reader(sandbox, f"{self._prefix}/out")
         reader.start()
@@ -207,16 +216,30 @@ class Run:
         for path in (folder, sandbox.s3.folder / BUCKET / self._prefix):
             shutil.rmtree(path)
 
+    @property
+    def _is_connected(self) -> bool:
+        return self._seed >= FIRST_CONNECTED_SEED
+
+    def _make_connected(self, folder: Path) -> None:
+        """Replaces every vector by a point of a lattice, so that many cross a border and many distances tie."""
+        rng = np.random.default_rng(self._seed)
+        for path in sorted(folder.glob("*.parquet")):
+            ids = pq.read_table(path)["id"]
+            values = np.round(4 * rng.normal(size=5 * len(ids))).astype(np.float32)
+            pq.write_table(
+                pa.table({"id": ids, "vector": pa.FixedSizeListArray.from_arrays(values, 5)}), path
+            )
+
     def _inject(self) -> None:
         # The first fault goes round the list, so that any run of seeds has them all.
         faults = [FAULTS[self._seed % len(FAULTS)], self._random.choice(FAULTS)]
-        moments = MOMENTS + DRIVER_MOMENTS
+        moments = (LATE_MOMENTS if self._is_connected else MOMENTS) + DRIVER_MOMENTS
         for fault in faults:
             # By the time of the commit there are no workers left to break.
             apt = [
                 each
                 for each in moments
-                if each in MOMENTS or not fault.endswith(("worker", "workers", "node"))
+                if each not in DRIVER_MOMENTS or not fault.endswith(("worker", "workers", "node"))
             ]
             if not apt:
                 break
