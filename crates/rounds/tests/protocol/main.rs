@@ -153,3 +153,23 @@ fn a_dense_group_that_everyone_lists_is_not_paired_with_everyone() {
         assert!(pairs < 4 * 5 * regions as usize * points.len(), "{pairs} pairs");
     }
 }
+
+/// The cloud is a lattice and the group the corners of a tiny cube, so each point is equally far from many of the group.
+#[test]
+fn ties_within_a_group_that_everyone_lists_go_to_the_lowest_ids() {
+    let (dim, random) = (48, &mut shapes::Random(9));
+    let mut points = Points::with_capacity(dim, 12_000);
+    for row in 0..12_000u64 {
+        let value = |_| match row {
+            ..1000 => [-1.0, 1.0][random.below(2)] / 1024.0,
+            _ => random.below(5) as f32 - 2.0,
+        };
+        points.push(row.wrapping_mul(0x9E37_79B9_7F4A_7C15), &Vec::from_iter((0..dim).map(value)));
+    }
+    let digest = run(&points, 1).digest();
+    for regions in [2, 3] {
+        let job = run_by(Exchange::Sketch, &points, regions, 2);
+        assert_eq!(job.digest(), digest);
+        redo_every_task(&job);
+    }
+}
