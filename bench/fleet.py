@@ -99,9 +99,11 @@ def doom(folder: str) -> None:
     marked = {pid for pid in parents if mark in read(Path(f"/proc/{pid}/environ"))}
     # Ray's workers overwrite their environment with their titles.
     victims = marked | {pid for pid, parent in parents.items() if parent in marked}
-    point = Path(folder, "task.refine.start")
-    point.touch()
-    while point.exists():
+    # Round three begins with one of these, according to the exchange.
+    points = [Path(folder, f"task.{stage}.start") for stage in ("refine", "join")]
+    for point in points:
+        point.touch()
+    while all(point.exists() for point in points):
         time.sleep(0.005)
     for pid in victims - {os.getpid()}:
         if Path(f"/proc/{pid}").exists():

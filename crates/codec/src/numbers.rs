@@ -95,20 +95,6 @@ pub fn read_numbers(bytes: &[u8], count: usize) -> Option<Vec<u32>> {
     Some(numbers)
 }
 
-/// Encodes ascending numbers by the steps between them.
-pub fn write_ascending(numbers: &[u32]) -> Vec<u8> {
-    write_numbers(&Vec::from_iter(
-        numbers.iter().scan(0, |last, &number| Some(number - std::mem::replace(last, number))),
-    ))
-}
-
-/// Undoes [`write_ascending`]. `None` if the bytes run out.
-pub fn read_ascending(bytes: &[u8], count: usize) -> Option<Vec<u32>> {
-    let mut numbers = read_numbers(bytes, count)?;
-    (1..count).for_each(|at| numbers[at] = numbers[at].wrapping_add(numbers[at - 1]));
-    Some(numbers)
-}
-
 /// Encodes numbers of very different sizes: their lengths, and then their bits below the leading one.
 pub fn write_wide_numbers(numbers: &[u64]) -> Vec<u8> {
     let lengths = write_numbers(&Vec::from_iter(numbers.iter().map(|&number| bit_length(number))));

@@ -1,7 +1,7 @@
 //! The protocol: everything that one task writes for another, in the order in which a job writes it.
 //!
 //! Each constant names a kind of file and says what its keys mean; its type says what a block holds. A field
-//! described as *flags*, *numbers* or *wide numbers* is a list in that encoding of `kestrel_codec`.
+//! described as *flags*, *numbers*, *wide numbers* or *sorted numbers* is a list in that encoding of `kestrel_codec`.
 
 use serde::{Deserialize, Serialize};
 
@@ -333,9 +333,9 @@ pub const RANKS: Channel<Ranks> = Channel::new(Kind::Ranks);
 pub struct Ranks {
     /// The support radius and the two depths that the pair of regions chose, this region's first.
     pub rule: [f64; 3],
-    /// Numbers: the steps from one position that was sent to the next.
+    /// Sorted numbers: the positions that were sent.
     #[serde(with = "raw")]
-    pub steps: Vec<u8>,
+    pub positions: Vec<u8>,
     /// Those points' ranks. Of two points that were sent both ways, the lower goes on.
     #[serde(with = "raw")]
     pub ranks: Vec<u8>,
@@ -395,7 +395,8 @@ pub struct RemotePoint {
     pub radius: u32,
     /// See [`Ranks::ranks`].
     pub rank: u8,
-    /// Whether a local point may list it.
+    /// Whether it is searched for in reverse, and comes whole with its id. At first that holds for every point across a
+    /// border with support. `measure` clears it where no local point can list it, and its sender can judge the rest.
     pub is_wanted: bool,
     /// How many candidates it has. `None` if they are unknown or were too many to keep, and it must be searched for.
     pub candidates: Option<u32>,
@@ -504,21 +505,15 @@ pub struct RemoteNeighbours {
     #[serde(with = "raw")]
     pub squared: Vec<f64>,
     /// The rounded matches that tie with a distance from elsewhere, ascending.
-    pub tied: Vec<u32>,
+    pub tied: Vec<u64>,
 }
 
 /// From `merge` to `resolve`, keyed by the region that answered.
 pub const TIES: Channel<Ties> = Channel::new(Kind::Ties);
 
-/// The places among a region's [`Answers`] whose rounded distances cannot be ranked.
+/// Sorted numbers: the places among a region's [`Answers`] whose rounded distances cannot be ranked.
 #[derive(Serialize, Deserialize)]
-pub struct Ties {
-    /// How many there are.
-    pub count: usize,
-    /// Numbers: the steps from one place to the next.
-    #[serde(with = "raw")]
-    pub steps: Vec<u8>,
-}
+pub struct Ties(#[serde(with = "raw")] pub Vec<u8>);
 
 /// Their exact distances, from `resolve` back to `finish`, keyed by the region that asked.
 pub const TIE_BREAKS: Channel<ExactDistances> = Channel::new(Kind::TieBreaks);

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use kestrel_codec::{Grid, read_ascending};
+use kestrel_codec::{Grid, read_sorted};
 use kestrel_search::{Ball, Index, Matches, ROUND_UP};
 use kestrel_task::Result;
 use kestrel_task::messages::{RANKS, Ranks, RemotePoint};
@@ -85,7 +85,8 @@ pub struct Finding<'a> {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Extent {
     All,
-    /// All the reverse ones, and the forward ones that are among the k nearest to the sketch.
+    /// All the reverse ones, and the forward ones that are among the k nearest to the sketch. Of those k, any that
+    /// the other region answers for are left out, and none takes their place: they still come before all the rest.
     Nearest,
     /// There are more of either kind. A whole point has its nearest k forward ones, and is a *hub*: see [`Receiver::nearest_hubs`].
     Unknown,
@@ -202,7 +203,8 @@ impl<'a> Receiver<'a> {
         let Some(sent) = sent else { return visit(&[]) };
         let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
         let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.radii.len()]);
-        let positions = read_ascending(&sent.steps, sent.ranks.len()).expect("this region wrote them");
+        let mut positions = Vec::new();
+        read_sorted(&sent.positions, &mut positions).expect("this region wrote them");
         positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
         visit(&ranks);
         positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);

@@ -11,7 +11,8 @@
 //! support, and A finds the pair by searching in reverse. Any three numbers are safe; good ones halve the traffic.
 //!
 //! If both were sent, only the one of lower *rank* goes on, so that the pair is found once and only one end travels whole.
-//! A point whose radius is longer than `ρ` has rank zero, and always looks for its own neighbours.
+//! A point whose radius is longer than `ρ` has rank zero, and always looks for its own neighbours. Two points of
+//! rank zero both go on, and each finds the other at most once, since no reverse search is made for so long a radius.
 
 use kestrel_plan::Separator;
 
@@ -21,6 +22,8 @@ use crate::radius::length;
 pub const NOT_SENT: u8 = u8::MAX;
 /// Ranks tell apart depths that differ by this share of the support radius.
 const RANK_STEP: f64 = 1.0 / 32.0;
+/// The steps that stand for a depth of zero. Once a radius and `h` are taken off a depth, it is seldom positive.
+const RANK_OFFSET: f64 = 96.0;
 
 /// The three numbers, as one of the two regions sees them. The default sends every query, and no support.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -97,7 +100,8 @@ impl Border {
         let own_depth = rule.own_depth.min(rule.support_radius);
         let depth = self.separator.depth(sketch) - own_depth - radius.max(rule.support_radius / 2.0);
         // Every such rank lies strictly between zero and `NOT_SENT`.
-        let level = ((depth / rule.support_radius / RANK_STEP + 96.0) as u8).clamp(1, 126);
+        let level =
+            ((depth / rule.support_radius / RANK_STEP + RANK_OFFSET) as u8).clamp(1, NOT_SENT / 2 - 1);
         2 * level + u8::from(!self.is_first)
     }
 }

@@ -1,6 +1,6 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
-use kestrel_codec::{Grid, read_flags, read_numbers, write_ascending, write_flags, write_numbers};
+use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, write_sorted};
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
@@ -110,8 +110,9 @@ fn find_crossings(
 /// The record of the positions that were sent across one border, and their ranks.
 fn write_ranks(rule: Rule, mut ranks: Vec<(u32, u8)>) -> Ranks {
     ranks.sort_unstable();
-    let (positions, ranks): (Vec<u32>, _) = ranks.into_iter().unzip();
-    Ranks { rule: rule.into(), steps: write_ascending(&positions), ranks }
+    let (positions, ranks): (Vec<u64>, _) =
+        ranks.into_iter().map(|(position, rank)| (u64::from(position), rank)).unzip();
+    Ranks { rule: rule.into(), positions: write_sorted(&positions), ranks }
 }
 
 /// One block of the first pass, and what its sender must remember of it. Each position is added to `ranks`.

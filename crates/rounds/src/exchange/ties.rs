@@ -4,7 +4,7 @@
 //! sender are ranked by the order in which it told them. What is left, on real data about one distance in 100,000, are
 //! equal values from different sources. For those alone the exact distance is asked for.
 
-use kestrel_codec::{read_ascending, write_ascending};
+use kestrel_codec::{read_sorted, write_sorted};
 use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
@@ -61,13 +61,13 @@ pub fn merge(context: Context) -> Result<Facts> {
         };
         let tied: Vec<Entry> =
             lists.rows().par_iter().enumerate().map_init(Default::default, tied_in).flatten_iter().collect();
-        tied.into_iter().for_each(|entry| told[entry.source as usize].tied.push(entry.place));
+        tied.into_iter().for_each(|entry| told[entry.source as usize].tied.push(entry.place.into()));
     }
     drop(remote);
 
     let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
         from.tied.sort_unstable();
-        (from.region, Ties { count: from.tied.len(), steps: write_ascending(&from.tied) })
+        (from.region, Ties(write_sorted(&from.tied)))
     });
     TIES.write(context.files, requests)?;
     told.extend(found);
@@ -79,9 +79,9 @@ pub fn merge(context: Context) -> Result<Facts> {
 pub fn resolve(context: Context) -> Result<Facts> {
     let reply = |(region, ties): (u32, Ties)| {
         let told = TOLD.read_one(context.files, region)?.ok_or_else(|| TIES.malformed())?;
-        let look_up =
-            |places: Vec<u32>| places.into_iter().map(|place| told.0.get(place as usize).copied()).collect();
-        let exact = read_ascending(&ties.steps, ties.count).and_then(look_up);
+        let mut places = Vec::new();
+        let exact = read_sorted(&ties.0, &mut places)
+            .and_then(|()| places.iter().map(|&place| told.0.get(place as usize).copied()).collect());
         Ok((region, ExactDistances(exact.ok_or_else(|| TIES.malformed())?)))
     };
     let replies = TIES.read(context.files, context.index)?.into_iter().map(reply);
