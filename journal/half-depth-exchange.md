@@ -91,6 +91,28 @@ Such points are now searched for in growing batches while the local radii shrink
 
 **Not built:** a region larger than its node's memory. Its index must fit, at about 400 bytes a point, so 4 GiB holds about 8M points.
 
+## The result
+
+`kestrel knn --regions R` at `8294476` against `7134446`, each pair on one virtual EPYC of 8 cores, one after the other, with three fresh seeds. Every pair has one digest, and the
+independent verifier passed every dataset's last new run. `fashion` has no seed. Pricing by load came later, and adds about 0.01.
+
+| Data | Regions | Replication before | After | Aim for the median | Forecast | CPU seconds before | After |
+|---|---|---|---|---|---|---|---|
+| `ledger` 20M | 64 | 2.95, 3.11, 3.03 | **1.84**, 1.97, 1.78 | 2.2 | 1.82, 1.91, 1.83 | 992, 1,065, 898 | 896, 948, 774 |
+| `encoder` 20M | 64 | 3.36, 3.10, 3.09 | 2.07, **1.95**, 1.91 | 2.0 | 2.11, 2.01, 2.00 | 765, 958, 799 | 747, 963, 652 |
+| `encoder` 20M | 400 | 5.42 (an older seed) | 3.21, 2.93, **3.03** | 3.2 | 3.39, 3.04, 3.14 | | 944, 1,247, 986 |
+| `fashion` 31M | 64 | 2.41 | **1.59** | 1.9 | 1.52 | 2,259 | 2,246 |
+| `cards` 50M | 1,000 | 1.16, 1.20, 1.20 | 0.94, 0.97, **0.96** | no worse | 0.98, 1.01, 1.00 | 510, 422, 398 | 570, 464, 431 |
+
+For the first `ledger` seed a point now costs 77 bytes to move home, 6 for the id check, 41 of sketches, 12 of refinements and estimates, 38 of details and 17 of answers.
+**Bytes met their aims; CPU time did not.** It was to be halved, and fell by a tenth on `ledger`. On `cards` cut into 1,000 regions it rose by a tenth.
+
+Where the join's time goes, for each sketch, in regions of 1.7M points of `ledger` on a busy Xeon: 28 µs in all; 16 for the forward search alone, and 25 for the reverse alone; 25 with no error
+in the sketch; and 21 with a support radius a fifth shorter, which would then send more queries. Stopping at 40 candidates saves nothing. So there is no one slow class of query to remove.
+
+Inputs that are mostly exact repeats on a lattice still cost five times as much on 64 regions as on one. Each copy of a vector travels by itself, and nearly every distance ties.
+Sending each distinct vector once would mend that, and is not built.
+
 ## Wrong guesses
 
 - **That half the visits would be half the time.** A point that goes as support must be searched for as far as the longest radius of any point
