@@ -109,10 +109,18 @@ def _restore(arguments: argparse.Namespace) -> None:
 
 
 def _found(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.etcd_disk import survey
     from kestrel.cluster.etcd_generation import found
+    from kestrel.cluster.etcd_members import wait_for_voters
 
     config = _config(arguments)
-    print(f"etcd is founded. Its members will be {', '.join(found(config, _this_host(config)))}.")
+    hosts = found(config, _this_host(config))
+    if len(survey(config, hosts)) < len(hosts):
+        print(f"etcd is founded. Its members will be {', '.join(hosts)}, once all of them are started.")
+        return
+    # Until they have all joined, the catalog is on fewer disks than its operator would think.
+    wait_for_voters(config, hosts)
+    print(f"etcd is founded. Its members are {', '.join(hosts)}.")
 
 
 def _replace(arguments: argparse.Namespace) -> None:

@@ -78,6 +78,12 @@ def replace(config: Config, old: str | None, new: str) -> None:
     wait_for_voters(config, [*staying, new], leaving=old)
 
 
+def _sees_voters(config: Config, host: str, hosts: list[str]) -> bool:
+    """Whether the member on `host` has a leader, and lists all `hosts` as voters. Each member keeps its own list."""
+    listed = members(config, connect_to(config, [host], 0))
+    return all(each in listed and not listed[each].is_learner for each in hosts) and has_leader(config, host)
+
+
 def wait_for_voters(config: Config, hosts: list[str], leaving: str | None = None) -> None:
     """Returns once each of `hosts` votes. Meanwhile it removes the member on `leaving`."""
     etcd, deadline = connect_to(config, hosts, 0), time.monotonic() + _CATCH_UP_SECONDS
@@ -87,7 +93,7 @@ def wait_for_voters(config: Config, hosts: list[str], leaving: str | None = None
                 etcd.call(etcd.client.remove, current[leaving].id)
                 continue
             noted = {host for host, report in survey(config, hosts).items() if report.is_voter}
-            if all(host in noted and host in current and not current[host].is_learner for host in hosts):
+            if all(host in noted and _sees_voters(config, host, hosts) for host in hosts):
                 return
         time.sleep(0.1)
     raise UnavailableError(f"not all of {', '.join(hosts)} vote yet: see `kestrel status`, and their logs")

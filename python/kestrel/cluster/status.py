@@ -13,6 +13,9 @@ from kestrel.cluster.membership import HEAD_KEY, Member
 from kestrel.cluster.processes import Site
 from kestrel.errors import KestrelError
 
+#: A member that is silent for this long is shown as unwell. On a busy host a new connection alone can take a second.
+_MEMBER_PATIENCE_SECONDS = 3.0
+
 
 def describe(config: Config, etcd: Etcd, nodes: dict[str, Member]) -> dict:
     """The pids of keepers, raylets and etcd are known only for the hosts of this machine."""
@@ -69,7 +72,7 @@ def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
 
     def examine(host: Host, row: dict) -> None:
         with contextlib.suppress(TypeError):  # No answer.
-            own_id, leader_id, _ = connect_to(config, [host.name], 0).client.status(0.5)
+            own_id, leader_id, _ = connect_to(config, [host.name], 0).client.status(_MEMBER_PATIENCE_SECONDS)
             row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
 
     rows, threads = [], []
