@@ -104,6 +104,8 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [full-load-plan](full-load-plan.md) | What in the geometry slows a large job? | Far outliers, and regions that each wait for all the others. | For clustered data. |
 | [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
 
+[full-load-ledger](full-load-ledger.md) is the sequel, on connected data with today's exchange: 1,219 s and a replication of 2.16, which miss the aims.
+
 ## Measurements and checks
 
 | Entry | Question | Answer | Does it stand? |

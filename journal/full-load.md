@@ -60,6 +60,8 @@ Four nodes to a machine, at `3bd8171`, the two sizes alternately. Half the machi
 
 **Each machine keeps 51% of its speed; the aim was 75%.** It was 42% with 2.5M points on each ([separate-machines.md](separate-machines.md)).
 
+![Seconds against nodes, with 3M points on each](scaling.svg)
+
 - The larger problem is harder for each point. A region stays the same size while merchants grow eightfold, so a quarter of the points lie at a wall
   and must ask across it. CPU time alone would cap the figure at 71%.
 - Those later rounds wait for all of `home` and are pinned, so they take 13 s against 4, with half the cores idle.
