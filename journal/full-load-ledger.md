@@ -9,7 +9,8 @@
 |---|---|---|---|---|---|---|---|---|---|
 | 50M | 32 of 1 GiB, on 4 machines | `8294476` | nothing | 179 | 1.95 | 1.52 | 1.47 | 55% | |
 | 234M, with scores | 78 of 4 GiB, on 13 | `0d1516b` | nothing | 386 | 1.90 | 1.49 | 1.45 | 59% | 1.38 |
-| **1.2 billion**, with scores | 400 of 4 GiB, on 67 | `837c534` | a host of 6 nodes | **1,219** | **2.16** | 2.06 | 1.79 | 30% | 1.75 |
+| **1.2 billion**, with scores | 400 of 4 GiB, on 67 | `837c534` | a host of 6 nodes | **1,219** | **2.16** | 2.07 | 1.79 | 30% | 1.75 |
+| 200M, with scores | 1,000 of 1.5 GiB, on 66 with 434 cores | `837c534` | a host of 15 nodes | 319 | 2.01 | 1.99 | 1.87 | 4% | 10 |
 
 At 234M, workers peaked at 1.4 to 2.1 GB, and a node's disk at 8.8 times its share of the input, of which 2 is the stored dataset. With 1 GiB nodes the one host that we watched had a peak of 912 MiB.
 
@@ -18,7 +19,7 @@ At 234M, workers peaked at 1.4 to 2.1 GB, and a node's disk at 8.8 times its sha
 Ingest took 28 s at most on any host, planning about 10 s, and `verify` 38 s. The plan had 399 regions of 15 parts each. Of 145,000 CPU seconds, `match` took 100,000, `search` 19,000 and `sketch` 7,000.
 A point was sketched for 4.0 regions. Had every node been busy throughout, the job would have taken 364 s, which is what the planner forecast (366 s).
 
-| Bytes for each point (its own size is 96) | |
+| Bytes for each point (its own size, with its id, is 104) | |
 |---|---|
 | Moving home, and the id check | 81.5 and 6.0 |
 | Sketches | 51.7 |
@@ -36,6 +37,11 @@ Two things made it three times as long as that, and a third took it over the lim
 3. **The forecast was a tenth low.** It is within 5% at 20M points, where it was checked. Less the traffic that the loss caused, we *estimate* 1.99 and 780 s for an undisturbed run.
 
 So at this size the limit and the clock pull against each other, and the job got neither: it held back thefts to stay under 2, and went over all the same.
+
+## On 1,000 nodes
+
+The limit allowed 214 regions, so four nodes in five had no region, and again there was almost nothing to steal with. The host was lost at 215 s, and its regions were rebuilt by 280 s.
+The forecast time was 100 s. The nodes shared 434 cores, so their busy share is understated. One other node went down unbidden at 21 s and came back; we did not find out why.
 
 ## What to try next, in order
 
