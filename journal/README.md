@@ -111,6 +111,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
 | [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
+| [against-the-last-release](against-the-last-release.md) | Is `837c534` faster than the last release? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
