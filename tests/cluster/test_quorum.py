@@ -39,9 +39,16 @@ def test_two_go_on_without_the_third_only_if_neither_disk_can_be_old():
     assert starters(a=disk(5, is_trusted=True), b=disk(4, is_trusted=True)) == "ab"
 
 
-def test_two_wait_for_a_disk_that_will_not_start_only_if_it_is_further():
-    for position, expected in [((2, 21), ""), ((3, 20), ""), ((2, 20), "ab"), ((2, 12), "ab")]:
-        assert starters(a=disk(20), b=disk(12), c=disk(0, position=position, is_failing=True)) == expected
+def test_two_wait_for_a_disk_that_will_not_start_unless_one_has_the_same_log():
+    def beside_a_broken_disk_that_ends_at(position, **fields):
+        broken = disk(0, position=position, is_failing=True)
+        return starters(a=disk(20, **fields), b=disk(12, **fields), c=broken)
+
+    assert beside_a_broken_disk_that_ends_at((2, 20)) == "ab"
+    # Further on, or cut short by the damage.
+    for position in [(2, 21), (3, 20), (2, 19), (2, 12), (0, 0)]:
+        assert not beside_a_broken_disk_that_ends_at(position)
+        assert beside_a_broken_disk_that_ends_at(position, is_trusted=True) == "ab"
 
 
 def test_replaced_members_do_not_count_and_lead_to_their_successors():

@@ -55,6 +55,8 @@ def starters(reports: dict[str, Report]) -> tuple[set[str], str]:
     end = reports[ranked[0]].position
     first = {host for host in fit if reports[host].position == end}
     absent = [host for host in newest(reports).members if host not in reports]
+    # A broken log that ends early proves nothing, since the damage may have cut it short.
+    absent += [host for host in ranked if host not in fit and reports[host].position != end]
     if absent or not first:
         trusted = {host for host in fit if reports[host].is_trusted}
         reason = f"it waits for {', '.join(absent or ranked[:1])}, which may hold its newest data"
