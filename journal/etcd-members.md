@@ -40,3 +40,7 @@ The six files that run, rejoin and replace members have 514 lines, against 530 i
 another 107 (`etcd_generation.py`), so the whole is larger than it was. A dead member now stays dead until a person replaces it,
 and `status` says so. A cluster from before this change has no note beside its data:
 start it with `kestrel restore HOST_DIR/etcd/data`.
+
+**A rule that the rewrite lost.** For a while, two members would start beside a third on which etcd failed, if its log ended earlier than theirs. But damage can cut a log short, and if one of
+the two was also an old copy, acknowledged writes were lost. A reviewer saw that the rewritten test accepted what the old one had refused. They now go on only if the broken log ends at the
+same entry as the furthest, or both disks are trusted. The price is that a corrupt member which was merely behind makes a cold start wait for an operator.
