@@ -36,7 +36,7 @@ Gone are the spare hosts' timers, automatic founding, the revision that each hos
 the `go-on-alone` file, and our own decoder of protocol buffers. The comparison of logs after a full stop stays, since an old
 disk and a lagging one can still outvote the newest.
 
-The six files that run, rejoin and replace members have 514 lines, against 530 in five. Founding and restoring share
+The six files that run, rejoin and replace members have 522 lines, against 530 in five. Founding and restoring share
 another 107 (`etcd_generation.py`), so the whole is larger than it was. A dead member now stays dead until a person replaces it,
 and `status` says so. A cluster from before this change has no note beside its data:
 start it with `kestrel restore HOST_DIR/etcd/data`.
