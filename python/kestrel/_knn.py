@@ -172,7 +172,7 @@ def knn(
     Raises
     ------
     kestrel.errors.InputError
-        If the points or the options are not valid. It is a `ValueError`.
+        If the points or the options are not valid, or an input's files change during the call. It is a `ValueError`.
 
     Examples
     --------

@@ -44,22 +44,33 @@ class KeptColumns:
     def of_files(cls, points: _native.Input, id_column: str, keep: Sequence[str]) -> "KeptColumns":
         """A column that a file lacks may come from its folder's name, such as `day=2026-03-01`."""
         names, files = _names(keep, id_column, points.has_key), points.files()
-        first, *others = (_schema_of_file(path, names) for path, _ in files)
+        try:
+            first, *others = (_schema_of_file(path, names) for path, _ in files)
+        finally:
+            points.check_unchanged()
         for schema, (path, _) in zip(others, files[1:], strict=True):
             if difference := describe_difference(types_of(first), types_of(schema), files[0][0], path):
                 raise InputError(f"{difference}; give it one type")
         id_names = [] if points.is_numbered else [id_column]
 
         def read() -> Iterator[pa.Table]:
-            for path, first_id in files:
-                for batch in _batches_of_file(path, [*id_names, *names.values()]):
-                    ids = (
-                        batch[id_column]
-                        if id_names
-                        else np.arange(first_id, first_id + len(batch), dtype="u8")
-                    )
-                    yield _piece(ids, [batch[source] for source in names.values()], first)
-                    first_id += len(batch)
+            for number, (path, first_id) in enumerate(files):
+                # The vectors come from other reads of this path, so these values are theirs only if it is the same
+                # file. If it is not, that is also the cause of any error here, and the one to report.
+                try:
+                    for batch in _batches_of_file(path, [*id_names, *names.values()]):
+                        points.check_unchanged(number)
+                        ids = (
+                            batch[id_column]
+                            if id_names
+                            else np.arange(first_id, first_id + len(batch), dtype="u8")
+                        )
+                        yield _piece(ids, [batch[source] for source in names.values()], first)
+                        first_id += len(batch)
+                except Exception:
+                    points.check_unchanged(number)
+                    raise
+                points.check_unchanged(number)
 
         return cls(first, next(iter(names)) if points.has_key else None, read)
 

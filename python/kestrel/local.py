@@ -42,6 +42,7 @@ def run_job(
     whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
+    Raises `InputError` if an input's files have changed since it was opened.
     """
     threads = _native.usable_cores() if threads is None else threads
     memory = usable_memory() // 2 if memory is None else memory
@@ -61,17 +62,19 @@ def run_job(
     tell = lambda event: observe(json.loads(event))
     report = _native.run_local(points, json.dumps(settings), folder, tell, queries, arrays)
     report = json.loads(report) | {"id_type": id_type}
-    if arrays is not None:
-        return report
-    if id_type != ENGINE_ID_TYPE:
+    if arrays is None and id_type != ENGINE_ID_TYPE:
         files = list(folder.glob("*.parquet"))
         list(in_parallel(lambda file: _native.cast_ids_in_place(file, id_type), files, threads))
     if kept:
         from kestrel.kept import add_to_folder, types_of
 
+        _native.failpoint("knn.before_kept")
         add_to_folder(folder, kept)
         report["kept"] = types_of(kept.schema)
-    (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
+    for source in filter(None, (points, queries)):
+        source.check_unchanged()
+    if arrays is None:
+        (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
     return report
 
 

@@ -119,6 +119,14 @@ impl Input {
         self.0.files().collect()
     }
 
+    /// Raises `InputError` if any file has been written, replaced, removed or added since the input was opened.
+    /// Given a position in `files`, it looks at that file alone.
+    #[pyo3(signature = (file=None))]
+    fn check_unchanged(&self, py: Python<'_>, file: Option<usize>) -> PyResult<()> {
+        let check = || file.map_or_else(|| self.0.check_unchanged(), |at| self.0.check_file_unchanged(at));
+        Ok(py.detach(check).map_err(Failure::from)?)
+    }
+
     /// The most rows that a shard should have.
     #[getter]
     fn shard_rows(&self) -> u64 {

@@ -23,6 +23,10 @@ pub enum Problem {
     Missing,
     #[error("cannot be read ({0}); check the path and its permissions")]
     Unreadable(std::io::Error),
+    #[error("was changed or removed while it was in use; start again once nothing writes to it")]
+    Changed,
+    #[error("was added to the input while that was in use; start again once nothing writes to it")]
+    Added,
     #[error("cannot hold the ids while they are checked ({0}); free some space, or set TMPDIR")]
     NoRoomForIds(std::io::Error),
     #[error(

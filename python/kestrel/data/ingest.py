@@ -12,7 +12,7 @@ from kestrel.cluster.etcd import Etcd, Session
 from kestrel.data import catalog, datasets, kept_files, keys
 from kestrel.data.manifest import Batch, Manifest, is_shard
 from kestrel.data.upload import FolderLost, Upload, takers
-from kestrel.errors import DataLostError, UnavailableError
+from kestrel.errors import DataLostError, InputError, UnavailableError
 from kestrel.source import Source
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
@@ -46,7 +46,8 @@ def ingest(
 ) -> Acknowledgement:
     """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
 
-    `progress` hears how many rows are stored so far.
+    `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
+    change before all are stored.
     """
     datasets.check_name("dataset", dataset)
     if name is not None:
@@ -69,10 +70,10 @@ def ingest(
 
 def _validated(dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack) -> _Offer:
     digest = kept_files.with_keys(source.points.validate(), source.kept)
-    # Row numbers start at a place among 2^62 that the contents choose, so batches need not agree on ranges, and a
-    # repeated ingest gives the same ids. A job would notice if two ranges met.
-    id_offset = int(digest, 16) % 2**62 if source.is_numbered else 0
+    id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
+    source.points.check_unchanged()
+    _native.failpoint("ingest.before_upload")
     return _Offer(dataset, name, digest, source.points, kept, id_offset)
 
 
@@ -88,7 +89,12 @@ def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], No
         if not is_open:
             # An unanswered record may have landed and been dropped since. Starting over would undo that.
             raise unanswered or FolderLost
-        files = upload.store(progress, offer.kept.files, offer.id_offset)
+        try:
+            files = upload.store(progress, offer.kept.files, offer.id_offset)
+            points.check_unchanged()
+        except InputError as error:
+            # A refusal says that nothing was added, but an unanswered record may yet land.
+            raise unanswered or error from None
         size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
         batch = Batch(
             name,

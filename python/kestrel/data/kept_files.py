@@ -39,6 +39,15 @@ def with_keys(digest: str, columns: "KeptColumns | None") -> str:
     return hashlib.sha256(lengths.digest() + values.digest()).hexdigest()[: len(digest)]
 
 
+def first_row_number(digest: str) -> int:
+    """The id of the first row of a batch whose rows are numbered.
+
+    The contents choose a place among 2^62, so batches need not agree on ranges, and a repeated ingest gives the
+    same ids. A job would notice if two ranges met.
+    """
+    return int(digest, 16) % 2**62
+
+
 @contextlib.contextmanager
 def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles]:
     """Reads every value into the temporary folder, so that a bad one is met before anything is stored."""

@@ -1,5 +1,6 @@
 //! All the files of an input, as one sequence of rows.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::Read;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::array::{Array, raw_element};
 use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
+use super::pin::Pin;
 use super::table::{IdSource, Origin, Table};
 use super::values::normalise;
 use super::{Element, InputOptions, overlap};
@@ -23,12 +25,17 @@ use crate::{IdType, Problem, TableError};
 /// 512k rows of 24 dimensions.
 const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
 
-/// Opening checks what headers and footers can show. Each read checks the rows that it returns.
+/// Opening checks what headers and footers can show. Each read checks the rows that it returns, and that
+/// their file is still the one that was opened.
 pub struct Input {
     /// Those that have rows.
     parts: Vec<Part>,
     dim: usize,
     options: InputOptions,
+    /// The files and folders that were named.
+    paths: Vec<PathBuf>,
+    /// Every file that they stood for, with rows or without.
+    pins: Vec<Pin>,
 }
 
 struct Part {
@@ -36,6 +43,8 @@ struct Part {
     /// Numbered across the whole input.
     rows: Range<u64>,
     source: Source,
+    /// `None` for rows in memory.
+    pin: Option<Pin>,
 }
 
 enum Source {
@@ -109,13 +118,15 @@ impl Input {
                 return Err(Problem::NoFiles.in_file(path.display()));
             }
         }
-        let open = |path: &PathBuf| match distrusting(|| Source::open(path, options)) {
-            Ok(source) => Ok((path.display().to_string(), source)),
-            Err(problem) => Err(problem.in_file(path.display())),
+        let pins = Pin::all(files)?;
+        let open = |pin: &Pin| {
+            let (name, source) = (pin.path.display(), distrusting(|| Source::open(&pin.path, options)));
+            pin.check()?;
+            Ok((name.to_string(), source.map_err(|problem| problem.in_file(name))?, Some(pin.clone())))
         };
-        let sources = files.iter().map(open).collect::<Result<_, _>>()?;
+        let sources = pins.iter().map(open).collect::<Result<_, TableError>>()?;
         let names: Vec<_> = paths.iter().map(|path| path.display().to_string()).collect();
-        Self::new(&names.join(", "), sources, options)
+        Ok(Self { paths: paths.into(), pins, ..Self::new(&names.join(", "), sources, options)? })
     }
 
     /// `values` is a row-major matrix of little-endian numbers. Without `ids`, its rows are numbered.
@@ -128,14 +139,18 @@ impl Input {
     ) -> Result<Self, TableError> {
         let name = "the input";
         let array = Array::in_memory(dim, element, values, ids).map_err(|problem| problem.in_file(name))?;
-        Self::new(name, vec![(name.into(), Source::Array(array))], options)
+        Self::new(name, vec![(name.into(), Source::Array(array), None)], options)
     }
 
-    fn new(name: &str, sources: Vec<(String, Source)>, options: &InputOptions) -> Result<Self, TableError> {
+    fn new(
+        name: &str,
+        sources: Vec<(String, Source, Option<Pin>)>,
+        options: &InputOptions,
+    ) -> Result<Self, TableError> {
         let mut parts: Vec<Part> = Vec::new();
-        for (name, source) in sources.into_iter().filter(|(_, source)| source.rows() > 0) {
+        for (name, source, pin) in sources.into_iter().filter(|(_, source, _)| source.rows() > 0) {
             let start = parts.last().map_or(0, |part| part.rows.end);
-            parts.push(Part { name, rows: start..start + source.rows(), source });
+            parts.push(Part { name, rows: start..start + source.rows(), source, pin });
         }
         let dim = parts.first().ok_or_else(|| Problem::NoRows.in_file(name))?.parse(Source::first_dim)?;
         parts.iter().try_for_each(|part| part.parse(|source| source.check_dim(dim)))?;
@@ -146,7 +161,23 @@ impl Input {
             let problem = Problem::OtherIds { column: options.id_column.clone(), other: first.name.clone() };
             return Err(problem.in_file(&other.name));
         }
-        Ok(Self { parts, dim, options: options.clone() })
+        Ok(Self { parts, dim, options: options.clone(), paths: Vec::new(), pins: Vec::new() })
+    }
+
+    /// Fails if any file has been written, replaced, removed or added since the input was opened.
+    pub fn check_unchanged(&self) -> Result<(), TableError> {
+        let mut files = Vec::new();
+        let listing = self.paths.iter().try_for_each(|path| list_files(path, &mut files));
+        self.pins.iter().try_for_each(Pin::check)?;
+        listing?;
+        let pinned: HashSet<_> = self.pins.iter().map(|pin| &pin.path).collect();
+        let added = files.iter().find(|file| !pinned.contains(file));
+        added.map_or(Ok(()), |file| Err(Problem::Added.in_file(file.display())))
+    }
+
+    /// The same for one of [`Self::files`], by its position. It is for a caller that has read the file itself.
+    pub fn check_file_unchanged(&self, file: usize) -> Result<(), TableError> {
+        self.parts[file].pin.iter().try_for_each(Pin::check)
     }
 
     /// Where the ids of the input's tables come from. `None` if it has only arrays.
@@ -284,7 +315,9 @@ impl Input {
 
 impl Part {
     fn parse<T>(&self, parse: impl FnOnce(&Source) -> Result<T, Problem>) -> Result<T, TableError> {
-        distrusting(|| parse(&self.source)).map_err(|problem| problem.in_file(&self.name))
+        let parsed = distrusting(|| parse(&self.source));
+        self.pin.iter().try_for_each(Pin::check)?;
+        parsed.map_err(|problem| problem.in_file(&self.name))
     }
 }
 

@@ -5,6 +5,7 @@ mod column;
 mod id_set;
 mod input;
 mod levels;
+mod pin;
 mod table;
 mod values;
 
