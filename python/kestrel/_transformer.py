@@ -15,12 +15,13 @@ except ModuleNotFoundError as error:
 
 from kestrel import _native, inputs
 from kestrel.errors import InputError
+from kestrel.options import METRICS
 
 Mode = Literal["distance", "connectivity"]
 
 
 class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator):
-    """Turns points into the sparse graph of their exact Euclidean nearest neighbours.
+    """Turns points into the sparse graph of their exact nearest neighbours.
 
     It can stand in for `sklearn.neighbors.KNeighborsTransformer`, ahead of any estimator with
     `metric="precomputed"`. Unlike there, ties always go to the earlier fitted row. The fitted points
@@ -33,6 +34,8 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     n_neighbors : int
         A fitted point is its own nearest neighbour. So, as in scikit-learn, `transform` stores one
         more than this for each row in "distance" mode.
+    metric : "euclidean" or "cosine"
+        The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
     round_float64 : bool
         The search is exact for float32 points. Since scikit-learn's data is mostly float64, it is
         rounded by default; if this is false, input that rounding would change is refused.
@@ -41,6 +44,8 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
 
     Attributes
     ----------
+    effective_metric_ : str
+        The metric for which the points were indexed.
     n_features_in_ : int
     feature_names_in_ : ndarray of shape (`n_features_in_`,)
         Only if the fitted data had column names.
@@ -64,11 +69,13 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         *,
         mode: Mode = "distance",
         n_neighbors: int = 5,
+        metric: Literal["euclidean", "cosine"] = "euclidean",
         round_float64: bool = True,
         n_jobs: int | None = None,
     ):
         self.mode = mode
         self.n_neighbors = n_neighbors
+        self.metric = metric
         self.round_float64 = round_float64
         self.n_jobs = n_jobs
 
@@ -76,7 +83,10 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         """Indexes `X`, of shape (n_samples, n_features). `y` is ignored."""
         _check_mode(self.mode)
         _check_count(self.n_neighbors)
+        if self.metric not in METRICS:
+            raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
         self._fit_X = validate_data(self, X, dtype=[np.float64, np.float32], copy=True)
+        self.effective_metric_ = self.metric
         self._build_index()
         self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
         return self
@@ -124,7 +134,9 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         self._index = _native.Index(self._input(self._fit_X), self._threads())
 
     def _input(self, points: np.ndarray) -> _native.Input:
-        return inputs.from_memory(points, round_float64=bool(self.round_float64))
+        return inputs.from_memory(
+            points, round_float64=bool(self.round_float64), metric=self.effective_metric_
+        )
 
     def _threads(self) -> int:
         jobs = -1 if self.n_jobs is None else self.n_jobs

@@ -81,3 +81,19 @@ def test_the_sparse_interface_is_a_setting():
 def test_bad_settings_are_explained(settings, message):
     with pytest.raises(ValueError, match=message):
         KNeighborsTransformer(**settings).fit_transform(CLOUDS)
+
+
+def test_cosine_graphs_equal_scikit_learns():
+    fitted, new = np.split(np.random.default_rng(1).normal(size=(700, 6)).astype(np.float32), [600])
+    ours = sklearn.clone(KNeighborsTransformer(metric="cosine")).fit(fitted)
+    theirs = neighbors.KNeighborsTransformer(metric="cosine").fit(fitted.astype(np.float64))
+    found, expected = ours.transform(new), theirs.transform(new.astype(np.float64))
+    np.testing.assert_array_equal(found.indices, expected.indices)
+    np.testing.assert_allclose(found.data, expected.data, atol=1e-6)
+    # Until it is fitted again, it answers in the metric of its index.
+    np.testing.assert_array_equal(ours.set_params(metric="euclidean").transform(new).data, found.data)
+
+
+def test_a_metric_that_is_not_offered_is_refused():
+    with pytest.raises(ValueError, match="choose euclidean or cosine"):
+        KNeighborsTransformer(metric="manhattan").fit(FITTED)

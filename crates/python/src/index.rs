@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use kestrel_search::Kernel;
-use kestrel_task::TaskError;
+use kestrel_task::{Metric, TaskError};
 use pyo3::prelude::*;
 use pyo3::types::PyByteArray;
 use rayon::prelude::*;
@@ -31,7 +31,7 @@ impl Index {
         })
     }
 
-    /// For each query, the uint64 ids of its `k` nearest points, and their float64 distances.
+    /// For each query, the uint64 ids of its `k` nearest points, and their float64 distances in the queries' metric.
     fn nearest<'py>(
         &self,
         py: Python<'py>,
@@ -42,13 +42,15 @@ impl Index {
         let points = self.0.points();
         let (ids, distances) = interruptible(py, |cancelled| {
             assert!(queries.0.dim() == points.dim && k <= points.len(), "the caller checks the shapes");
+            let is_cosine = queries.0.metric() == Metric::Cosine;
             let queries = queries.0.read(0..queries.0.rows())?;
             let (limits, stop) = (vec![f64::INFINITY; queries.len()], || cancelled.load(Ordering::Relaxed));
             pool(threads)?.install(|| {
                 let mut lists =
                     self.0.neighbours_of(&queries.coords, &limits, k, &stop).ok_or(TaskError::Cancelled)?;
                 let ids: Vec<u64> = lists.positions.par_iter().map(|&at| points.ids[at as usize]).collect();
-                lists.squared.par_iter_mut().for_each(|squared| *squared = squared.sqrt());
+                let distance = |squared: f64| if is_cosine { squared / 2.0 } else { squared.sqrt() };
+                lists.squared.par_iter_mut().for_each(|squared| *squared = distance(*squared));
                 Ok((ids, lists.squared))
             })
         })?;
