@@ -195,6 +195,20 @@ def test_one_wrong_score_is_caught(forgery, row, factor):
     forgery.assert_caught(f"the score of id {forgery.columns['id'][row]} is given as")
 
 
+@pytest.mark.parametrize("rows", [slice(None), slice(0, 1), slice(12_345, 12_346)])
+def test_wrong_reasons_are_caught(forgery, rows):
+    reasons = forgery.columns["reason"]
+    reasons[rows] = np.where(reasons[rows] == "far", "local", "far")
+    forgery.assert_caught("the reason of id")
+
+
+def test_reasons_that_are_unknown_or_missing_are_caught(forgery):
+    forgery.columns["reason"][9000] = "odd"
+    forgery.assert_caught("has a reason that is neither", "--quick")
+    del forgery.columns["reason"]
+    forgery.assert_caught("has no reasons")
+
+
 def test_missing_scores_are_caught(forgery):
     del forgery.columns["score"]
     forgery.assert_caught("has no scores")

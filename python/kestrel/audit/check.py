@@ -46,6 +46,10 @@ class Verdict:
     rows_top: int
     has_digest: bool
     scoring: str | None
+    #: The key and the kept columns, if every value was compared with the input's.
+    kept: Sequence[str] = ()
+    #: The same, if there were no input files to compare them with.
+    kept_unchecked: Sequence[str] = ()
 
     @property
     def share_missed(self) -> float:

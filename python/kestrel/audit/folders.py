@@ -6,18 +6,22 @@ import os
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.audit.check import Effort, Verdict, check, spread_on_threads
+from kestrel.audit.kept import check_kept
 from kestrel.audit.links import check_links, check_neighbors_exist
-from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims, Piece, vectors_of
+from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, vectors_of
 from kestrel.brute_force import unit_vectors
+from kestrel.data import kept_files
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.kept import is_key
+from kestrel.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.lake.pinning import RAW_TYPES, SUFFIXES
+from kestrel.source import open_files
 
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
@@ -48,6 +52,35 @@ class _RowGroups:
                     yield batch.select(self.columns).add_column(
                         0, "id", pa.array(np.arange(start, start := start + len(batch), dtype="u8"))
                     )
+
+
+@dataclass(frozen=True)
+class _KeptValues:
+    """The ids of a piece, and then some other columns of its file."""
+
+    piece: _RowGroups
+    names: Sequence[str]
+
+    @property
+    def rows(self) -> int:
+        return self.piece.rows
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        piece, stored = self.piece, pq.read_schema(self.piece.path).names
+        # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
+        folders = dict(part.split("=", 1) for part in piece.path.absolute().parent.parts if "=" in part)
+        if absent := [name for name in self.names if name not in stored and name not in folders]:
+            raise WrongResultError(f"{piece.path} has no column {absent[0]!r}, which the result keeps")
+        ids = piece.columns[:1] if piece.first_id is None else []
+        wanted = list(dict.fromkeys([*ids, *(name for name in self.names if name in stored)]))
+        for batch in dataclasses.replace(piece, columns=wanted).batches():
+            # A key may itself be called "id", like the row numbers before it, so columns go by position.
+            own = dict(zip(wanted, batch.columns[not ids :], strict=True))
+            values = [
+                own[name] if name in own else pa.repeat(unquote(folders[name]), len(batch))
+                for name in self.names
+            ]
+            yield pa.record_batch([batch.column(0), *values], ["id", *self.names])
 
 
 @dataclass(frozen=True)
@@ -108,28 +141,79 @@ def check_folder(
     and distances are taken to be Euclidean.
     `quick` leaves out `check_links`.
     """
-    results, report = _pieces([out], RESULT_COLUMNS, SCORE_COLUMN), Path(out, "_report.json")
-    if report.exists():
-        claims = Claims.of(json.loads(report.read_text()))
+    results, report = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS), _report(out)
+    if report:
+        claims = Claims.of(report)
     else:
         claims = Claims(
             next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
         )
     claims = claims if k is None else dataclasses.replace(claims, k=k)
-    if report.exists() and claims.has_queries != bool(queries):
+    if report and claims.has_queries != bool(queries):
         raise InputError(
             f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
         )
     claims = dataclasses.replace(claims, has_queries=bool(queries))
     points, asked = _pieces(inputs, list(columns)), _pieces(queries, list(columns))
+    if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
+        points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
     _check_id_types(points + asked, results)
+    rows = asked or points
     points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
     verdict = check(points, results, claims, effort, spread_on_threads, asked)
+    if names := _kept_sources(rows, columns[0], _other_columns(out), report):
+        sides = (rows, list(names.values())), (results, list(names))
+        check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
     if not quick and asked:
         check_neighbors_exist(results, points, verdict.k)
     elif not quick:
         check_links(results, verdict.k, verdict.scoring, claims.metric)
-    return verdict
+    return dataclasses.replace(verdict, kept=tuple(names))
+
+
+def kept_names(out: str | os.PathLike) -> list[str]:
+    """The columns that a result's report says it keeps."""
+    return list(_report(out).get("kept", ()))
+
+
+def _other_columns(out: str | os.PathLike) -> list[str]:
+    """Those, and any others that its files have beside their own."""
+    names = kept_names(out)
+    for path in _files(Path(out)):
+        names += pq.read_schema(path).names
+    return [name for name in dict.fromkeys(names) if name not in RESERVED_NAMES]
+
+
+def _report(out: str | os.PathLike) -> dict:
+    path = Path(out, "_report.json")
+    return json.loads(path.read_text()) if path.exists() else {}
+
+
+def _kept_sources(rows: list[Piece], id_column: str, names: list[str], report: dict) -> dict[str, str]:
+    """Each column to check, with its name in the input. One that neither report nor input names is the user's own."""
+    if not rows or not all(isinstance(piece, _RowGroups) for piece in rows):
+        if report.get("kept"):
+            raise WrongResultError("the result keeps columns, but the input is not all Parquet, and has none")
+        return {}
+    schema, sources = pq.read_schema(rows[0].path), {}
+    if id_column in schema.names and is_key(schema.field(id_column).type):
+        sources[KEY_NAME if id_column in RESERVED_NAMES else id_column] = id_column
+    known = {*report.get("kept", ()), *schema.names, *sources}
+    return {name: sources.get(name, name) for name in [*(sources if report else ()), *names] if name in known}
+
+
+def _numbered_as_batches(
+    inputs: Sequence[str | os.PathLike], columns: Sequence[str], count: int, metric: str
+) -> list[Piece]:
+    """The pieces of an export's input, with the row numbers that `ingest` gave to each of `count` batches."""
+    if count not in (1, len(inputs)):
+        raise InputError(f"the job numbered the rows of {count} batches; give one file or folder for each")
+    pieces = []
+    for paths in [inputs] if count == 1 else ([path] for path in inputs):
+        source = open_files(paths, *columns, True, metric, ())
+        first_id = kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
+        pieces += _pieces(paths, list(columns), first_id=first_id * source.is_numbered)
+    return pieces
 
 
 def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
@@ -138,8 +222,10 @@ def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the result")
 
 
-def _pieces(paths: Sequence[str | os.PathLike], columns: list[str], *optional: str) -> list[Piece]:
-    pieces, rows = [], 0
+def _pieces(
+    paths: Sequence[str | os.PathLike], columns: list[str], *optional: str, first_id: int = 0
+) -> list[Piece]:
+    pieces, rows = [], first_id
     for path in (file for given in paths for file in _files(Path(given))):
         with open(path, "rb") as file:
             is_npy = file.read(6) == b"\x93NUMPY"

@@ -1,7 +1,7 @@
-"""The checks that join each row to its neighbours' rows: that those exist, and that its score follows.
+"""The checks that join each row to its neighbours' rows: that those exist, and that its score and reason follow.
 
 A neighbour may be in any file, so these run in one process, which reads the whole result two to four times.
-Its table of all points is in the temporary folder, and takes up to 24 bytes for each.
+Its table of all points is in the temporary folder, and takes up to 25 bytes for each.
 """
 
 import os
@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
-from kestrel.audit.scans import THREADS, Piece, Rows, result_rows
+from kestrel.audit.scans import REASONS, THREADS, Piece, Rows, result_rows
 from kestrel.errors import WrongResultError
 from kestrel.parallel import in_parallel
 
@@ -37,11 +37,11 @@ class _Places(NamedTuple):
 
 
 def check_links(results: Sequence[Piece], k: int, scoring: str | None, metric: str = "euclidean") -> None:
-    """Raises `WrongResultError` if a list names an id that has no row, or a score does not follow
-    from the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
+    """Raises `WrongResultError` if a list names an id that has no row, or a score or a reason does not
+    follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
     results = [piece for piece in results if piece.rows]
-    ids = _scratch(sum(piece.rows for piece in results), np.uint64)
-    k_distances = _scratch(len(ids), np.float32) if scoring else None
+    ids = scratch(sum(piece.rows for piece in results), np.uint64)
+    k_distances = scratch(len(ids), np.float32) if scoring else None
 
     def each_batch(visit: Callable[[Rows], object]) -> Iterator:
         def read(piece: Piece) -> list:
@@ -59,9 +59,11 @@ def check_links(results: Sequence[Piece], k: int, scoring: str | None, metric: s
         ids.sort()
         list(each_batch(lambda rows: len(_locate(rows, ids).own)))
         return
-    ids, k_distances = _sort_by_id(ids, k_distances)
+    ids, k_distances = sort_by_id(ids, k_distances)
 
-    true = _scratch(len(ids), np.float32) if scoring != "k-distance" else k_distances
+    true = scratch(len(ids), np.float32) if scoring != "k-distance" else k_distances
+    is_local = scratch(len(ids), bool)
+    is_local[:] = scoring == "lof"
 
     def each_list(visit: Callable[[np.ndarray, _Places], None]) -> None:
         list(each_batch(lambda rows: visit(rows.distances, _locate(rows, ids))))
@@ -71,13 +73,13 @@ def check_links(results: Sequence[Piece], k: int, scoring: str | None, metric: s
     elif scoring == "lof":
         _local_outlier_factors(k_distances, each_list, true)
     elif scoring == "combined":
-        _combined_scores(k_distances, each_list, true, power=2 if metric == "cosine" else 1)
-    list(each_batch(lambda rows: _compare(rows, true[_locate(rows, ids).own])))
+        _combined_scores(k_distances, each_list, true, is_local, power=2 if metric == "cosine" else 1)
+    list(each_batch(lambda rows: _compare(rows, _locate(rows, ids).own, true, is_local)))
 
 
 def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: int) -> None:
     """What `check_links` is to a result of queries, whose lists name `points` that have no rows."""
-    ids, start = _scratch(sum(piece.rows for piece in points), np.uint64), 0
+    ids, start = scratch(sum(piece.rows for piece in points), np.uint64), 0
     for batch in (batch for piece in points for batch in piece.batches()):
         ids[start : start + len(batch)] = batch.column(0).cast(pa.uint64()).to_numpy()
         start += len(batch)
@@ -90,19 +92,24 @@ def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: 
     list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
 
 
-def _compare(rows: Rows, true: np.ndarray) -> None:
-    true = np.minimum(true, _FLOAT32.max)
+def _compare(rows: Rows, places: np.ndarray, scores: np.ndarray, is_local: np.ndarray) -> None:
+    true, reasons = np.minimum(scores[places], _FLOAT32.max), is_local[places].astype(int)
     wrong = np.flatnonzero(~np.isclose(rows.scores, true, rtol=_SCORE_TOLERANCE, atol=_FLOAT32.tiny))
     if len(wrong):
         raise WrongResultError(
             f"the score of id {rows.ids[wrong[0]]} is given as {rows.scores[wrong[0]]:.7g}, "
             f"but the lists make it {true[wrong[0]]:.7g}"
         )
+    if len(wrong := np.flatnonzero(rows.reasons != reasons)):
+        raise WrongResultError(
+            f"the reason of id {rows.ids[wrong[0]]} is given as {REASONS[rows.reasons[wrong[0]]]}, "
+            f"but the lists make it {REASONS[reasons[wrong[0]]]}"
+        )
 
 
 def _local_outlier_factors(k_distances: np.ndarray, each_list: Callable, scores: np.ndarray) -> None:
     """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
-    mean_reaches = _scratch(len(scores), np.float32)
+    mean_reaches = scratch(len(scores), np.float32)
 
     def measure(distances: np.ndarray, places: _Places) -> None:
         reaches = np.maximum(distances, places.of_neighbors(k_distances)).clip(max=_FLOAT32.max)
@@ -117,10 +124,12 @@ def _local_outlier_factors(k_distances: np.ndarray, each_list: Callable, scores:
     each_list(divide)
 
 
-def _combined_scores(k_distances: np.ndarray, each_list: Callable, scores: np.ndarray, power: int) -> None:
+def _combined_scores(
+    k_distances: np.ndarray, each_list: Callable, scores: np.ndarray, is_local: np.ndarray, power: int
+) -> None:
     """Follows docs/scores.md. One changed bit in a measure can change a rank, so sums are taken in order.
     Distances go as this `power` of a length."""
-    far, local, is_vouched = scores, _scratch(len(scores), np.float32), _scratch(len(scores), bool)
+    far, local, is_vouched = scores, scratch(len(scores), np.float32), scratch(len(scores), bool)
     for some in _slices(len(scores)):
         k_distances[some] = k_distances[some].clip(max=_FLOAT32.max)
     counts, above = _histogram(k_distances)
@@ -144,8 +153,9 @@ def _combined_scores(k_distances: np.ndarray, each_list: Callable, scores: np.nd
         local[some][is_vouched[some]] = 0
     by_far, by_local = _histogram(far), _histogram(local)
     for some in _slices(len(scores)):
-        shares = np.maximum(0.75 / _ranks(far[some], *by_far), 0.25 / _ranks(local[some], *by_local))
-        scores[some] = np.maximum(len(scores) * shares, 1)
+        as_far = np.maximum(0.75 * len(scores) / _ranks(far[some], *by_far), 1)
+        as_local = 0.25 * len(scores) / _ranks(local[some], *by_local)
+        scores[some], is_local[some] = np.maximum(as_far, as_local), as_local > as_far
 
 
 def _rounded(k_distances: np.ndarray) -> np.ndarray:
@@ -190,9 +200,9 @@ def _search(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:
     return places
 
 
-def _sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+def sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     """Needs no permutation of all points in memory, as `argsort` would."""
-    sorted_ids, sorted_values = _scratch(len(ids), ids.dtype), _scratch(len(ids), values.dtype)
+    sorted_ids, sorted_values = scratch(len(ids), ids.dtype), scratch(len(ids), values.dtype)
     sorted_ids[:] = ids
     sorted_ids.sort()
 
@@ -203,7 +213,7 @@ def _sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.nda
     return sorted_ids, sorted_values
 
 
-def _scratch(count: int, dtype) -> np.ndarray:
+def scratch(count: int, dtype) -> np.ndarray:
     """An array in a nameless temporary file. Its space is taken now, so that a full disk is a plain error."""
     with tempfile.TemporaryFile(prefix="kestrel-") as file:
         if hasattr(os, "posix_fallocate"):  # macOS has none, and there `memmap` only lengthens the file.

@@ -14,13 +14,15 @@ from kestrel.audit import brute_force
 from kestrel.errors import WrongResultError
 
 RESULT_COLUMNS = ["id", "neighbors", "distances"]
-SCORE_COLUMN = "score"
+SCORE_COLUMNS = ["score", "reason"]
+#: A row's reason is held as its position here.
+REASONS = ("far", "local")
 #: The Python between NumPy's calls keeps more threads than this from helping.
 THREADS = min(16, os.cpu_count() or 1)
 
 
 class Piece(Protocol):
-    """Some rows of the input, as (id, vector), or of the result, as (id, neighbors, distances) and any score."""
+    """Some rows of the input, as (id, vector), or of the result, as (id, neighbors, distances) and any score and reason."""
 
     rows: int
 
@@ -33,6 +35,8 @@ class Rows(NamedTuple):
     distances: np.ndarray
     #: All 1 if the result has none.
     scores: np.ndarray
+    #: Positions in `REASONS`, or -1 for any other value. All 0 if the result has no scores.
+    reasons: np.ndarray
 
     def take(self, index: np.ndarray) -> "Rows":
         return Rows(*(column[index] for column in self))
@@ -81,14 +85,18 @@ class Draw:
     top_count: int
 
     def hashes(self, ids: np.ndarray, lane: int = 0) -> np.ndarray:
-        """SplitMix64's finaliser: a bijection, so distinct ids never share a hash."""
-        mixed = ids ^ np.uint64((self.salt >> 64 * lane) % 2**64)
-        for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
-            mixed = (mixed ^ mixed >> np.uint64(shift)) * np.uint64(factor)
-        return mixed ^ mixed >> np.uint64(31)
+        """Distinct ids never share a hash."""
+        return mix(ids ^ np.uint64((self.salt >> 64 * lane) % 2**64))
 
     def below(self, hashes: np.ndarray, share: float) -> np.ndarray:
         return hashes <= np.uint64(min(int(share * 2**64), 2**64 - 1))
+
+
+def mix(values: np.ndarray) -> np.ndarray:
+    """SplitMix64's finaliser, which is a bijection of uint64."""
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        values = (values ^ values >> np.uint64(shift)) * np.uint64(factor)
+    return values ^ values >> np.uint64(31)
 
 
 class Census(NamedTuple):
@@ -154,18 +162,19 @@ class Survey(NamedTuple):
 def result_rows(piece: Piece, k: int, has_scores: bool) -> Iterator[Rows]:
     """The rows of a piece of the result, a batch at a time."""
     for batch in piece.batches():
-        if has_scores and SCORE_COLUMN not in batch.schema.names:
-            raise WrongResultError(
-                f"the row of id {batch.column(0)[0]} has no scores, though the report says so"
+        scores, reasons = np.ones(len(batch), np.float32), np.zeros(len(batch), np.int32)
+        if has_scores:
+            if absent := [name for name in SCORE_COLUMNS if name not in batch.schema.names]:
+                raise WrongResultError(
+                    f"the row of id {batch.column(0)[0]} has no {absent[0]}s, though the report says so"
+                )
+            scores = batch["score"].to_numpy(zero_copy_only=False)
+            reasons = (
+                pc.index_in(batch["reason"].cast(pa.string()), pa.array(REASONS)).fill_null(-1).to_numpy()
             )
-        scores = (
-            batch[SCORE_COLUMN].to_numpy(zero_copy_only=False)
-            if has_scores
-            else np.ones(len(batch), np.float32)
-        )
         # A negative neighbour wraps around to an id that a signed input cannot have.
         neighbors = _matrix(batch, 1, k).astype(np.uint64, copy=False)
-        yield Rows(_ids(batch), neighbors, _matrix(batch, 2, k), scores)
+        yield Rows(_ids(batch), neighbors, _matrix(batch, 2, k), scores, reasons)
 
 
 def survey_result(piece: Piece, claims: Claims, draw: Draw) -> Survey:
@@ -235,6 +244,7 @@ def _check_form(rows: Rows, has_queries: bool) -> None:
         "has a score that is negative or not finite": ~(np.isfinite(rows.scores) & (rows.scores >= 0))[
             :, None
         ],
+        "has a reason that is neither far nor local": rows.reasons[:, None] < 0,
     }
     for fault, cells in faults.items():
         if cells.any():

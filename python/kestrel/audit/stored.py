@@ -1,6 +1,7 @@
 """Checks a committed job against the batches that it pinned."""
 
 import contextlib
+import secrets
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -10,12 +11,14 @@ import pyarrow.parquet as pq
 from kestrel import _native
 from kestrel.audit.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.audit.links import check_links
-from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMN, Claims
+from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile, Result
 from kestrel.data.reading import SealedFolder
+from kestrel.data.results import JobResult
+from kestrel.data.stored_rows import StoredRows
 from kestrel.errors import NotFoundError, WrongResultError
 
 
@@ -58,11 +61,13 @@ class StoredPiece:
         if not self.scores:
             yield from batches
             return
-        scores, start = self._open(self.scores).read(use_threads=False)[SCORE_COLUMN].combine_chunks(), 0
+        scores, start = self._open(self.scores).read(SCORE_COLUMNS, use_threads=False), 0
         if len(scores) != self.rows:
             raise WrongResultError(f"{self.file.name} has {self.rows:,} rows, and {len(scores):,} scores")
         for batch in batches:
-            yield batch.append_column(SCORE_COLUMN, scores.slice(start, len(batch)))
+            for name in scores.column_names:
+                batch = batch.append_column(name, scores[name].slice(start, len(batch)).combine_chunks())
+            yield batch
             start += len(batch)
 
     def _open(self, file: DurableFile) -> pq.ParquetFile:
@@ -86,7 +91,8 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
             f"batches of {record.dataset} that job {job} read have since been dropped; "
             "export it, and verify that against the input files"
         )
-    return check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
+    verdict = check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
+    return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
 
 def check_job_links(config: Config, etcd: Etcd, job: str, verdict: Verdict) -> None:
@@ -94,6 +100,17 @@ def check_job_links(config: Config, etcd: Etcd, job: str, verdict: Verdict) -> N
     (record, report), access = catalog.committed(etcd, job), Access(config)
     pieces = [replace(piece, access=access) for piece in _result_pieces(etcd, record)]
     check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric)
+    if report.get("kept"):
+        _check_kept_ids(JobResult(config, etcd, job).rows)
+
+
+def _check_kept_ids(rows: StoredRows) -> None:
+    """Kept values are stored only once, under their rows' ids, so only those can be checked without the input."""
+    draw = Draw(secrets.randbits(128), 0, 0, 0, 0)
+    sides = rows.ids(), (piece["id"].to_numpy() for piece in rows.kept([]))
+    given, kept = (Census.join([Census.of(ids, draw) for ids in side]) for side in sides)
+    if given.count != kept.count or (given.sums != kept.sums).any():
+        raise WrongResultError("the ids of the kept columns are not those of the result")
 
 
 def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:

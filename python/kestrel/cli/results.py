@@ -27,7 +27,7 @@ def register(commands) -> None:
         verify,
         "check a result against brute force",
         "Checks that every id has one well-formed row, that the rows have the report's digest, that every "
-        "neighbour exists, and that every score follows from the lists. The top outliers and a fresh random "
+        "neighbour exists, and that every score and reason follows from the lists. The top outliers and a fresh random "
         "sample must equal a NumPy brute force that shares no code with the search. A job's points are scanned "
         "on the nodes, where they lie; its result is also read here, up to three times.",
     )
@@ -92,14 +92,14 @@ def verify(arguments) -> None:
     if len(arguments.what) == 1:
         verdict = _verify_job(arguments, effort)
     else:
-        from kestrel.audit.folders import check_folder
+        from kestrel.audit.folders import check_folder, kept_names
         from kestrel.lake import copies
 
         (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
         with (
             copies.of_result(result) as out,
-            copies.of_inputs(paths, columns) as inputs,
-            copies.of_inputs(arguments.queries or [], columns) as queries,
+            copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
+            copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
         ):
             verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick, queries)
     _print_verdict(verdict, arguments.quick)
@@ -135,6 +135,13 @@ def _print_verdict(verdict, quick: bool) -> None:
         f"not checked, with --quick: that {links}" if quick else links,
         f"{verdict.rows_compared:,} rows equal brute force{top}",
     ]
+    if verdict.kept:
+        lines.append(f"every row has the input's {', '.join(verdict.kept)}")
+    if verdict.kept_unchecked:
+        lines.append(
+            f"not checked, for want of the input's files: the values of {', '.join(verdict.kept_unchecked)}; "
+            "verify an export against those files"
+        )
     if share := verdict.share_missed:
         lines.append(
             f"up to {100 * share:.2g}% of the lists ({round(share * verdict.points):,}) could be wrong and be "
