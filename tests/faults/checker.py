@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from .history import History, Op, Outcome
-from .points import Points, Rows, batches_of, local_outlier_factor
+from .points import Points, Rows, batches_of, kept_columns, local_outlier_factor
 
 READS = ("export", "neighbors", "verify")
 
@@ -92,6 +92,7 @@ class Checker:
 
     def violations(self) -> list[Violation]:
         found = [*self.snapshots(), *self.same_answers(), *self.nothing_lost(), *self.explicit_and_timely()]
+        found += self.one_version()
         for job in self.jobs:
             for rule in (self.exact, self.atomic, self.repeatable, self.stays_stopped, self.finishes):
                 found += rule(job)
@@ -99,6 +100,9 @@ class Checker:
 
     def counts(self) -> Counter:
         counts = Counter(operations=sum(op.client != "harness" for op in self.ops))
+        counts["inputs changed under a reader"] = sum(
+            op.got["was_held"] and op.sent["change"] != "left alone" for op in self.of("changing")
+        )
         counts["batches acknowledged"] = len({op.subject for op in self.of("ingest") if op.ok})
         for job in self.jobs:
             cancelled = any(op.ok or op.unsure for op in job.of("cancel"))
@@ -131,6 +135,9 @@ class Checker:
                 yield Violation("exact", f"{op}: {difference}")
             elif "scores" in job.runs[0].sent and not scores_agree(rows, truth, job.runs[0].sent):
                 yield Violation("exact", f"{op}: the scores are missing or wrong")
+            for name, owed in kept_columns(rows.ids).items() if self.points.keeps else ():
+                if not np.array_equal(getattr(rows, name), owed):
+                    yield Violation("kept", f"{op}: column {name} is missing, or has other rows' values")
             for lookup in job.of("neighbors"):
                 if lookup.ok and not lookup_agrees(lookup, truth):
                     yield Violation("exact", f"{lookup} of id {lookup.sent['id']} got {lookup.got}")
@@ -236,6 +243,20 @@ class Checker:
         for outputs in answers.values():
             if len(outputs) > 1:
                 yield Violation("same answer", " differs from ".join(map(str, outputs.values())))
+
+    def one_version(self) -> Iterator[Violation]:
+        """A command whose input changed refuses and leaves nothing, or gives each card its own vector's row."""
+        for op in self.of("changing"):
+            what = f"{op}, {op.sent['command']} of a file that was {op.sent['change']},"
+            if op.ok:
+                # Rows were numbered anew, so ties may fall otherwise. Distances do not depend on that.
+                truth = self.points.brute_force(frozenset({0}), op.sent["k"])
+                owed = kept_columns(truth.ids) | {"distances": truth.distances}
+                got = zip(*(op.got["columns"][name] for name in owed), strict=True)
+                if sorted(got) != sorted(zip(*(column.tolist() for column in owed.values()), strict=True)):
+                    yield Violation("kept", f"{what} gave cards the rows of other vectors")
+            elif op.outcome != Outcome.REFUSED or op.sent["change"] == "left alone" or op.got.get("leftover"):
+                yield Violation("kept", f"{what} gave neither a result nor a clean refusal: {op.stderr}")
 
     def nothing_lost(self) -> Iterator[Violation]:
         """The faults never destroy both copies, so Kestrel may never say that they are gone."""

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from .history import History, Op, Outcome
-from .points import Points, Rows
+from .points import Points, Rows, kept_columns
 
 OUTCOMES = {
     0: Outcome.OK,
@@ -81,8 +81,12 @@ class Client:
         ids, vectors = self.points.batch(batch)
         column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), self.points.dim)
         with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
-            pq.write_table(pa.table({"id": ids.astype(self.points.id_type), "vector": column}), file.name)
-            return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}"])
+            kept = kept_columns(ids) if self.points.keeps else {}
+            pq.write_table(
+                pa.table({"id": ids.astype(self.points.id_type), "vector": column, **kept}), file.name
+            )
+            flags = [f"--keep={name}" for name in kept]
+            return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}", *flags])
 
     def drop(self, batch: int) -> Op:
         return self._call("drop", batch, [self.dataset, f"b{batch}"])
@@ -138,6 +142,10 @@ class Client:
 
         self._call("status", None, ["--json"], parse)
         return reply or None
+
+    def command(self, kind: str, *arguments: object) -> Op:
+        """Any other command, of whose answer only the outcome is kept."""
+        return self._call(kind, None, list(map(str, arguments)))
 
     def _call(self, *arguments, **options) -> Op:
         with self.turnstile.passing():
@@ -201,4 +209,9 @@ def read_rows(folder: Path, id_type: str) -> Rows:
     ids, neighbors = (
         each.astype(np.uint64) for each in (table["id"].to_numpy(), matrix("neighbors", id_type))
     )
-    return Rows(ids, neighbors, matrix("distances", "float32"), lof)
+    kept = {
+        name: np.array(table[name].to_pylist()) for name in ("card", "amount") if name in table.column_names
+    }
+    if any(column.dtype == object for column in kept.values()):
+        raise ValueError("a kept column has nulls")
+    return Rows(ids, neighbors, matrix("distances", "float32"), lof, **kept)

@@ -17,6 +17,14 @@ class Rows:
     neighbors: np.ndarray
     distances: np.ndarray
     lof: np.ndarray | None = None
+    #: The kept columns, if batches have them.
+    card: np.ndarray | None = None
+    amount: np.ndarray | None = None
+
+
+def kept_columns(ids: np.ndarray) -> dict[str, np.ndarray]:
+    """What clients send beside the vectors of these ids. No two rows have the same card."""
+    return {"card": np.array([f"card-{id_:016x}" for id_ in ids.tolist()]), "amount": ids % 1_000_003 / 100}
 
 
 def local_outlier_factor(rows: Rows) -> np.ndarray:
@@ -39,6 +47,8 @@ class Points:
     batch_points: int
     #: What clients send ids as, and so are owed. Here they are always held as uint64.
     id_type: str = "uint64"
+    #: Whether every batch is sent with `kept_columns`, and so every export is owed them.
+    keeps: bool = False
 
     @cache  # noqa: B019 - a run has one instance, and keeps it to the end
     def batch(self, number: int) -> tuple[np.ndarray, np.ndarray]:

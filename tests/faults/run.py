@@ -21,7 +21,11 @@ PART_SECONDS = 0.3
 def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     plan, rng = schedule.draw(seed, LEASE_SECONDS), Random(seed)
     points = Points(
-        seed, dim=rng.choice([3, 8, 24, 24]), batch_points=500, id_type="uint64" if seed % 3 else "int64"
+        seed,
+        dim=rng.choice([3, 8, 24, 24]),
+        batch_points=500,
+        id_type="uint64" if seed % 3 else "int64",
+        keeps=schedule.keeps_columns(seed),
     )
     history = History(folder)
     faults = [vars(fault) for fault in (*plan.faults, plan.closing)]

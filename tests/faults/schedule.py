@@ -79,6 +79,11 @@ READERS = [f"task.{stage}.start" for stage in ("home", "match", "refine", "join"
 RELAY_ACTIONS = ["kill node", "pause node", "stall", *FOLDERS]
 
 
+def keeps_columns(seed: int) -> bool:
+    """Whether batches have kept columns, and the run ends with inputs that change under their readers."""
+    return seed % 5 == 0
+
+
 def is_wide(seed: int) -> bool:
     """Seeds in an odd thousand have several nodes on every host, many regions, and faults aimed at relays."""
     return seed // 1000 % 2 == 1

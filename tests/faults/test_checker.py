@@ -14,7 +14,7 @@ from .checker import Checker
 from .client import read_rows
 from .history import History, Op, Outcome
 from .plant import BUGS
-from .points import Points, Rows, local_outlier_factor
+from .points import Points, Rows, kept_columns, local_outlier_factor
 
 POINTS = Points(seed=1, dim=5, batch_points=40)
 K = 4
@@ -23,10 +23,10 @@ K = 4
 class Story:
     """Operations that follow one another, a second apart, unless given a `span` of their own."""
 
-    def __init__(self, folder, one_at_a_time=True):
+    def __init__(self, folder, one_at_a_time=True, points=POINTS):
         self.history = History(folder)
         self.clock = 0
-        self.op("setup", got={"points": vars(POINTS), "one_at_a_time": one_at_a_time})
+        self.op("setup", got={"points": vars(points), "one_at_a_time": one_at_a_time})
         self.op("healed")
 
     def op(self, kind, subject=None, outcome=Outcome.OK, span=None, **fields):
@@ -66,6 +66,35 @@ def test_brute_force_is_the_contract_written_out():
         nearest = sorted(pair for pair in others if pair[1] != id_)[:7]
         assert truth.neighbors[row].tolist() == [other for _, other in nearest]
         assert truth.distances[row].tolist() == [np.float32(np.sqrt(squared)) for squared, _ in nearest]
+
+
+@pytest.mark.parametrize(("shift", "broken"), [(0, set()), (1, {"kept"}), (None, {"kept"})])
+def test_kept_columns_must_be_those_of_their_rows(tmp_path, shift, broken):
+    def keep(rows):
+        return rows if shift is None else replace(rows, **kept_columns(np.roll(rows.ids, shift)))
+
+    story = Story(tmp_path, points=replace(POINTS, keeps=True))
+    assert story.ingest(0).run().export(0, edit=keep).broken() == broken
+
+
+@pytest.mark.parametrize(("shift", "broken"), [(0, set()), (1, {"kept"})])
+def test_a_command_whose_input_changed_may_not_mix_its_versions(story, shift, broken):
+    truth = POINTS.brute_force(frozenset({0}), K)
+    columns = kept_columns(np.roll(truth.ids, shift)) | {"distances": truth.distances}
+    got = {"columns": {name: column.tolist() for name, column in columns.items()}}
+    story.op("changing", sent={"command": "knn", "change": "rewritten", "k": K}, got=got)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("change", "leftover", "broken"),
+    [("rewritten", False, set()), ("rewritten", True, {"kept"}), ("left alone", False, {"kept"})],
+)
+def test_a_refusal_needs_a_change_and_leaves_nothing(story, change, leftover, broken):
+    sent = {"command": "ingest", "change": change}
+    assert (
+        story.op("changing", None, Outcome.REFUSED, sent=sent, got={"leftover": leftover}).broken() == broken
+    )
 
 
 def test_an_export_whose_ids_changed_their_type_is_malformed(tmp_path):

@@ -11,6 +11,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from random import Random
 
+from . import changing
 from .client import Client
 from .history import Op, Outcome
 from .schedule import COMBINED, is_parted, is_staged, is_wide
@@ -167,3 +168,6 @@ class Workload:
             for done in [pool.submit(conclude, client, job, rng.random() < 0.2) for job in self.jobs]:
                 done.result()
         client.batches()
+        if client.points.keeps:
+            for command, change in itertools.product(changing.FAILPOINTS, changing.CHANGES):
+                changing.change_input_under(client, command, change, self.persist)
