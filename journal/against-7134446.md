@@ -1,6 +1,6 @@
-# Against the last release
+# Against commit `7134446`
 
-**On `ledger`, `837c534` is 1.6 times as fast as the last release, `7134446`. On `cards` with a node killed it is slower, in every pair.**
+**On `ledger`, `837c534` is 1.6 times as fast as `7134446`. On `cards` with a node killed it is slower, in every pair.**
 
 One otherwise idle AMD EPYC machine with 32 virtual CPUs. Nodes have one core and 4 GiB each, and share one disk. The two builds ran
 alternately, three times each with no warm-up, each time on a new cluster. Every run is listed, in order. k = 20, and the seeds were new:
