@@ -82,6 +82,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |
 | [own-ray](own-ray.md) | Can a job run on the user's Ray and bucket? | Yes, with the same schedule, and a manifest for its commit. | Yes. |
+| [bucket-commit](bucket-commit.md) | What if files are removed under a commit, or an upload never returns? | A manifest counts only while its files are there, and it is the one commit to a bucket. Slow uploads are raced. | Yes. |
 
 ## Input and output
 
@@ -111,7 +112,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
 | [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
-| [against-the-last-release](against-the-last-release.md) | Is `837c534` faster than the last release? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
+| [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |

@@ -24,8 +24,8 @@ a shard is never lost, a worker that has read one is remembered as having it cac
 | Hidden files, a manifest, and then copies to visible names | Other readers would never see a stray file. But every byte is written twice, and a commit can be left half published. |
 | **Names that are the run's own, and a manifest created only if absent** | Chosen. A reader that lists the folder can see a rival's files; [docs/ray.md](../docs/ray.md) says when. |
 
-`export` and `knn` in one process keep their claims, which give readers that list a stronger promise, and now reach all three clouds through the same library.
-That is `obstore`: Arrow's file systems have neither a conditional write nor a conditional read.
+`export` and `knn` in one process kept their claims at first, and [now use the manifest too](bucket-commit.md). All three clouds are reached through
+`obstore`: Arrow's file systems have neither a conditional write nor a conditional read.
 
 ## A real S3 server for tests
 

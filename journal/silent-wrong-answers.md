@@ -42,5 +42,5 @@ By extrapolation the joins of 1.2 billion points take one client about 100 CPU m
 
 A killed output blocked its prefix, and a failed one deleted the whole prefix, whoever had written there. Names of its own for each attempt would
 leave a zombie's rows beside the real ones. Conditional writes would need a second S3 client, and still could not tell a dead writer from a slow one.
-Instead a writer leaves a claim that names its contents, and then lists the prefix. Equal contents may go ahead, since they write the same objects; see `python/kestrel/lake/prefix.py`.
-A writer killed while it clears up after its own failure leaves a claim that a person must remove.
+Instead a writer left a claim that named its contents, and then listed the prefix. Equal contents could go ahead, since they wrote the same objects.
+The claims have since given way to a manifest: see [bucket-commit.md](bucket-commit.md).

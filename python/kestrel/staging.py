@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from kestrel.errors import ConflictError, StorageError
-from kestrel.lake import prefix, store
+from kestrel.lake import manifest, store
 from kestrel.parallel import in_parallel
 
 
@@ -51,15 +51,14 @@ def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]
 
 
 def _stage_for_bucket(url: str) -> Iterator[Path]:
-    """Objects appear one by one, so those that start with `_` go last: the report marks the whole."""
-    prefix.refuse_existing(url)
+    """A bucket cannot rename, so the folder is made on this machine, copied, and committed by its manifest."""
+    manifest.refuse_existing(url)
     with tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
         yield Path(stage)
-        rows, last = (sorted(Path(stage).glob(pattern)) for pattern in ("[!_]*", "_*"))
+        rows = sorted(Path(stage).glob("[!_]*"))
         contents = hashlib.sha256("".join(in_parallel(_describe, rows)).encode()).hexdigest()[:32]
-        with prefix.new_prefix(url, contents) as put:
-            for paths in (rows, last):
-                list(in_parallel(lambda path: put(path.name, path), paths))
+        with manifest.new_result(url, contents) as put:
+            list(in_parallel(lambda path: put(path.name, path), sorted(Path(stage).iterdir())))
 
 
 def _describe(path: Path) -> str:

@@ -11,7 +11,7 @@ import kestrel
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.lake import prefix
+from kestrel.lake import manifest
 from moto.server import ThreadedMotoServer
 
 
@@ -43,6 +43,13 @@ def bucket(rig):
 def objects(bucket, folder: str) -> dict[str, bytes]:
     found = (each for each in bucket.objects.filter(Prefix=folder) if not each.key.endswith("/"))
     return {each.key.removeprefix(folder): each.get()["Body"].read() for each in found}
+
+
+def committed(bucket, folder: str) -> list[bytes]:
+    """The files in a folder, which must be just those that its report lists."""
+    found = objects(bucket, folder)
+    assert json.loads(found.pop("_report.json"))["files"].keys() == found.keys()
+    return list(found.values())
 
 
 def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
@@ -78,7 +85,7 @@ def test_a_table_with_a_log_is_refused(rig, bucket, named):
 
 
 def test_a_failed_output_leaves_no_objects(bucket):
-    with pytest.raises(KeyboardInterrupt), prefix.new_prefix("s3://bank/half") as put:
+    with pytest.raises(KeyboardInterrupt), manifest.new_result("s3://bank/half", "job") as put:
         put("a.parquet", b"a")
         raise KeyboardInterrupt
     assert not objects(bucket, "half/")
@@ -87,41 +94,46 @@ def test_a_failed_output_leaves_no_objects(bucket):
 #: Runs a command, and kills it just before it writes its report.
 KILLED = """import contextlib, os, sys
 from kestrel import cli
-from kestrel.lake import prefix
+from kestrel.lake import manifest
 
-def dying(new_prefix):
+def dying(new_result):
     @contextlib.contextmanager
     def wrapped(*arguments):
-        with new_prefix(*arguments) as put:
-            yield lambda name, data: os.kill(os.getpid(), 9) if name == "_report.json" else put(name, data)
+        with new_result(*arguments) as put:
+            yield put
+            os.kill(os.getpid(), 9)
 
     return wrapped
 
-prefix.new_prefix = dying(prefix.new_prefix)
+manifest.new_result = dying(manifest.new_result)
 cli.main(sys.argv[1:])
 """
 
 
+@pytest.mark.parametrize("next_k", [3, 4])
 @pytest.mark.parametrize("command", ["export", "knn"])
-def test_a_killed_output_can_be_repeated_but_not_mixed_with_another(rig, bucket, command):
+def test_a_killed_output_can_be_repeated_but_not_mixed_with_another(rig, bucket, command, next_k):
     rig.kestrel("ingest", "cards", "s3://bank/in")
     for k in (3, 4):
         rig.client.run("cards", f"k{k}", k)
-    url = f"s3://bank/killed-{command}"
+    url = f"s3://bank/killed-{command}-{next_k}"
 
     def arguments(k: int) -> list[str]:
         return ["export", f"k{k}", url] if command == "export" else ["knn", "s3://bank/in", url, f"--k={k}"]
 
     killed = subprocess.run([sys.executable, "-c", KILLED, *arguments(3)], env=rig.cluster.env, check=False)
-    assert killed.returncode == -9 and objects(bucket, f"killed-{command}/")
-    assert rig.kestrel(*arguments(4), check=False).returncode == errors.ConflictError.exit_code
-    rig.kestrel(*arguments(3))
+    assert killed.returncode == -9 and objects(bucket, f"killed-{command}-{next_k}/")
+    assert rig.kestrel("outliers", url, check=False).returncode == errors.NotFoundError.exit_code
+    rig.kestrel(*arguments(next_k))
+    assert rig.kestrel(*arguments(7 - next_k), check=False).returncode == errors.ConflictError.exit_code
     rig.kestrel("verify", "s3://bank/in", url)
-    assert [name for name in objects(bucket, f"killed-{command}/") if name[0] == "_"] == ["_report.json"]
+    left = objects(bucket, f"killed-{command}-{next_k}/")
+    report = json.loads(left.pop("_report.json"))
+    assert report["k"] == next_k and left.keys() == report["files"].keys()
 
 
 def test_a_failed_output_spares_objects_that_it_did_not_write(bucket):
-    with pytest.raises(KeyboardInterrupt), prefix.new_prefix("s3://bank/shared") as put:
+    with pytest.raises(KeyboardInterrupt), manifest.new_result("s3://bank/shared", "job") as put:
         put("a.parquet", b"a")
         bucket.put_object(Key="shared/theirs.parquet", Body=b"theirs")
         raise KeyboardInterrupt
@@ -129,20 +141,25 @@ def test_a_failed_output_spares_objects_that_it_did_not_write(bucket):
 
 
 def test_two_different_outputs_cannot_share_a_prefix(bucket):
-    with prefix.new_prefix("s3://bank/contested"), pytest.raises(errors.ConflictError):
-        prefix.new_prefix("s3://bank/contested").__enter__()
+    url = "s3://bank/contested"
+    with pytest.raises(errors.ConflictError), manifest.new_result(url, "ours") as put:
+        put("a.parquet", b"ours")
+        with manifest.new_result(url, "theirs") as put_other:
+            put_other("a.parquet", b"theirs")
+        put("b.parquet", b"ours")
+    assert committed(bucket, "contested/") == [b"theirs"]
 
 
 @pytest.mark.parametrize("other_ends_first", [True, False])
 def test_a_failed_output_spares_another_writer_of_the_same_result(bucket, other_ends_first):
-    name, whole = f"twins-{other_ends_first}", {"a.parquet": b"a", "_report.json": b"{}"}
+    name = f"twins-{other_ends_first}"
     url, other = f"s3://bank/{name}", contextlib.ExitStack()
-    with other, pytest.raises(KeyboardInterrupt), prefix.new_prefix(url, "result") as put:
+    with other, pytest.raises(KeyboardInterrupt), manifest.new_result(url, "result") as put:
         put("a.parquet", b"a")
-        put_other = other.enter_context(prefix.new_prefix(url, "result"))
+        put_other = other.enter_context(manifest.new_result(url, "result"))
         put_other("a.parquet", b"a")
         other.callback(put_other, "_report.json", b"{}")
         if other_ends_first:
             other.close()
         raise KeyboardInterrupt
-    assert objects(bucket, f"{name}/") == whole
+    assert committed(bucket, f"{name}/") == [b"a"]

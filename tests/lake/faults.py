@@ -8,6 +8,11 @@ throughout, through a client that is not Kestrel's. These are the promises, from
 3. No fault of a worker or a node, nor a brief one of the store, fails a job. After any other, running it again works.
 4. Of drivers that race, those with the winner's options succeed, and the others are told of the conflict.
 5. Ray gets its CPUs back and no scratch stays. After a run that succeeded undisturbed, only the result is left.
+
+Every third seed also has an `OutputRun`, in which the output itself is cleared, damaged, or never arrives:
+
+6. A driver that exits with 0 leaves a result that can be read, and running the job again mends one that cannot.
+7. An upload that never returns does not fail the job. If none returns, the job fails with an explicit error.
 """
 
 import collections
@@ -164,7 +169,7 @@ class Run:
         self._start_driver(k, workers=1)
         time.sleep(self._random.uniform(0, 12))
 
-    def _start_driver(self, k: int, workers: int = 2) -> subprocess.Popen:
+    def _start_driver(self, k: int, *more: object, workers: int = 2) -> subprocess.Popen:
         urls = (f"s3://{BUCKET}/{self._prefix}/{name}" for name in ("in", "out"))
         options = [
             "--ray",
@@ -177,6 +182,7 @@ class Run:
             5,
             *["--scores"] * self._scores,
             *["--parts=3"] * self._is_connected,
+            *more,
         ]
         self._drivers.append((self._sandbox.popen("knn", *urls, *options), k))
         return self._drivers[-1][0]
@@ -184,12 +190,7 @@ class Run:
     def check(self) -> None:
         """Raises `AssertionError` if a promise is broken."""
         sandbox, folder = self._sandbox, self._sandbox.folder / self._prefix
-        cards.write(
-            folder, self._random.randrange(20_000, 60_000), self._random.randint(1, 5), seed=self._seed
-        )
-        if self._is_connected:
-            self._make_connected(folder)
-        sandbox.s3.upload(folder, f"{self._prefix}/in")
+        self._make_input(folder)
         reader = Reader(sandbox, f"{self._prefix}/out")
         reader.start()
         try:
@@ -215,6 +216,14 @@ class Run:
         self._require_tidy(report)
         for path in (folder, sandbox.s3.folder / BUCKET / self._prefix):
             shutil.rmtree(path)
+
+    def _make_input(self, folder: Path) -> None:
+        cards.write(
+            folder, self._random.randrange(20_000, 60_000), self._random.randint(1, 5), seed=self._seed
+        )
+        if self._is_connected:
+            self._make_connected(folder)
+        self._sandbox.s3.upload(folder, f"{self._prefix}/in")
 
     @property
     def _is_connected(self) -> bool:
@@ -279,7 +288,108 @@ class Run:
         assert left == {"_report.json", *report["files"]}, f"left behind: {left - report['files'].keys()}"
 
 
-FAULTS = [name for name in vars(Run) if not name.startswith("_") and name != "check"]
+class OutputRun(Run):
+    """One seed with a fault of the output. Its faults are the methods whose names are in `OUTPUT_FAULTS`.
+
+    Someone else removes files here, so a result may go, and a driver may fail. Each is judged as it exits.
+    """
+
+    def __init__(self, sandbox: Sandbox, seed: int):
+        super().__init__(sandbox, seed)
+        self._prefix = f"output-{seed}"
+        self._folder, self._out = sandbox.folder / self._prefix, f"s3://{BUCKET}/{self._prefix}/out"
+
+    def clear_output(self) -> None:
+        """The output is cleared under a driver, and a second one gets as far as its commit. Either goes on first."""
+        moment = self._random.choice(["upload.before", *DRIVER_MOMENTS])
+        self._clear_at(moment, self._k + self._random.randrange(2), stale_first=self._random.random() < 0.7)
+
+    def clear_output_before_commit(self) -> None:
+        """The worst case of `clear_output`: the stale driver writes its manifest first."""
+        self._clear_at("commit.before", self._k, stale_first=True)
+
+    def damage_result(self) -> None:
+        """A file of a committed result is removed or cut short, and two drivers race to mend it."""
+        name = self._random.choice(sorted(self._require_success(self._start_driver(self._k))["files"]))
+        if self._random.random() < 0.5:
+            self._sandbox.s3.remove(self._out, {name})
+        else:
+            self._sandbox.s3.bucket().put_object(Key=f"{self._prefix}/out/{name}", Body=b"PAR1")
+        drivers = [self._start_driver(self._k, workers=1) for _ in range(2)]
+        first, second = map(self._require_success, drivers)
+        assert first == second, "a mended result was replaced"
+
+    def stall_upload(self) -> None:
+        """One upload never returns, on a worker that goes on answering."""
+        self._sandbox.hold("upload.before")
+        self._require_success(self._start_driver(self._k, workers=self._random.randint(1, 3)))
+        assert self._sandbox.is_held("upload.before")
+
+    def stall_every_upload(self) -> None:
+        self._sandbox.hold_all("upload.before")
+        done = finish(self._start_driver(self._k, "--wait", "20s", workers=1), check=False)
+        assert done.returncode == errors.UnavailableError.exit_code, f"exit {done.returncode}: {done.stderr}"
+        assert "no upload" in done.stderr and not self._sandbox.s3.names(self._out), done.stderr
+        self._sandbox.release()
+        self._require_success(self._start_driver(self._k))
+
+    def check(self) -> None:
+        """Raises `AssertionError` if a promise is broken."""
+        self._make_input(self._folder)
+        self.story.append(OUTPUT_FAULTS[self._seed % len(OUTPUT_FAULTS)])
+        try:
+            getattr(self, self.story[0])()
+        finally:
+            self._sandbox.release()
+            for driver, _ in self._drivers:
+                send(descendants(driver.pid) if driver.poll() is None else [], signal.SIGKILL)
+        self._require_tidy(self._require_readable())
+        for path in (self._folder, self._sandbox.s3.folder / BUCKET / self._prefix):
+            shutil.rmtree(path)
+
+    def _clear_at(self, moment: str, new_k: int, stale_first: bool) -> None:
+        sandbox = self._sandbox
+        self.story[0] += f" at {moment}"
+        sandbox.hold(moment)
+        stale = self._start_driver(self._k, workers=1)
+        stale_hold = sandbox.wait_until_held(moment)
+        sandbox.s3.remove(self._out)
+        sandbox.hold("commit.before")
+        new = self._start_driver(new_k)
+        # A stale driver that was held in an upload races it, and may come to the commit first.
+        new_hold = sandbox.wait_until_held("commit.before", others=(stale_hold,))
+        order = [(stale, self._k, stale_hold), (new, new_k, new_hold)]
+        if moment == "upload.before":
+            sandbox.release()
+        for driver, k, hold in order if stale_first else reversed(order):
+            hold.unlink(missing_ok=True)
+            done = finish(driver, check=False)
+            if done.returncode == 0:
+                assert self._require_readable()["k"] == k, "a driver succeeded with another job's result"
+            elif done.returncode == errors.ConflictError.exit_code:
+                assert self._require_readable()["k"] != k, f"a driver lost to its own job: {done.stderr}"
+            else:
+                is_excused = driver is stale and "were removed" in done.stderr
+                assert is_excused, f"exit {done.returncode}: {done.stderr}"
+
+    def _require_success(self, driver: subprocess.Popen) -> dict:
+        finish(driver)
+        return self._require_readable()
+
+    def _require_readable(self) -> dict:
+        reader = Reader(self._sandbox, f"{self._prefix}/out")
+        reader.look(again=True)
+        assert reader.seen, "there is no report"
+        ((report, files),) = reader.seen.values()
+        assert None not in files, "the report lists a file that is not there"
+        assert list(map(len, files)) == list(report["files"].values()), "a file has another size"
+        self._require_exact(pq.read_table(self._folder), files, report["k"])
+        return report
+
+
+FAULTS, OUTPUT_FAULTS = (
+    [name for name in vars(kind) if not name.startswith("_") and name != "check"] for kind in (Run, OutputRun)
+)
 
 
 def main() -> int:
@@ -287,14 +397,15 @@ def main() -> int:
     counts, failures = collections.Counter(), []
     with tempfile.TemporaryDirectory(prefix="kestrel-faults-") as folder, Sandbox(Path(folder)) as sandbox:
         for seed in range(int(first), int(last or first) + 1):
-            run, verdict = Run(sandbox, seed), "ok"
-            try:
-                run.check()
-            except (AssertionError, subprocess.TimeoutExpired) as error:
-                failures.append(seed)
-                verdict = f"FAILED: {error}"
-            counts.update(step.partition(" ")[0] for step in run.story)
-            print(f"seed {seed}: {', '.join(run.story)}: {verdict}", flush=True)
+            for kind in (Run,) if seed % 3 else (Run, OutputRun):
+                run, verdict = kind(sandbox, seed), "ok"
+                try:
+                    run.check()
+                except (AssertionError, subprocess.TimeoutExpired) as error:
+                    failures.append(seed)
+                    verdict = f"FAILED: {error}"
+                counts.update(step.partition(" ")[0] for step in run.story)
+                print(f"seed {seed}: {', '.join(run.story)}: {verdict}", flush=True)
     print(f"faults: {dict(counts)}\nfailed seeds: {failures or 'none'}")
     return bool(failures)
 

@@ -116,6 +116,12 @@ class S3Server:
         prefix = url.removeprefix(f"s3://{BUCKET}/") + "/"
         return {each.key.removeprefix(prefix) for each in self.bucket().objects.filter(Prefix=prefix)}
 
+    def remove(self, url: str, names: set[str] | None = None) -> None:
+        """Deletes these objects under a prefix, or all of them."""
+        bucket, prefix = self.bucket(), url.removeprefix(f"s3://{BUCKET}/")
+        for name in self.names(url) if names is None else names:
+            bucket.Object(f"{prefix}/{name}").delete()
+
 
 class Machine:
     """A place to run commands, all of which end with it."""
@@ -285,6 +291,15 @@ class Sandbox(contextlib.ExitStack):
 
     def is_held(self, failpoint: str) -> bool:
         return any(self.failpoints.glob(f"{failpoint}.*"))
+
+    def hold_all(self, failpoint: str) -> None:
+        """Every process that reaches the failpoint will wait there until `release`."""
+        (self.folder / "armed").write_text("always hold")
+        (self.folder / "armed").rename(self.failpoints / failpoint)
+
+    def wait_until_held(self, failpoint: str, others: tuple[Path, ...] = ()) -> Path:
+        """Waits for a process, beside the `others`, to be held there. Removing the file returned lets it go on."""
+        return wait_for(failpoint, lambda: set(self.failpoints.glob(f"{failpoint}.*")) - set(others)).pop()
 
     def release(self) -> None:
         while paths := list(self.failpoints.iterdir()):

@@ -49,6 +49,8 @@ def test_a_result_equals_that_of_one_process_and_every_reader_takes_it(sandbox, 
     report = report_at(sandbox, out)
     assert report["digest"] == alone.report["digest"]
     assert sandbox.s3.names(out) == {"_report.json", *report["files"]}
+    stored = sandbox.s3.bucket().objects.filter(Prefix="whole/run-")
+    assert report["result_bytes"] == sum(each.size for each in stored)
     require_nothing_held(sandbox)
 
     # What a rival that was killed may leave is no part of the result, and the next run removes it.

@@ -48,7 +48,12 @@ def register(commands) -> None:
     ).add_argument
     add("--ray", metavar="auto|ADDRESS", help="run on this Ray cluster, whose nodes all reach INPUT and OUT")
     add("--workers", type=int, metavar="N", help="wait for this many (default: as many as fit now)")
-    add("--wait", type=shared.duration, metavar="TIME", help="for workers, before failing (default: 5m)")
+    add(
+        "--wait",
+        type=shared.duration,
+        metavar="TIME",
+        help="for workers or uploads, before failing (default: 5m)",
+    )
     add("--scratch", metavar="DIR", help="on each node's own disk (default: its temporary folder)")
     parser.set_defaults(run=run)
 

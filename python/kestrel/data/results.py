@@ -20,7 +20,8 @@ from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile
 from kestrel.data.reading import SealedFolder
 from kestrel.errors import NotFoundError
-from kestrel.lake import prefix, store
+from kestrel.lake import store
+from kestrel.lake.manifest import new_result
 from kestrel.local import ENGINE_ID_TYPE, REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
 from kestrel.staging import staged_folder
@@ -179,13 +180,11 @@ class JobResult:
     def export(self, out: str | os.PathLike, *, fsync: bool = False) -> None:
         """Writes the new folder `out`, as `kestrel knn` would have. It appears whole or not at all.
 
-        In a bucket the objects appear one by one, and `_report.json` last. Repeating a killed export completes it.
+        In a bucket the objects appear one by one, and last `_report.json`, which lists them. A killed export can be repeated.
         """
         files = self._files
         with (
-            prefix.new_prefix(out, self.record.folder)
-            if store.is_url(out)
-            else _new_folder(out, fsync) as put,
+            new_result(out, self.record.folder) if store.is_url(out) else _new_folder(out, fsync) as put,
             self._fetching() as fetch,
         ):
             for _ in in_parallel(lambda file: put(file.name, fetch(file)), files):

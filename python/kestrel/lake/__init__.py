@@ -1,4 +1,4 @@
 """Inputs and results that lie in an object store or on a shared disk. See docs/ray.md.
 
-Each module imports only from those before it: `store`, `logs`, `tables`, `pinning`, `manifest`, `prefix`, `copies`.
+Each module imports only from those before it: `store`, `logs`, `tables`, `pinning`, `manifest`, `copies`.
 """

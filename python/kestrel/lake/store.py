@@ -6,6 +6,7 @@ Buckets are reached through `obstore`, which takes endpoints and credentials fro
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import functools
 import io
 import os
@@ -83,6 +84,11 @@ def create(url: str, data: bytes | Path) -> bool:
     False may also mean that this very call succeeded, and was repeated because the answer was lost.
     """
     return _persistently(lambda: _backend(url).write(url, data, may_replace=False))
+
+
+def replace(found: Object, data: bytes) -> bool:
+    """Like `create`, but only if the name still holds that very version: a compare-and-swap."""
+    return _persistently(lambda: _backend(found.url).replace(found, data))
 
 
 def delete(url: str) -> None:
@@ -199,6 +205,18 @@ class _Bucket:
             return True
         return False
 
+    def replace(self, found: Object, data: bytes) -> bool:
+        from obstore.exceptions import PreconditionError
+
+        key = self._key(found.url)
+        with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
+            # GCS compares generations and not ETags, so the condition is made from the store's own description.
+            if self._object(meta := self._store.head(key)) == found:
+                condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
+                self._store.put(key, data, mode=condition, use_multipart=False)
+                return True
+        return False
+
     def delete(self, url: str) -> None:
         with contextlib.suppress(NotFoundError), _explained(url):
             self._store.delete(self._key(url))
@@ -305,6 +323,16 @@ class _Disk:
                 with contextlib.suppress(FileNotFoundError, NotADirectoryError):
                     draft.unlink(missing_ok=True)
                     sync(path.parent)
+
+    def replace(self, found: Object, data: bytes) -> bool:
+        url = found.url
+        with self._explained(url), contextlib.suppress(FileNotFoundError), open(url, "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            # The lock's last holder may have given the name to a new file.
+            stat = os.stat(url)
+            if os.path.samestat(stat, os.fstat(file.fileno())) and self._object(url, stat) == found:
+                return self.write(url, data, may_replace=True)
+        return False
 
     def delete(self, url: str) -> None:
         with self._explained(url):

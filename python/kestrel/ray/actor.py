@@ -25,7 +25,7 @@ from kestrel.local import ENGINE_ID_TYPE
 from kestrel.ray.shards import JobInput
 
 #: How many result files a worker holds in memory at once, on their way to the store.
-_UPLOADS_MAX = 2
+UPLOADS_MAX = 2
 
 
 class Credential(NamedTuple):
@@ -75,7 +75,7 @@ class ScratchFile(NamedTuple):
 
 @ray.remote(
     max_concurrency=CALLS_MAX,
-    concurrency_groups={"control": 1, "uploads": _UPLOADS_MAX, "life": 1},
+    concurrency_groups={"control": 1, "uploads": UPLOADS_MAX, "life": 1},
     enable_task_events=False,
 )
 class JobWorker(TaskRunner):

@@ -72,12 +72,17 @@ def run_job(
         output.abandon()
         raise
     if not finished:
-        return output.committed(job_key)
+        if report := output.committed(job_key):
+            return report
+        output.abandon()
+        raise output.removed()
     report, sizes = finished
     facts = {
         "job_key": job_key,
         "inputs": [name for each in source.inputs for name in each.names],
         "id_type": source.id_type,
+        # The schedule counts the workers' copies, which end with the job.
+        "result_bytes": sum(sizes.values()),
     }
     return output.commit(report | facts | {"seconds": time.monotonic() - started}, sizes)
 
@@ -147,7 +152,7 @@ class _Run:
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
                 driver.inherit()
             files = self._drive(driver, roster)
-            if sizes := upload_results(roster, self.output, files, uploaded):
+            if sizes := upload_results(roster, self.output, files, uploaded, self.resources.wait_seconds):
                 return json.loads(driver.schedule.report(driver.now())), sizes
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
 

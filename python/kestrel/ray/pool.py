@@ -56,7 +56,8 @@ class Resources:
     workers: int | None = None
     threads: int | None = None
     memory: int | None = None
-    #: How long the job may be without the workers that it needs, at its start or later.
+    #: How long the job may be without the workers that it needs, at its start or later, or without
+    #: a finished upload while it stores its result.
     wait_seconds: float = 300.0
     scratch: str | None = None
 

@@ -1,0 +1,114 @@
+"""The commit to a bucket or a shared disk, when someone removes files under it. Ray plays no part here."""
+
+import json
+import os
+from concurrent.futures import ThreadPoolExecutor
+
+import kestrel
+import numpy as np
+import pytest
+from kestrel import cli, errors
+from kestrel.lake import manifest, store
+from kestrel.lake.manifest import Output
+
+
+@pytest.fixture(params=["bucket", "disk"])
+def out(request, tmp_path) -> str:
+    if request.param == "disk":
+        return str(tmp_path / "out")
+    request.getfixturevalue("s3")
+    return "s3://lake/out"
+
+
+def upload(out: str) -> tuple[Output, dict[str, int]]:
+    """A run that has only its commit left to do."""
+    run = Output(out)
+    run.begin()
+    sizes = {run.file_name(name): 1 for name in ("a.parquet", "b.parquet")}
+    for name in sizes:
+        store.put(f"{out}/{name}", b"x")
+    return run, sizes
+
+
+def commit(out: str, key: str) -> dict:
+    run, sizes = upload(out)
+    return run.commit({"job_key": key}, sizes)
+
+
+def names(out: str) -> set[str]:
+    return {found.url.rpartition("/")[2] for found in store.below(out)}
+
+
+def clear(out: str) -> None:
+    for found in store.below(out):
+        store.delete(found.url)
+
+
+def before_report(monkeypatch, action) -> None:
+    """Has `action` happen once, just before the next write of a report reaches the store."""
+
+    def interpose(write):
+        def wrapped(url, data):
+            if url.endswith("/_report.json") and pending:
+                pending.pop()()
+            return write(url, data)
+
+        return wrapped
+
+    pending = [action]
+    for name in ("put", "create"):
+        monkeypatch.setattr(store, name, interpose(getattr(store, name)))
+
+
+@pytest.mark.parametrize("new_key", ["same", "other"])
+def test_a_run_whose_files_were_cleared_fails_and_the_next_one_wins(out, monkeypatch, new_key):
+    started = []
+    before_report(monkeypatch, lambda: (clear(out), started.extend(upload(out))))
+    with pytest.raises(errors.UnavailableError, match="were removed"):
+        commit(out, "same")
+    run, sizes = started
+    assert run.commit({"job_key": new_key}, sizes)["files"] == sizes
+    assert names(out) == {"_report.json", *sizes}
+
+
+def test_of_runs_that_race_to_mend_a_result_one_wins(out):
+    for _ in range(5):
+        clear(out)
+        store.delete(f"{out}/{min(commit(out, 'same')['files'])}")
+        assert Output(out).committed("same") is None
+        runs = [upload(out) for _ in range(6)]
+        with ThreadPoolExecutor(len(runs)) as pool:
+            reports = list(pool.map(lambda each: each[0].commit({"job_key": "same"}, each[1]), runs))
+        assert reports == [manifest.read_report(out)] * len(runs)
+        assert names(out) == {"_report.json", *reports[0]["files"]}
+
+
+def test_only_the_version_that_was_seen_is_replaced(out):
+    store.put(f"{out}/a", b"first")
+    seen = store.head(f"{out}/a")
+    assert store.replace(seen, b"second") and not store.replace(seen, b"third")
+    assert store.read(store.head(seen.url)) == b"second"
+    clear(out)
+    assert not store.replace(seen, b"fourth") and not names(out)
+
+
+def test_what_is_left_of_another_jobs_result_is_spared(out):
+    store.delete(f"{out}/{min(commit(out, 'theirs')['files'])}")
+    left = names(out)
+    with pytest.raises(errors.ConflictError):
+        Output(out).committed("ours")
+    assert names(out) == left
+
+
+def test_one_process_fails_if_its_output_is_cleared_and_a_repeat_mends_it(s3, tmp_path, monkeypatch, capsys):
+    np.save(tmp_path / "in.npy", np.random.default_rng(0).standard_normal((500, 3), np.float32))
+    out = "s3://lake/out"
+    command = ["knn", os.fspath(tmp_path / "in.npy"), out, "--scores"]
+    before_report(monkeypatch, lambda: clear(out))
+    assert cli.main(command) == errors.UnavailableError.exit_code
+    assert "were removed" in capsys.readouterr().err
+    with pytest.raises(errors.NotFoundError, match="run the job again"):
+        kestrel.outliers(out)
+    assert not cli.main(command)
+    assert not cli.main(["verify", command[1], out])
+    assert names(out) == {"_report.json", *json.loads(store.read(store.head(f"{out}/_report.json")))["files"]}
