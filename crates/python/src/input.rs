@@ -55,6 +55,7 @@ impl Input {
             first_id,
             may_number_rows: true,
             metric: parse_metric(metric)?,
+            ..InputOptions::default()
         };
         interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
     }

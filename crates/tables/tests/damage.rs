@@ -62,7 +62,8 @@ fn npy(points: &Points) -> Vec<u8> {
 fn open(bytes: &[u8], then: impl FnOnce(Result<Input, String>)) {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    then(Input::open(&[file.path().into()], &InputOptions::default()).map_err(|error| error.to_string()));
+    let options = InputOptions { wait_for_clock_tick: false, ..InputOptions::default() };
+    then(Input::open(&[file.path().into()], &options).map_err(|error| error.to_string()));
 }
 
 fn assert_valid_or_one_line(outcome: Result<Points, String>) {

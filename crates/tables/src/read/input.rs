@@ -119,6 +119,9 @@ impl Input {
             }
         }
         let pins = Pin::all(files)?;
+        if options.wait_for_clock_tick {
+            Pin::wait_for_clock_tick(&pins);
+        }
         let open = |pin: &Pin| {
             let (name, source) = (pin.path.display(), distrusting(|| Source::open(&pin.path, options)));
             pin.check()?;

@@ -38,6 +38,9 @@ pub struct InputOptions {
     pub may_number_rows: bool,
     /// For cosine, every vector is read as a unit vector.
     pub metric: Metric,
+    /// Whether opening a file that was written just now waits, for some milliseconds, until a further write would
+    /// change its times. Only a caller that is the file's sole writer may turn this off.
+    pub wait_for_clock_tick: bool,
 }
 
 impl Default for InputOptions {
@@ -49,6 +52,7 @@ impl Default for InputOptions {
             first_id: 0,
             may_number_rows: false,
             metric: Metric::Euclidean,
+            wait_for_clock_tick: true,
         }
     }
 }

@@ -54,15 +54,18 @@ impl Version {
 }
 
 impl Pin {
-    /// Pins each path. If one was written just now, this waits until a further write would show.
+    /// Pins each path to what it names now.
     pub fn all(paths: Vec<PathBuf>) -> Result<Vec<Self>, TableError> {
         let pin = |path: PathBuf| match Version::of(&path) {
             Ok(version) => Ok(Self { path, version }),
             Err(error) => Err(Problem::from(error).in_file(path.display())),
         };
-        let pins = paths.into_iter().map(pin).collect::<Result<Vec<_>, _>>()?;
+        paths.into_iter().map(pin).collect()
+    }
+
+    /// If a file was written just now, waits until a further write would show.
+    pub fn wait_for_clock_tick(pins: &[Self]) {
         std::thread::sleep(pins.iter().map(|pin| pin.version.ambiguous_for()).max().unwrap_or_default());
-        Ok(pins)
     }
 
     /// Call this after a read, even one that failed: a change is the likelier cause, and the one to report.
