@@ -80,6 +80,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
 | [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
+| [fencing](fencing.md) | What keeps a replaced catalog from coming back? | A generation in every transaction, and a cold start that hears from every control host. | Yes. |
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |
 | [own-ray](own-ray.md) | Can a job run on the user's Ray and bucket? | Yes, with the same schedule, and a manifest for its commit. | Yes. |
 | [bucket-commit](bucket-commit.md) | What if files are removed under a commit, or an upload never returns? | A manifest counts only while its files are there, and it is the one commit to a bucket. Slow uploads are raced. | Yes. |

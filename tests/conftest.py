@@ -86,6 +86,14 @@ class Cluster:
             time.sleep(0.1)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _user_state(tmp_path_factory):
+    """Clients record the restores that they have seen. Keeps that out of the home folder."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 def _clusters(tmp_path_factory):
     clusters = []
 

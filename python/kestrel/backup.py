@@ -18,7 +18,7 @@ from kestrel.cluster.etcd_ctl import etcdctl
 from kestrel.cluster.etcd_disk import survey
 from kestrel.cluster.etcd_members import ROSTER
 from kestrel.cluster.processes import Site
-from kestrel.cluster.quorum import VOTERS, newest
+from kestrel.cluster.quorum import is_superseded, latest_generation, successors
 from kestrel.data import keys
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from kestrel.jobs import records
@@ -62,9 +62,8 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     with contextlib.suppress(UnavailableError):
         if not overwrite and connect(config, patience=2).get(ROSTER):
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
-    latest = newest(reports)
-    candidates = dict.fromkeys([host, *latest.members, *(each.name for each in config.control_hosts)])
-    hosts = [name for name in candidates if name in reports and name not in without][:VOTERS]
+    latest = latest_generation(reports)
+    hosts = successors(reports, host, [each.name for each in config.control_hosts], without)
 
     site, arguments = Site(config, host), [str(snapshot), f"--skip-hash-check={str(is_disk).lower()}"]
     with contextlib.ExitStack() as stack:
@@ -72,19 +71,20 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             member.signal(signal.SIGSTOP)
             stack.callback(member.signal, signal.SIGCONT)
         catalog = stack.enter_context(
-            etcd_generation.new_generation(site, hosts, latest.generation, *arguments)
+            etcd_generation.new_generation(site, hosts, latest, *arguments, without=without)
         )
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
-    if len(survey(config, hosts)) < len(hosts):
+    if not {*reports} - {*without} <= {*survey(config)}:
         return False
     deadline = time.monotonic() + 60
-    while any(r.generation == latest.generation > 0 for r in survey(config).values()):
+    while any(is_superseded(r, latest + 1) for r in survey(config).values()):
         if time.monotonic() > deadline:
             raise UnavailableError("some hosts have not yet set their old catalog aside: see their logs")
         time.sleep(0.1)
     etcd_members.wait_for_voters(config, hosts)
+    connect(config).get(ROSTER)  # So that this user's fence knows the new generation.
     return True
 
 

@@ -12,6 +12,7 @@ from kestrel.cluster.config import CATALOG_ID_FILE, Config, allow_many_connectio
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Get, Put, Session, connect
+from kestrel.cluster.fence import Fence
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import Site, confine, log_to_stderr
 from kestrel.cluster.services import keep_running, stop_on_signals
@@ -51,7 +52,7 @@ class NodeProcess:
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_keeper()
         confine(config, node.name)
-        self._etcd = connect(config, patience=3)
+        self._etcd = connect(config, patience=3, fence=Fence.of_host(config, node.host, [node.name]))
         self._store = self._open_store()
         page = {
             "/metrics": lambda _: monitoring.node_metrics(site, node, self._store, self._serving),

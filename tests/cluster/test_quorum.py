@@ -13,7 +13,7 @@ def disk(index, members="abc", **fields):
 
 
 def starters(**reports):
-    return "".join(sorted(quorum.starters(reports)[0]))
+    return "".join(sorted(quorum.starters(reports, list(reports))[0]))
 
 
 def test_empty_disks_never_start_and_one_disk_starts_alone_where_it_has_no_majority():

@@ -50,6 +50,7 @@ class Cluster:
             **os.environ,
             "KESTREL_CLUSTER": str(self._write_config(SETTINGS, 2 if wide else 1)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
+            "XDG_STATE_HOME": str(SCRATCH / "state"),
         }
 
     def _write_config(self, settings: dict, nodes: int) -> Path:

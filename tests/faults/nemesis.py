@@ -22,6 +22,7 @@ from .schedule import (
     OPERATIONS,
     PHASES,
     READERS,
+    RETURN,
     SCRIPTS,
     STAGE_POINTS,
     STAGES,
@@ -90,7 +91,7 @@ class Nemesis:
 
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
-        if fault.action in (*OPERATIONS, DRAINED_DEPOSAL):
+        if fault.action in (*OPERATIONS, DRAINED_DEPOSAL, RETURN):
             return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
         if fault.action in SCRIPTS:
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}

@@ -154,6 +154,34 @@ class Operations:
                 client.batches()
                 client.export(job)
 
+    def old_members_return(self, fault: Fault, rng: Random) -> None:
+        """The members are off while the catalog is restored on the other two control hosts, and acknowledges a batch.
+
+        Then they return with their disks, while the new members are frozen or off. Two clients try them: one
+        that has seen the restored catalog, and one that has not. Whatever either is told must stand.
+        """
+        cluster, workload, backup = self._cluster, self._workload, SCRATCH / f"backup-{fault.seed}"
+        client = replace(self._nemesis.client, turnstile=Turnstile())
+        blank = {**client.environment, "XDG_STATE_HOME": str(SCRATCH / f"state-{fault.seed}")}
+        with self._whole(fault), workload.client.turnstile.shut():
+            old = cluster.etcd_hosts(self._until("status", lambda: self._json("status")))
+            new = [host for host in self._control if host not in old]
+            self._insist("backup", backup)
+            with actions.power_loss(cluster, Victim(old), rng):
+                self._insist("restore", backup, "--without", *(host.name for host in old), on=rng.choice(new))
+                batch = workload.new_batch()
+                self._until("an ingest after a restore", lambda: client.ingest(batch).ok)
+            with rng.choice([actions.pause_host, actions.power_loss])(cluster, Victim(new), rng):
+                cluster.start(old)
+                time.sleep(10)
+                for each in (replace(client, name="newcomer", environment=blank), client):
+                    each.ingest(workload.new_batch())
+                    each.batches()
+            cluster.start(cluster.hosts)
+            self._insist("etcd", "add", rng.choice(old).name)
+            self._until("whole after a restore", lambda: not ails(self._json("status")))
+            client.batches()
+
     def _destroy_catalog(self, hosts: list[Host]) -> None:
         """The data of those members. No other host is restarted."""
         for host in hosts:

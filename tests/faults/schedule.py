@@ -70,6 +70,8 @@ CLOSING = {
 
 OPERATIONS = ["long absence", "cold start", "drain", "replace member", "exodus", "restore"]
 """The faults of large runs alone. See `operations`."""
+RETURN = "old members return"
+"""One more operation, which follows the other faults of each run that has a restore."""
 
 FOLDERS = ["empty folder", "old folder"]
 DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
@@ -186,6 +188,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults = [amid_thefts(fault) for fault in faults]
     if is_staged(seed) and not only:
         faults = [at_any_stage(fault, seed, lease_seconds) for fault in faults]
+    if any(fault.action == "restore" for fault in faults):
+        faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
 
 

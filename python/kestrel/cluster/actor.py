@@ -16,6 +16,7 @@ from kestrel.cluster.config import Config, Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import PATIENCE_SECONDS, Created, Get, Modified, Put, Session, connect
+from kestrel.cluster.fence import Fence
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import Process, Site, confine, log_to_stderr, wait_for_any
 from kestrel.cluster.services import keep_running
@@ -97,7 +98,8 @@ class NodeWorker(TaskRunner):
             raise
 
     def _join(self, site: Site, node: Node, incarnation: int, epoch: int, actor_name: str) -> int:
-        config, etcd = site.config, connect(site.config, JOIN_PATIENCE_SECONDS)
+        config = site.config
+        etcd = connect(config, JOIN_PATIENCE_SECONDS, Fence.of_host(config, node.host, [node.name]))
         key = WORKERS + node.name
         leader, rival = site.find(node.name), etcd.get(key, fast=True)
         if not leader or (rival and rival.value["incarnation"] == incarnation):

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple, Self
 from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected, Unknown
+from kestrel.cluster.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 log = logging.getLogger(__name__)
@@ -101,10 +102,14 @@ _THROUGH_THE_LOG = Delete("barrier")
 
 
 class Etcd:
-    """A client that threads may share. It retries for `patience` seconds, then raises `UnavailableError`."""
+    """A client that threads may share. It retries for `patience` seconds, then raises `UnavailableError`.
 
-    def __init__(self, client: Any, cluster_id: str, patience: float) -> None:
+    With a `fence`, a catalog that is older than one already seen counts as unavailable.
+    """
+
+    def __init__(self, client: Any, cluster_id: str, patience: float, fence: Fence | None = None) -> None:
         self.client = client
+        self._fence = fence
         self.patience = patience
         self._root = f"/kestrel/{cluster_id}/"
 
@@ -117,13 +122,44 @@ class Etcd:
         idempotent: bool = False,
         fast: bool = False,
     ) -> Outcome:
-        """Runs `then` if all of `when` holds and else `otherwise`, atomically.
+        """Runs `then` if all of `when` holds and else `otherwise`, which may only read, atomically.
 
         A write that goes unanswered raises `Unknown`, or is sent again if `idempotent`. `fast` lets a
         transaction that only reads skip the Raft log: use it where no promise rests on the answer.
 
-        `when` may have a comparison for each of 3,000 nodes. Beyond 128, do not rely on `otherwise`.
+        `when` may have a comparison for each of 3,000 nodes. Beyond 127, do not rely on `otherwise`.
         """
+        assert all(clause.verb in READ_VERBS for clause in otherwise), "a fenced catalog would run it"
+        if not (fence := self._fence):
+            return self._send(when, then, otherwise, idempotent, fast)
+        deadline, which = time.monotonic() + self.patience, Get(RESTORED, prefix=True)
+        while True:
+            seen = fence.seen()
+            guard = Exists(f"{RESTORED}{seen}") if seen else Absent(RESTORED, prefix=True)
+            outcome = self._send([guard, *when], then, [which, *otherwise], idempotent, fast)
+            if outcome.succeeded or not outcome.reads:  # No reads: a comparison after the guard failed.
+                return outcome
+            generation = max((entry.value for entry in outcome.reads[0]), default=0)
+            if generation == seen:
+                return outcome._replace(reads=outcome.reads[1:])
+            if admits(seen, generation):
+                fence.advance(generation)
+            elif time.monotonic() < deadline:
+                time.sleep(0.2)  # Its members stop as soon as they hear of the restore.
+            else:
+                raise UnavailableError(
+                    f"a restore has replaced the catalog that answers, as {fence.folders[0]}/restored-{seen} "
+                    "records: start the hosts of the restored one, and the old members will stop"
+                )
+
+    def _send(
+        self,
+        when: Sequence[Clause],
+        then: Sequence[Clause],
+        otherwise: Sequence[Clause],
+        idempotent: bool,
+        fast: bool,
+    ) -> Outcome:
         reads_only = all(clause.verb in READ_VERBS for clause in (*then, *otherwise))
         if reads_only and not fast:
             otherwise = [*otherwise, _THROUGH_THE_LOG]
@@ -214,35 +250,38 @@ class Etcd:
         return Entry(key[len(self._root) :], json.loads(text) if text else None, created, modified, lease)
 
 
-def connect(config: Config, patience: float = PATIENCE_SECONDS) -> Etcd:
-    """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts."""
-    secrets = config.secrets
+def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
+    """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts.
+
+    A host's processes pass the host's `fence`. The default is the user's.
+    """
+    secrets, fence = config.secrets, fence or Fence.of_user(config)
     if secrets.read_only:
         from kestrel.cluster.gateway import Gateway
 
-        return Gateway(config, patience)
+        return Gateway(config, patience, fence)
     if urls := config.settings.etcd_endpoints:
         secure = urls[0].startswith("https:")
         tls = tuple(secrets.read(f"etcd-{part}.pem") for part in ("ca", "cert", "key")) if secure else None
         return Etcd(_native.EtcdClient(urls, tls), config.settings.id, patience)
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
-    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience)
+    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence)
 
 
 def request_bytes_max(config: Config) -> int:
     return OUTSIDE_REQUEST_BYTES_MAX if config.settings.etcd_endpoints else OWN_REQUEST_BYTES_MAX
 
 
-def connect_to(config: Config, hosts: Sequence[str], patience: float) -> Etcd:
+def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
-    return connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience)
+    return connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
 
 
-def connect_urls(config: Config, urls: list[str], patience: float) -> Etcd:
+def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of servers that hold this cluster's certificates."""
     client = _native.EtcdClient(urls, (config.secrets.authority, *config.secrets.identity()))
-    return Etcd(client, config.settings.id, patience)
+    return Etcd(client, config.settings.id, patience, fence)
 
 
 class Mirror:

@@ -12,6 +12,7 @@ from pathlib import Path
 from kestrel.cluster import web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config, sync_folder, write_durably
 from kestrel.cluster.etcd_log import last_position
+from kestrel.cluster.fence import Fence
 from kestrel.cluster.quorum import Report
 from kestrel.errors import KestrelError
 
@@ -31,25 +32,36 @@ class EtcdDisk:
         self.folder = config.host(host).dir / "etcd"
         self.data, self.incoming = self.folder / "data", self.folder / "incoming"
         self._traces = [node.dir / CATALOG_ID_FILE for node in config.nodes_on(host)]
+        self.fence = Fence.of_host(config, host, [node.name for node in config.nodes_on(host)])
+        self._word = self.folder / "disk-is-current"
 
     def report(self, exact: bool = False) -> Report:
         """As much of the host's report as its disk can tell. Only an `exact` one has a position."""
-        data = self.incoming if self.incoming.exists() else self.data
+        data, seen = self.incoming if self.incoming.exists() else self.data, self.fence.seen()
         with contextlib.suppress(OSError, ValueError):
             if (wal := data / "member" / "wal").is_dir():
-                return Report(*json.loads((data / NOTE).read_text()), last_position(wal) if exact else (0, 0))
+                note, position = (
+                    json.loads((data / NOTE).read_text()),
+                    last_position(wal) if exact else (0, 0),
+                )
+                return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
         traces = [self.data, *self.folder.glob("aside-*"), *self._traces]
-        return Report(is_blank=not any(path.exists() for path in traces))
+        return Report(is_blank=not seen and not any(path.exists() for path in traces), seen=seen)
 
     def save(self, report: Report, data: Path | None = None) -> None:
-        """Durably notes the generation, the members and whether this one votes."""
+        """Durably notes the generation, the members, whether this one votes, and a restore's `without`."""
         (data := data or self.data).mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_durably(data / NOTE, json.dumps(report[:3]))
+        write_durably(data / NOTE, json.dumps([*report[:3], report.without]))
 
     def is_vouched_for(self) -> bool:
-        """Whether an operator has just said that this disk was not restored from a copy."""
-        word = self.folder / "disk-is-current"
-        return word.exists() and abs(time.time() - word.stat().st_mtime) < _VOUCHED_SECONDS
+        """Whether an operator has just said that this disk is no old copy, and that no restore has replaced it."""
+        with contextlib.suppress(FileNotFoundError):
+            return abs(time.time() - self._word.stat().st_mtime) < _VOUCHED_SECONDS
+        return False
+
+    def forget_vouching(self) -> None:
+        """An operator's word is good for one start."""
+        self._word.unlink(missing_ok=True)
 
     def set_aside(self, why: str) -> None:
         """Takes the data out of use. Its member must not be running."""

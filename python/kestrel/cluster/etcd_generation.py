@@ -21,6 +21,7 @@ from kestrel.cluster.etcd import Delete, Etcd, Put, connect_urls
 from kestrel.cluster.etcd_disk import EtcdDisk, survey
 from kestrel.cluster.etcd_members import REACHED, ROSTER
 from kestrel.cluster.etcd_server import SERVER_ENV, find_binary, server_command
+from kestrel.cluster.fence import RESTORED
 from kestrel.cluster.processes import Site, as_flags
 from kestrel.cluster.quorum import VOTERS, Report
 from kestrel.errors import ConflictError, InputError, UnavailableError
@@ -52,11 +53,13 @@ def found(config: Config, host: str) -> list[str]:
 
 
 @contextlib.contextmanager
-def new_generation(site: Site, hosts: list[str], after: int = 0, *restore: str) -> Iterator[Etcd]:
+def new_generation(
+    site: Site, hosts: list[str], after: int = 0, *restore: str, without: Sequence[str] = ()
+) -> Iterator[Etcd]:
     """Yields the new catalog to be edited, and hands it to the host's supervisor unless that raises.
 
     `hosts` are to be its members. `after` is the latest generation known. `restore` are the arguments of
-    etcd's `snapshot restore`, for a catalog that does not begin empty.
+    etcd's `snapshot restore`, for a catalog that does not begin empty, and `without` the hosts that are off.
     """
     config, host, disk = site.config, site.host, EtcdDisk(site.config, site.host.name)
     disk.folder.mkdir(parents=True, exist_ok=True)
@@ -80,10 +83,14 @@ def new_generation(site: Site, hosts: list[str], after: int = 0, *restore: str) 
         with _private_etcd(site.create(), options) as etcd:
             yield etcd
             # The clock only tells apart two generations that began in ignorance of each other.
-            generation = max(after + 1, int(time.time()))
+            saved = etcd.get(ROSTER)
+            generation = max(after + 1, saved.value["generation"] + 1 if saved else 0, int(time.time()))
             roster = Put(ROSTER, {"generation": generation, "hosts": sorted(hosts)})
-            etcd.txn(then=[roster, Delete(REACHED, prefix=True)], idempotent=True)
-        disk.save(Report(generation, sorted(hosts), is_voter=True), options["data-dir"])
+            etcd.txn(then=[roster, Delete(REACHED, True), Delete(RESTORED, True)], idempotent=True)
+            if restore:
+                etcd.put(f"{RESTORED}{generation}", generation)
+        note = Report(generation, sorted(hosts), is_voter=True, without=list(without) if restore else None)
+        disk.save(note, options["data-dir"])
         for folder, _, _ in os.walk(draft):
             sync_folder(folder)
         options["data-dir"].rename(disk.incoming)

@@ -36,9 +36,12 @@ class EtcdSupervisor:
         self._site, self._config, self._me, self._stop = site, site.config, site.host.name, stop
         find_binary(self._config)
         self._disk = EtcdDisk(self._config, self._me)
-        self._other_hosts = [host.name for host in self._config.control_hosts if host.name != self._me]
+        self._hosts = [host.name for host in self._config.control_hosts]
+        self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
-        self._others = connect_to(self._config, self._other_hosts or [self._me], 0)
+        self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
+        #: What the disk held when this host came up, and so what may have been replaced while it was off.
+        self._generation_at_start = self._disk.report().generation
         #: The index of the log that the member was last seen to have applied. 0 until it has served.
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
@@ -53,15 +56,15 @@ class EtcdSupervisor:
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
         )
-        return json.dumps(report)
+        return json.dumps(quorum.as_reported(report, self._generation_at_start))
 
     def watch(self) -> None:
         """Stops a member that a restore has superseded, and records how far a current one has come."""
         self._watches_waited = self._watches_waited + 1 if self._waiting else 0
         if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
             log.warning("etcd has no quorum: %s", self._waiting)
-        latest = max((report.generation for report in survey(self._config).values()), default=0)
-        if self._disk.incoming.exists() or 0 < self._disk.report().generation < latest:
+        own, latest = self._compare(survey(self._config))
+        if self._disk.incoming.exists() or quorum.is_superseded(own, latest):
             self._site.kill("etcd")
             self._retry_at = 0.0
         elif self._has_served:
@@ -72,7 +75,11 @@ class EtcdSupervisor:
         """Starts the member if it may, and returns when it has stopped."""
         if process := self._site.find("etcd"):
             return self._tend(process)  # A former supervisor's.
-        self._disk.take_incoming()
+        if self._disk.incoming.exists():
+            self._failures = self._reached = 0
+            self._disk.take_incoming()
+        if (own := self._disk.report()).without is not None:
+            self._disk.fence.advance(own.generation)
         if time.monotonic() < self._retry_at:
             return
         try:
@@ -81,8 +88,11 @@ class EtcdSupervisor:
         except UnavailableError:
             roster = None
         reports = survey(self._config, exact=not roster) or {self._me: self._disk.report()}
-        latest = max(quorum.newest(reports).generation, roster["generation"] if roster else 0)
-        if 0 < self._disk.report().generation < latest:
+        own, latest = self._compare(reports)
+        latest = max(latest, roster["generation"] if roster else 0)
+        if self._disk.incoming.exists():
+            return  # The reports may describe it, and not the data.
+        if quorum.is_superseded(own, latest):
             self._disk.set_aside("is from before a restore")
             self._failures = self._reached = 0
         elif not roster:
@@ -90,14 +100,24 @@ class EtcdSupervisor:
         elif roster["generation"] == latest:
             self._join(roster)
 
+    def _compare(self, reports: dict[str, Report]) -> tuple[Report, int]:
+        """Records any restore that `reports` tell of. Returns this disk's report, and the latest generation."""
+        with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
+            self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
+        own = self._disk.report()
+        return own, quorum.latest_generation(reports | {self._me: own})
+
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
-        allowed, reason = quorum.starters(reports)
+        allowed, reason = quorum.starters(reports, self._hosts)
         if self._me in allowed:
+            if (own := self._disk.report()).without is not None:
+                self._disk.save(own._replace(without=None))
+                self._reached = 1  # It is current, and stays trusted if etcd should fail at first.
             return self._start("resume", [self._me])
         # With two voters every write needed both, so the one disk that is left has them all. The other host
         # takes its old place with an empty log, elects that one, and is filled from it.
         last = quorum.voters(reports)
-        if len(reports) > len(self._other_hosts) and len(last) == 1 and reports[last[0]].is_running:
+        if len(reports) == len(self._hosts) and len(last) == 1 and reports[last[0]].is_running:
             known = members_known_to(self._site, last[0])
             pair = {host for host, member in known.items() if not member.is_learner}
             # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
@@ -168,6 +188,7 @@ class EtcdSupervisor:
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
         if report.is_voter and (status := etcd.client.status(1.0)):
             self._reached, self._has_served = status[2], True
+            self._disk.forget_vouching()
         hosts = sorted({*current, *roster["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):
             self._disk.save(Report(report.generation, hosts, is_voter=True))

@@ -12,6 +12,7 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import READ_VERBS, Clause, Entry, Etcd, Outcome
+from kestrel.cluster.fence import Fence
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
@@ -30,12 +31,12 @@ def answer(etcd: Etcd, body: bytes) -> str:
 class Gateway(Etcd):
     """A client for which every write raises `AccessDeniedError`. It cannot watch, so it polls."""
 
-    def __init__(self, config: Config, patience: float) -> None:
-        super().__init__(_NoClient(), config.settings.id, patience)
+    def __init__(self, config: Config, patience: float, fence: Fence) -> None:
+        super().__init__(_NoClient(), config.settings.id, patience, fence)
         self._config = config
         self._hosts = config.control_hosts
 
-    def txn(self, when=(), then=(), otherwise=(), *, idempotent=False, fast=False):
+    def _send(self, when, then, otherwise, idempotent, fast):
         body = json.dumps([when, then, otherwise])
         succeeded, revision, reads = json.loads(self._post(PATH, body))
         return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])

@@ -22,6 +22,7 @@ from kestrel.cluster.config import Config, Host, allow_many_connections
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect
 from kestrel.cluster.etcd_supervisor import EtcdSupervisor
+from kestrel.cluster.fence import Fence
 from kestrel.cluster.processes import Site, log_to_stderr
 from kestrel.cluster.ray_host import RayHost
 from kestrel.cluster.services import keep_running, stop_on_signals
@@ -102,10 +103,11 @@ class Keeper:
         if len({host.ip.startswith("127.") for host in (site.host, *self._config.control_hosts)}) > 1:
             remedy = "correct /etc/hosts here, or give addresses as numbers"
             raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
-        ray = RayHost(site, connect(self._config), stop)
+        fence = Fence.of_host(self._config, site.host.name)
+        ray = RayHost(site, connect(self._config, fence=fence), stop)
         routes = {}
         if site.host in self._config.control_hosts:
-            catalog = connect(self._config, patience=3)
+            catalog = connect(self._config, patience=3, fence=fence)
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
             routes[gateway.ALARMS_PATH] = lambda _: json.dumps(catalog.alarms())
             member = None if settings.etcd_endpoints else EtcdSupervisor(site, stop)

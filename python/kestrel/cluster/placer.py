@@ -19,6 +19,7 @@ from kestrel.cluster import ray_launch
 from kestrel.cluster.actor import NodeWorker
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Created, Entry, Etcd, Put, connect
+from kestrel.cluster.fence import Fence
 from kestrel.cluster.membership import HEAD_KEY, WORKERS, Member, Membership
 from kestrel.cluster.processes import Site, log_to_stderr
 
@@ -113,7 +114,7 @@ class Placer:
 def main(path: str, host: str, epoch: str) -> None:
     log_to_stderr()
     config = Config.load(path)
-    etcd, site = connect(config), Site(config, host)
+    etcd, site = connect(config, fence=Fence.of_host(config, host)), Site(config, host)
     head = etcd.get(HEAD_KEY, fast=True)
     if not head or head.created != int(epoch):
         return
