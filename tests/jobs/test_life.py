@@ -168,13 +168,17 @@ def test_unknown_names_are_refused(cluster):
     refusal(cluster, errors.InputError, "run", "cards", "--job=../up")
 
 
+def writes(clauses) -> bool:
+    return any(verb not in etcd.READ_VERBS for verb, *_ in clauses)
+
+
 def test_a_submission_that_is_sent_again_does_not_reopen_a_dead_folder(cluster):
     """A node that has once found a folder dead may delete its files at any later time."""
     other, submitter, dead = etcd.connect(cluster.config), etcd.connect(cluster.config), []
 
     def txn(when, then, otherwise):
         answer = other.client.txn(when, then, otherwise)
-        if when and not dead:
+        if writes(then) and not dead:
             dead.append(records.find(other, "resent").folder)
             client.delete(other, "resent")
             raise _native.EtcdError("unknown", "the answer was lost")
@@ -189,10 +193,10 @@ def test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free(cl
     ingest_ids(cluster, tmp_path, "fleeting", "only", range(100))
     other, submitter = etcd.connect(cluster.config), etcd.connect(cluster.config)
 
-    def txn(when, *branches):
-        if when:
+    def txn(when, then, otherwise):
+        if writes(then):
             cluster.kestrel("drop", "fleeting", "only", check=False)
-        return other.client.txn(when, *branches)
+        return other.client.txn(when, then, otherwise)
 
     submitter.client = SimpleNamespace(txn=txn)
     with pytest.raises(errors.NotFoundError, match="has no points"):
