@@ -264,6 +264,9 @@ class Checker:
         for op in self.ops:
             if op.outcome == Outcome.LOST and op.end < deleted.get(op.subject, math.inf):
                 yield Violation("durable", f"{op}: {op.stderr}")
+        for op in self.of("adoption"):
+            if op.got["found"] != op.got["owed"]:
+                yield Violation("durable", f"{op}: {op.got['found']}, where {op.got['owed']} was owed")
         for op in self.of("stuck"):
             status = op.got.get("status") or {"nodes": [], "without_a_live_copy": []}
             if status["without_a_live_copy"] and all(node["state"] == "up" for node in status["nodes"]):

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING
 
 from . import actions
 from .actions import Victim
+from .adoption import Story
 from .client import Turnstile
 from .cluster import CONTROL_HOSTS, RECOVERY_SECONDS, Stuck, ails
 from .machines import SCRATCH, Host
@@ -137,7 +138,10 @@ class Operations:
         with self._whole(fault):
             members = self._members()
             with workload.client.turnstile.shut():
+                story = Story(self._kestrel, self._until, self._nemesis.history, fault.seed)
+                story.before_backup()
                 self._insist("backup", backup)
+                story.after_backup()
                 batch, job = workload.new_batch(), workload.new_job(rng)
                 workload.persist(lambda: client.ingest(batch))
                 workload.run(client, job)
@@ -145,12 +149,13 @@ class Operations:
                 if rng.random() < 0.6:
                     self._destroy_catalog(rng.sample(members, rng.choice([2, 3])))
                 self._insist("restore", backup, "--overwrite", on=rng.choice(self._control))
+                story.after_restore()
                 self._until("whole after a restore", lambda: not ails(self._json("status")))
                 self._until(
                     "the list of orphans", lambda: self._are_orphans(f"batch b{batch} ", f"job {job}")
                 )
                 self._insist("orphans", "adopt", "--all")
-                self._insist("orphans", "discard", "--all")
+                self._insist("orphans", "discard", "--all", "--last-copy")
                 client.batches()
                 client.export(job)
 
