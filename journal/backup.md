@@ -29,6 +29,27 @@ and up to two megabytes to each commit, and repair would have to look after them
 from etcd as soon as their watch shows the manifest. If every one of them stops in that moment, and the catalog is then lost as well, the folder has no
 label. Its files are kept all the same, and `kestrel orphans copy` gives them back.
 
+## Adoption
+
+Our first adoption trusted two things that a restore breaks.
+
+**That a record has files.** The backup names folders that have been collected since. If a batch was dropped and ingested again,
+`adopt` found the old record, and told the operator to discard the only copy. A job that was deleted and run again got the same advice.
+Now every node is asked, and reads the files through. The catalog's lists of copies would be quicker, but they are as old as the backup.
+Equal digests do not make a second copy either, since a digest leaves out kept values: the checksums of their files must agree too.
+
+**That revisions tell which batches a result read.** A pin meant "those live when I was created", so a result adopted before
+its batch held nothing. `verify` made the same mistake.
+
+| Option | Verdict |
+|---|---|
+| Refuse a result until its batches are adopted. | A drop before the adoption still takes its columns, and a batch that was replaced can never be adopted. |
+| Write the pin again whenever a batch is adopted. | It would then hold batches that the job never read, and lose those dropped in between. |
+| **A committed job's pin names its folders, and a node writes such a pin as it reports an orphan.** | Chosen. No order matters. |
+
+What remains: a result holds nothing until a node with its label has reported, so a drop while all of those are down can cost its
+kept columns. And if every disk of an orphan is lost, its pin stays, and keeps those batches' files after they are dropped.
+
 ## Watches
 
 etcd 3.4 cannot raise the revision of a restored snapshot. So a watch ends, and its reader loads afresh, when the cluster's id changes or the

@@ -61,7 +61,7 @@ def test_a_restore_under_running_hosts_keeps_newer_work_for_adoption(start_rig, 
     unwanted = [found["batch unwanted of dataset d"], found["the result of job unwanted"]]
     rig.kestrel("orphans", "copy", unwanted[0], tmp_path / "points")
     assert sorted(pq.read_table(tmp_path / "points")["id"].to_pylist()) == list(range(2000, 2500))
-    rig.kestrel("orphans", "discard", *unwanted)
+    rig.kestrel("orphans", "discard", *unwanted, "--last-copy")
     rig.kestrel("ingest", "d", rig.parquet(500, 3000), "--batch", "later")
     rig.kestrel("orphans", "adopt", "--all")
     assert batches(rig) == ["later", "new", "old"] and not orphans(rig)

@@ -137,8 +137,9 @@ def test_verify_runs_on_the_workers_and_catches_a_wrong_commit(rig, result):
     # The same ids with other vectors, whose result is committed as if it were this dataset's.
     other = rig.points(COUNT, first_id=2**63).set_column(1, "vector", rig.points(COUNT)["vector"])
     rig.client.ingest("other", other)
-    forged = rig.client.run("other", "forged", K).record
-    rig.etcd.put("results/forged", forged.encode() | {"dataset": "cards"})
+    forged = rig.client.run("other", "forged", K).report
+    inputs = {name: result.report[name] for name in ("dataset", "batches", "batch_folders")}
+    rig.etcd.put(keys.report("forged"), manifest.pack(forged | inputs))
     wrong = rig.kestrel("verify", "forged", check=False)
     assert wrong.returncode == errors.WrongResultError.exit_code and "brute force finds" in wrong.stderr
 

@@ -15,7 +15,7 @@ from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, D
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.data import catalog
-from kestrel.data.manifest import DurableFile, Result
+from kestrel.data.manifest import DurableFile, Result, is_shard
 from kestrel.data.reading import SealedFolder
 from kestrel.data.results import JobResult
 from kestrel.data.stored_rows import StoredRows
@@ -77,20 +77,17 @@ class StoredPiece:
 def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
     """Runs `check` on a committed job, wherever `spread` sends its passes."""
     record, report = catalog.committed(etcd, job)
-    shards = []
-    with contextlib.suppress(NotFoundError):
-        shards = catalog.snapshot(etcd, record.dataset, revision=record.snapshot_revision).shards
-    # An adopted job has the revision of its adoption, at which other batches may have been live too.
-    if sum(shard.file.rows for shard in shards) > record.points:
-        shards = [shard for shard in shards if shard.batch in report["batches"]]
-    inputs = [
-        StoredPiece(shard.folder, f"batch {shard.batch}", shard.file, ["id", "vector"]) for shard in shards
-    ]
-    if sum(piece.rows for piece in inputs) < record.points:
+    try:
+        inputs = [
+            StoredPiece(folder, f"batch {name}", file, ["id", "vector"])
+            for name, folder in zip(report["batches"], report["batch_folders"], strict=True)
+            for file in filter(is_shard, catalog.locate(etcd, folder))
+        ]
+    except NotFoundError:
         raise NotFoundError(
-            f"batches of {record.dataset} that job {job} read have since been dropped; "
+            f"batches of {record.dataset} that job {job} read have since been dropped, or are orphans; "
             "export it, and verify that against the input files"
-        )
+        ) from None
     verdict = check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 

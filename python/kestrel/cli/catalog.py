@@ -8,7 +8,7 @@ from pathlib import Path
 from kestrel import units
 from kestrel.cli.arguments import add_cluster_command, add_cluster_option, connect
 from kestrel.cli.table import print_table
-from kestrel.errors import AccessDeniedError, InputError, KestrelError
+from kestrel.errors import AccessDeniedError, ConflictError, InputError, KestrelError
 
 
 def register(commands) -> None:
@@ -52,6 +52,14 @@ def register(commands) -> None:
     parser.add_argument("action", nargs="?", choices=["list", "adopt", "discard", "copy"], default="list")
     parser.add_argument("folders", nargs="*", metavar="FOLDER")
     parser.add_argument("--all", action="store_true", help="every orphan; for adopt, every one with a label")
+    parser.add_argument(
+        "--as-dropped",
+        action="store_true",
+        help="adopt a batch only for the results whose kept columns lie in it",
+    )
+    parser.add_argument(
+        "--last-copy", action="store_true", help="discard it even though there is no other copy"
+    )
     parser.add_argument("--json", action="store_true")
 
     etcd = commands.add_parser("etcd", help="found the cluster's etcd, or change its members")
@@ -151,26 +159,41 @@ def _orphans(arguments: argparse.Namespace) -> None:
         return
     if action != "list" and bool(names) == arguments.all:
         raise InputError(f"name the folders to {action}, or pass --all")
+    if arguments.as_dropped and not names:
+        raise InputError("name the batches to adopt as dropped")
     chosen = [orphans.describe(etcd, name) for name in names or orphans.folders(etcd)]
     if action == "list":
         _list(chosen, arguments.json)
     elif action == "discard":
-        for orphan in chosen:
-            orphans.discard(etcd, orphan)
-            print(f"Discarded {orphan.owner or orphan.folder}.")
+        _discard(config, etcd, chosen, arguments.last_copy)
     else:
-        _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names])
+        _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names], arguments.as_dropped)
 
 
-def _adopt(config, etcd, chosen: list) -> None:
+def _discard(config, etcd, chosen: list, even_last: bool) -> None:
+    """Discards all of them, or none."""
+    from kestrel.data import orphans
+
+    losses = {orphan.folder: orphans.loss(config, etcd, orphan) for orphan in chosen}
+    last = [f"{folder} is the last copy of {loss}" for folder, loss in losses.items() if loss]
+    if last and not even_last:
+        raise ConflictError(
+            f"{'; '.join(last)}. Nothing was discarded: adopt it, or pass --last-copy to lose it"
+        )
+    for orphan in chosen:
+        orphans.discard(etcd, orphan)
+        loss = losses[orphan.folder]
+        print(f"Discarded {orphan.folder}, {f'the last copy of {loss}' if loss else 'a second copy'}.")
+
+
+def _adopt(config, etcd, chosen: list, as_dropped: bool) -> None:
     """One that cannot be adopted does not hold up the others."""
     from kestrel.data import orphans
 
     failures = []
     for orphan in chosen:
         try:
-            orphans.adopt(config, etcd, orphan)
-            print(f"Adopted {orphan.owner}.")
+            print(orphans.adopt(config, etcd, orphan, as_dropped=as_dropped))
         except KestrelError as error:
             failures.append(error)
     if failures:

@@ -151,7 +151,7 @@ def drain(arguments) -> None:
 
 
 def _fields(batch) -> dict:
-    shown = ("name", "points", "dim", "id_type", "kept", "shards", "size", "digest", "ingested_at")
+    shown = ("name", "folder", "points", "dim", "id_type", "kept", "shards", "size", "digest", "ingested_at")
     return {name: getattr(batch, name) for name in shown}
 
 

@@ -84,11 +84,16 @@ def commit_result(result: Result, files: list[DurableFile], report: dict) -> lis
 
 def settle_pin(result: Result, report: dict) -> list[Clause]:
     """A committed job lets go of its batches, unless its kept columns lie in them. Then it holds them until it is deleted."""
-    return (
-        pin(result.dataset, result.job)
-        if report.get("kept")
-        else [Delete(keys.pin(result.dataset, result.job))]
-    )
+    key = keys.pin(result.dataset, result.job)
+    return pin_kept_columns(key, report) or [Delete(key)]
+
+
+def pin_kept_columns(key: str, report: dict) -> list[Clause]:
+    """Holds the folders that a result's kept columns lie in, if it has any.
+
+    It names them, since after a restore the order of revisions no longer tells which batches a job read.
+    """
+    return [Put(key, {"folders": report["batch_folders"]})] if report.get("kept") else []
 
 
 def delete_result(job: str, dataset: str, folder: str) -> list[Clause]:
@@ -97,18 +102,15 @@ def delete_result(job: str, dataset: str, folder: str) -> list[Clause]:
     return discard_folder(folder) + [Delete(key) for key in records]
 
 
-def snapshot(etcd: Etcd, dataset: str, job: str | None = None, *, revision: int | None = None) -> Snapshot:
-    """The batches that `job` pinned, or else those live at `revision` or now, with their current copies.
-
-    Without a pin, batches that were dropped since `revision` may be missing.
-    """
+def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
+    """The batches that `job` pinned, or else those live now, with their current copies."""
     folders = batch_purpose(dataset) + "-"
     ranges = [keys.batch(dataset), keys.dropped(dataset), keys.MANIFESTS + folders, keys.COPIES + folders]
     outcome = read(etcd, [Get(keys.pin(dataset, job or "")), *(Get(key, prefix=True) for key in ranges)])
     pins, live, dropped, manifests, copies = outcome.reads
     if job is not None and not pins:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
-    revision = pins[0].created if pins else revision or outcome.revision
+    revision = pins[0].created if pins else outcome.revision
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
     for entry in dropped:

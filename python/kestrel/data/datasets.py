@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.data import catalog, keys
 from kestrel.data.manifest import Batch, Manifest
 from kestrel.errors import ConflictError, InputError, NotFoundError
@@ -146,7 +146,11 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     names = list(dict.fromkeys(names))
     if unknown := [name for name in names if name not in live]:
         raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
-    chosen = [live[name] for name in names]
+    return drop_exactly(etcd, dataset, [live[name] for name in names])
+
+
+def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:
+    """Drops batches that `list_batches` gave, and none that has taken the name of one since."""
     for start in range(0, len(chosen), _DROPS_AT_ONCE):
         while not _try_drop(etcd, dataset, chosen[start : start + _DROPS_AT_ONCE]):
             pass
@@ -177,14 +181,21 @@ def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
 def purge_dropped(etcd: Etcd) -> None:
     """Gives up the folders of dropped batches that no job pins.
 
-    Anyone may do this at any time: a later pin is later than the drop, and cannot want the batch.
+    Anyone may do this at any time. A job's later pin is later than the drop, and cannot want the batch.
+    An orphan's can, so a new pin puts the purge off until the next call.
     """
     if not etcd.list(keys.DROPPED, fast=True):
         return
-    dropped, pins = catalog.read(etcd, [Get(keys.DROPPED, prefix=True), Get(keys.PINS, prefix=True)]).reads
+    outcome = catalog.read(etcd, [Get(keys.DROPPED, prefix=True), Get(keys.PINS, prefix=True)])
+    dropped, pins = outcome.reads
     for entry in dropped:
         batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
-        if not any(
-            pin.key.startswith(of_dataset) and batch.added < pin.created < entry.created for pin in pins
-        ):
-            etcd.txn(then=[Delete(entry.key), *catalog.discard_folder(batch.folder)], idempotent=True)
+        if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
+            writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
+            etcd.txn([Unchanged(of_dataset, outcome.revision)], writes, idempotent=True)
+
+
+def _holds(pin: Entry, batch: Batch, dropped_at: int) -> bool:
+    if "folders" in pin.value:
+        return batch.folder in pin.value["folders"]
+    return batch.added < pin.created < dropped_at

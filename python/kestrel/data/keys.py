@@ -14,8 +14,10 @@ A folder that the catalog has never heard of is not dead but an *orphan*: see `o
     datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points
-    dropped/DATASET/FOLDER      a dropped batch, for as long as an older pin needs it
-    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created
+    dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
+    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created;
+                                once the job has committed, the folders that hold its kept columns
+    pins/DATASET//FOLDER        the folders that hold the kept columns of a result that is an orphan
     results/JOB                 a committed job; readers look at nothing else of it
     reports/JOB                 its _report.json
     draining/NODE               the node is to hand over its files
@@ -83,6 +85,11 @@ def dropped(dataset: str, folder: str = "") -> str:
 
 def pin(dataset: str, job: str = "") -> str:
     return f"{PINS}{dataset}/{job}"
+
+
+def orphan_pin(dataset: str, folder: str) -> str:
+    """No job's name has a slash."""
+    return pin(dataset, f"/{folder}")
 
 
 def result(job: str) -> str:

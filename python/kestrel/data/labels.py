@@ -10,14 +10,23 @@ import logging
 
 from kestrel.cluster.config import Node, write_durably
 from kestrel.cluster.etcd import Absent, Entry, Etcd, Get, Put
-from kestrel.data import keys
+from kestrel.data import catalog, keys
 from kestrel.data.disk import Disk
-from kestrel.data.manifest import Manifest
+from kestrel.data.manifest import Manifest, Result, unpack
 
 log = logging.getLogger(__name__)
 
 #: The holders of this many files keep the label. Each reads it from etcd, and a report can be a megabyte.
 _LABELLED_FILES = 3
+
+
+def job_in(label: dict) -> tuple[Result, dict] | None:
+    """The record and the report in a result's label. None for a batch's."""
+    for key, value in label["records"].items():
+        if key.startswith(keys.RESULTS):
+            result = Result.decode(value)
+            return result, unpack(label["records"][keys.report(result.job)])
+    return None
 
 
 class Labels:
@@ -61,7 +70,11 @@ class Labels:
         for folder in set(orphans) - self._reported:
             writes = [Put(keys.orphan(folder, self._node), {"bytes": self._disk.size(folder)}, lease)]
             with contextlib.suppress(OSError, ValueError):
-                writes.append(Put(keys.label(folder), json.loads((self._dir / f"{folder}.json").read_text())))
+                label = json.loads((self._dir / f"{folder}.json").read_text())
+                writes.append(Put(keys.label(folder), label))
+                if job := job_in(label):
+                    # Or a drop before the adoption would take the result's kept columns with it.
+                    writes += catalog.pin_kept_columns(keys.orphan_pin(job[0].dataset, folder), job[1])
             self._etcd.txn([Absent(keys.known(folder))], writes, idempotent=True)
             self._reported.add(folder)
             log.warning(

@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 from kestrel._outliers import row_schema
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
+from kestrel.data import keys
 from kestrel.data.manifest import DurableFile, is_shard
 from kestrel.data.reading import SealedFolder
 from kestrel.errors import NotFoundError
@@ -77,6 +78,10 @@ class StoredRows:
                 self._config, self._etcd, folder, f"batch {name} of dataset {dataset}", remedy
             )
         except NotFoundError:
+            if not self._etcd.get(keys.known(folder)):
+                raise NotFoundError(
+                    f"{self.name} needs batch {name}, which is an orphan: `kestrel orphans adopt {folder}`"
+                ) from None
             raise NotFoundError(
                 f"batch {name} was dropped after {self.name}, so its ids are no longer known"
             ) from None

@@ -1,0 +1,198 @@
+"""Adoption after drops, deletions and repeated ingests: in any order, and never at the cost of a last copy."""
+
+import json
+
+import pyarrow as pa
+import pytest
+from kestrel.cluster import membership
+from kestrel.data import datasets, keys
+
+
+class Story:
+    """What happens to a cluster between a backup and its restore. Each dataset has a story of its own."""
+
+    def __init__(self, rig):
+        self.rig, self.kestrel = rig, rig.kestrel
+        #: The folders of batches and jobs, by the names that the tests give them.
+        self.folders: dict[str, str] = {}
+        self.exports: dict[str, pa.Table] = {}
+
+    def ingest(self, dataset: str, alias: str, *, name="b", first_id=0, dim=8, card: str | None = None):
+        table = self.rig.points(200, first_id, dim)
+        if card:
+            table = table.append_column("card", pa.array([f"{card}{row}" for row in range(200)]))
+        self.rig.client.ingest(dataset, table, batch=name, keep=["card"] if card else ())
+        self._note(f"{dataset} {alias}", self.live(dataset)[name])
+
+    def run(self, dataset: str, job: str, k: int = 3):
+        result = self.rig.client.run(dataset, job, k, regions=2)
+        self.exports[job] = result.to_arrow().sort_by("id")
+        self._note(job, result.record.folder)
+
+    def _note(self, alias: str, folder: str):
+        self.rig.until(lambda: list(self.rig.cluster.dir.glob(f"node*/labels/{folder}.json")))
+        self.folders[alias] = folder
+
+    def drop(self, dataset: str, name: str = "b"):
+        """Returns once whatever the drop set free has left every disk."""
+        datasets.drop(self.rig.etcd, dataset, [name])
+        self.collect()
+
+    def collect(self):
+        datasets.purge_dropped(self.rig.etcd)
+        for node in membership.members(self.rig.etcd):
+            self.rig.wait_for_a_collection(node)
+
+    def live(self, dataset: str) -> dict[str, str]:
+        return {batch.name: batch.folder for batch in datasets.list_batches(self.rig.etcd, dataset)}
+
+    def orphans(self, action: str, *words: str, check: bool = True):
+        return self.kestrel("orphans", action, *(self.folders.get(word, word) for word in words), check=check)
+
+    def is_orphan(self, alias: str) -> bool:
+        return bool(self.rig.etcd.list(keys.orphan(self.folders[alias])))
+
+    def reads_as_before(self, job: str) -> bool:
+        return self.rig.client.result(job).to_arrow().sort_by("id") == self.exports[job]
+
+
+@pytest.fixture(scope="module")
+def story(rig):
+    story, backup = Story(rig), rig.folder / "backup"
+    for dataset in ("again", "other", "renamed", "reshaped", "away", "rerun", "taken"):
+        story.ingest(dataset, "old")
+    for dataset in ("same", "corrected", "spare", "early"):
+        story.ingest(dataset, "old", card="c")
+    for dataset in ("same", "corrected", "spare", "rerun"):
+        story.run(dataset, f"{dataset}-1")
+    rig.arm("commit.before")
+    rig.kestrel("run", "rerun", "--job", "retried", "--k", 3, "--regions", 2, "--detach")
+    held = rig.caught("commit.before")
+    rig.kestrel("cancel", "retried")
+    held.unlink()
+    rig.kestrel("backup", backup)
+
+    story.run("early", "early-1")
+    datasets.drop(rig.etcd, "early", ["b"])
+    changes = {
+        "again": {},
+        "other": {"first_id": 1000},
+        "away": {"first_id": 1000},
+        "renamed": {"name": "c"},
+        "reshaped": {"name": "c", "dim": 4},
+        "same": {"card": "c"},
+        "spare": {"card": "c"},
+        "corrected": {"card": "d"},
+    }
+    for dataset, change in changes.items():
+        datasets.drop(rig.etcd, dataset, ["b"])
+        story.ingest(dataset, "new", **change)
+    story.ingest("late", "new", card="c")
+    story.ingest("only", "new")
+    story.ingest("twice", "first", card="c")
+    story.run("twice", "twice-1")
+    datasets.drop(rig.etcd, "twice", ["b"])
+    story.ingest("twice", "second", card="d")
+    rig.kestrel("delete", "rerun-1")
+    for job in ("same-2", "corrected-2", "late-1", "rerun-1", "taken-1"):
+        story.run(job.split("-")[0], job, k=4)
+    story.run("rerun", "retried")
+    story.collect()
+    files = rig.listed()
+
+    rig.kestrel("restore", backup, "--overwrite")
+    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    for path, nodes in files.items():
+        folder = path.split("/")[0]
+        if not rig.etcd.get(keys.known(folder)):
+            rig.until(lambda f=folder, nodes=nodes: all(rig.etcd.get(keys.orphan(f, n)) for n in nodes))
+    return story
+
+
+@pytest.mark.parametrize("dataset", ["again", "other", "renamed", "reshaped"])
+def test_a_batch_is_adopted_in_place_of_one_whose_files_are_gone(story, dataset):
+    story.orphans("adopt", f"{dataset} new")
+    assert list(story.live(dataset).values()) == [story.folders[f"{dataset} new"]]
+    story.run(dataset, f"{dataset}-after")
+    story.kestrel("verify", f"{dataset}-after")
+
+
+@pytest.mark.parametrize("job", ["rerun-1", "retried"])
+def test_a_result_is_adopted_in_place_of_a_job_that_has_no_files(story, job):
+    story.orphans("adopt", job)
+    story.collect()
+    assert story.reads_as_before(job)
+
+
+def test_a_result_adopted_before_its_batch_keeps_its_columns(story):
+    said = story.orphans("adopt", "late-1").stdout
+    story.orphans("adopt", "late new")
+    story.drop("late")
+    assert story.reads_as_before("late-1") and story.folders["late new"] in said
+    story.kestrel("verify", "late-1")
+    story.kestrel("delete", "late-1")
+    story.collect()
+    assert story.folders["late new"] not in story.rig.folders_on_disks()
+
+
+def test_a_result_keeps_its_columns_while_it_is_an_orphan(story):
+    story.drop("early")
+    story.orphans("adopt", "early-1")
+    assert story.reads_as_before("early-1")
+
+
+def test_a_second_copy_is_kept_for_the_result_that_reads_it(story):
+    assert "same-2" in story.orphans("discard", "same new", check=False).stderr
+    story.orphans("adopt", "same new", "same-2")
+    story.collect()
+    assert story.reads_as_before("same-1") and story.reads_as_before("same-2")
+    story.run("same", "same-3")
+    assert len(story.exports["same-3"]) == 200
+
+
+def test_other_kept_values_are_no_second_copy(story):
+    for action in ("adopt", "discard"):
+        reply = story.orphans(action, "corrected new", check=False)
+        assert reply.returncode == 4 and "last copy" in reply.stderr
+    story.drop("corrected")
+    story.orphans("adopt", "corrected-2", "corrected new")
+    assert story.reads_as_before("corrected-1") and story.reads_as_before("corrected-2")
+
+
+def test_a_batch_that_was_replaced_can_be_adopted_for_its_results_alone(story):
+    assert story.orphans("adopt", "twice second", "--as-dropped", check=False).returncode == 4
+    story.orphans("adopt", "twice second", "twice-1")
+    assert "--as-dropped" in story.orphans("adopt", "twice first", check=False).stderr
+    story.orphans("adopt", "twice first", "--as-dropped")
+    story.collect()
+    assert story.reads_as_before("twice-1") and story.live("twice") == {"b": story.folders["twice second"]}
+
+
+def test_only_a_proven_second_copy_is_discarded_without_a_word(story):
+    rig, old = story.rig, story.folders["spare old"]
+    assert "discard" in story.orphans("adopt", "spare new").stdout
+    reply = story.orphans("discard", "spare new", "only new", check=False)
+    assert reply.returncode == 4 and "last copy" in reply.stderr
+    assert story.is_orphan("spare new") and story.is_orphan("only new")
+    story.orphans("discard", "spare new")
+    story.orphans("discard", "only new", "--last-copy")
+    story.collect()
+    assert {story.folders["spare new"], story.folders["only new"], old} & rig.folders_on_disks() == {old}
+
+
+def test_a_result_does_not_displace_one_that_can_be_read(story):
+    orphan = story.folders["taken-1"]
+    story.run("taken", "taken-1", k=2)
+    reply = story.orphans("adopt", orphan, check=False)
+    assert reply.returncode == 4 and "last copy" in reply.stderr and story.reads_as_before("taken-1")
+
+
+def test_files_are_not_taken_for_gone_while_a_node_is_down(story):
+    rig = story.rig
+    rig.kill("node5")
+    reply = story.orphans("adopt", "away new", check=False)
+    assert "node5" in reply.stderr and story.live("away") == {"b": story.folders["away old"]}
+    rig.cluster.up()
+    rig.until(lambda: not story.orphans("adopt", "away new", check=False).returncode)
+    assert json.loads(rig.kestrel("batches", "away", "--json").stdout)[0]["name"] == "b"
+    assert story.live("away") == {"b": story.folders["away new"]}
