@@ -56,7 +56,9 @@ class Story:
 
     def after_backup(self) -> None:
         rng = self._rng
-        for step in rng.sample(["ingest again", "ingest again", "ingest again", "first", "old"], 5):
+        steps = rng.sample(["ingest again", "ingest again", "ingest again", "first", "old"], 5)
+        # Most often a result has its kept columns in the very batches that will be adopted.
+        for step in steps + ["last"] * (rng.random() < 0.7):
             if step != "ingest again":
                 self._run(step)
                 continue
@@ -74,7 +76,10 @@ class Story:
         read = {folder for _, folders in self._jobs.values() for folder in folders if self._keeps}
         batches = (self._folders | read) - self._older_folders
         wanted = self._until("the story's orphans", lambda: self._reported(batches))
-        for folder in self._rng.sample(wanted, len(wanted)):
+        self._rng.shuffle(wanted)
+        if self._rng.random() < 0.5:  # Or one result adopted after the batches would hold them for all.
+            wanted.sort(key=lambda folder: not folder.startswith("job-"))
+        for folder in wanted:
             flags = ["--as-dropped"] if folder in read - self._folders else []
             self._until(f"the adoption of {folder}", lambda f=folder, flags=flags: self._adopt(f, flags))
         if stale := self._listed().keys() - self._live.keys():
