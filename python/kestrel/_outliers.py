@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from kestrel.errors import InputError, NotFoundError
+from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.lake import manifest, store
 from kestrel.local import REPORT_NAME, id_type_of
 from kestrel.parallel import in_parallel
@@ -351,6 +351,16 @@ class FolderResult:
         self._files = manifest.result_files(url, self.report)
         #: The paths or URLs of its Parquet files, for any other reader.
         self.files = [file.url for file in self._files]
+        if "files" not in self.report:
+            self._check_row_count()
+
+    def _check_row_count(self) -> None:
+        """Without a manifest, only the count shows that a file is missing, and its outliers with it."""
+        found = sum(footer.row_group(at).num_rows for _, footer, groups in self._parts for at in groups)
+        if found != (owed := self.report.get("queries", self.report["points"])):
+            raise WrongResultError(
+                f"{self.name} has {found:,} rows, but its report says {owed:,}; copy it again, or run the job again"
+            )
 
     @cached_property
     def _parts(self) -> list[tuple[store.Object, pq.FileMetaData, range]]:

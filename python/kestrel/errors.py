@@ -66,6 +66,6 @@ class AccessDeniedError(KestrelError):
 
 
 class WrongResultError(KestrelError):
-    """`verify` found that a result is not the exact answer for its input."""
+    """`verify`, or a reader, found that a result is not the exact answer for its input."""
 
     exit_code = 12

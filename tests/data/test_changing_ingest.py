@@ -5,7 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.data import datasets
+from kestrel.data import datasets, kept_files
 from kestrel.data.upload import Upload
 
 
@@ -49,3 +49,14 @@ def test_an_export_with_keys_is_verified_against_the_files_of_its_batches(rig, t
     pq.write_table(table.drop_columns("card").append_column("card", others), file)
     assert cli.main(verify) == errors.WrongResultError.exit_code
     assert "column 'card' of id" in capsys.readouterr().err
+
+
+def test_a_job_whose_kept_columns_lie_under_other_ids_fails_verification(rig, tmp_path, monkeypatch):
+    spooled = kept_files.spooled
+    monkeypatch.setattr(kept_files, "spooled", lambda columns, id_offset: spooled(columns, id_offset + 1))
+    pq.write_table(cards(rig), path := tmp_path / "cards.parquet")
+    rig.client.ingest("shifted", path, id_column="card")
+    rig.kestrel("run", "shifted", "--job", "shifted")
+    verified = rig.kestrel("verify", "shifted", check=False)
+    assert verified.returncode == errors.WrongResultError.exit_code
+    assert "the ids of the kept columns" in verified.stderr

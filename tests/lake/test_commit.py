@@ -112,3 +112,15 @@ def test_one_process_fails_if_its_output_is_cleared_and_a_repeat_mends_it(s3, tm
     assert not cli.main(command)
     assert not cli.main(["verify", command[1], out])
     assert names(out) == {"_report.json", *json.loads(store.read(store.head(f"{out}/_report.json")))["files"]}
+
+
+def test_a_commit_says_so_if_it_must_leave_another_runs_rows_in_view(out, monkeypatch, caplog):
+    def refuse(url):
+        raise errors.AccessDeniedError(url)
+
+    monkeypatch.setattr(store, "delete", refuse)
+    commit(f"{out}/clean", "ours")
+    assert not caplog.text
+    _, left = upload(f"{out}/mixed")
+    commit(f"{out}/mixed", "ours")
+    assert min(left) in caplog.text and "could not be deleted" in caplog.text

@@ -18,6 +18,8 @@ KEPT = {
     "shop": pa.array([["", None, "a"][row % 3] for row in ROWS]).dictionary_encode(),
     "at": pa.array(ROWS, pa.timestamp("ns", "Europe/Paris")),
     "price": pa.array([decimal.Decimal(row) / 100 for row in ROWS], pa.decimal128(9, 2)),
+    # A result holds this one in 128 bits.
+    "fee": pa.array([decimal.Decimal(-row) / 100 for row in ROWS], pa.decimal32(7, 2)),
     "terminal": pa.array([uuid.UUID(int=row).bytes for row in ROWS], pa.uuid()),
     "basket": pa.array([[[1, 2], [2, 1], None, [], [None]][row % 5] for row in ROWS]),
     "place": pa.array([{"x": row, "town": "a"} if row % 4 else None for row in ROWS]),
@@ -78,3 +80,11 @@ def test_with_queries_the_values_are_theirs(job, tmp_path):
     table = pq.read_table(file := next(out.glob("*.parquet")))
     pq.write_table(table.set_column(3, "key", table["key"][::-1]), file)
     assert cli.main(["verify", *given]) == errors.WrongResultError.exit_code
+
+
+def test_a_decimal_point_that_has_moved_is_caught(job, tmp_path, capsys):
+    table = pq.read_table(job / "out")
+    price = table["price"].combine_chunks().view(pa.decimal128(9, 0))
+    table = table.set_column(table.column_names.index("price"), "price", price)
+    assert verify(job, tmp_path, table) == errors.WrongResultError.exit_code
+    assert "column 'price'" in capsys.readouterr().err

@@ -79,7 +79,8 @@ def _hashes(values: pa.Array, salt: int) -> np.ndarray:
         bits = np.frombuffer(values.buffers()[1], f"u{kind.byte_width}", values.offset + len(values))
         hashes = bits[values.offset :].astype(np.uint64)
     else:
-        raw = values.view(pa.binary(kind.byte_width)) if pa.types.is_decimal(kind) else values
+        # A decimal goes as text, which has its scale, and is the same in any width.
+        raw = values.cast(pa.string()) if pa.types.is_decimal(kind) else values
         texts = raw.cast(pa.large_binary()).fill_null(b"").to_pylist()
         hashes = np.array([xxhash.xxh3_64_intdigest(text, salt) for text in texts], np.uint64)
     # A null hashes to zero, which is what one value in 2^64 does, and the salt chooses which.

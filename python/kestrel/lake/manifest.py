@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import logging
 import os
 import re
 import secrets
@@ -25,6 +26,8 @@ from kestrel.errors import ConflictError, InputError, KestrelError, NotFoundErro
 from kestrel.lake import store
 from kestrel.local import REPORT_NAME
 from kestrel.parallel import in_parallel
+
+log = logging.getLogger(__name__)
 
 #: Matches the name of anything that a run writes, but for the report. The group is the run.
 _RUN_FILE = re.compile(r"[._]*run-([0-9a-f]{16})-[^/]+")
@@ -220,6 +223,17 @@ class Output:
         return list(filter(None, map(_RUN_FILE.fullmatch, _listing(self.url))))
 
     def _delete(self, names: Iterable[str]) -> None:
-        # A credential that may write need not be allowed to delete.
-        with contextlib.suppress(KestrelError):
+        """Says so if rows stay behind, since a reader that lists the folder would take them for the result's."""
+        names = list(names)
+        try:
             list(in_parallel(store.delete, [f"{self.url}/{name}" for name in names]))
+        except KestrelError:
+            # A credential that may write need not be allowed to delete, so this does not fail the run.
+            if rows := [name for name in names if name[0] not in "._"]:
+                log.error(
+                    "%s has files that are no part of a result and could not be deleted, such as %s; "
+                    "read only those that %s lists, or delete the others",
+                    self.url,
+                    min(rows),
+                    REPORT_NAME,
+                )
