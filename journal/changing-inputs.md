@@ -16,7 +16,9 @@ These were weighed, and not timed. A version is the device, inode, size, and the
 so `cp -p` and `rsync --inplace` are seen; the price is that a `chmod` or a new hard link also fails the command. File times move in ticks, so opening
 a file that is younger than a tick waits for that tick to pass. Folders are listed again at the end, to notice new files.
 
-What it cannot see: a write through a memory map to a page that is already dirty, which changes no time.
+A write through a memory map to a page that is already dirty changes no time, and a check from outside got the wrong cards that way. So an input
+with keys or kept columns is fsynced before its rows are read, which makes the next such write fault and be stamped. That waits for the disk if the
+file was just written, and was not timed. Other inputs are spared it, as they have no second read to mismatch. On tmpfs it does nothing.
 
 ## The check in `verify`
 

@@ -18,6 +18,7 @@ import pyarrow.parquet as pq
 
 from kestrel import _native
 from kestrel.errors import InputError, WrongResultError
+from kestrel.lake import store
 from kestrel.parallel import in_parallel
 
 #: A result's own columns, and those of its outliers.
@@ -44,6 +45,10 @@ class KeptColumns:
     def of_files(cls, points: _native.Input, id_column: str, keep: Sequence[str]) -> "KeptColumns":
         """A column that a file lacks may come from its folder's name, such as `day=2026-03-01`."""
         names, files = _names(keep, id_column, points.has_key), points.files()
+        # A write through a memory map changes a file's times only if its page was clean, so make them all clean.
+        for path, _ in files:
+            with contextlib.suppress(OSError):
+                store.sync(Path(path))
         try:
             first, *others = (_schema_of_file(path, names) for path, _ in files)
         finally:

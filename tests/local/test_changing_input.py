@@ -1,7 +1,9 @@
 """An input that changes under a job fails it. No result mixes two versions of a file."""
 
+import mmap
 import os
 import shutil
+import subprocess
 
 import kestrel
 import numpy as np
@@ -114,3 +116,14 @@ def test_files_that_are_no_input_may_come_and_go(folder, around_search):
     write(folder / "cards.parquet")
     around_search((folder / "_SUCCESS").touch, lambda: write(folder / ".next.parquet"))
     assert cli.main(["knn", str(folder), str(folder / "out"), "--id-column=card"]) == 0
+
+
+def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(folder, around_search):
+    if subprocess.check_output(["stat", "-f", "-c%T", folder]).strip() == b"tmpfs":
+        pytest.skip("tmpfs has no disk to flush to, so it never stamps such a write")
+    path, backwards = write(folder / "cards.parquet"), write(folder / ".backwards.parquet", -1)
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+        mapped[:] = path.read_bytes()  # Its pages are now dirty.
+        around_search(after=lambda: mapped.write(backwards.read_bytes()))
+        with pytest.raises(errors.InputError, match=REFUSAL):
+            kestrel.knn(path, id_column="card")
