@@ -7,6 +7,7 @@ from kestrel.errors import InputError
 
 K_MAX = 1000
 REGIONS_MAX = 100_000
+SEGMENTS_MAX = 1024
 PARTS_MAX = 64
 METRICS = ("euclidean", "cosine")
 SCORINGS = ("combined", "k-distance", "lof")
@@ -19,7 +20,7 @@ class JobOptions:
     """The fields are named as in the engine's job specification.
 
     `regions` overrides `max_replication`, for which None and infinity both mean no limit.
-    `parts` fixes how many tasks share each region's searches.
+    `segments` fixes how many indexes each region is stored as, and `parts` how many tasks search each.
     `scores` names one of `SCORINGS`, or is true for the first.
     `insist` runs a plan that is forecast not to fit memory or disk, which is otherwise refused.
     """
@@ -31,14 +32,14 @@ class JobOptions:
     scores: str | bool | None = None
     parts: int | None = None
     insist: bool = False
+    segments: int | None = None
 
     def __post_init__(self):
         if not 1 <= self.k <= K_MAX:
             raise InputError(f"k is {self.k}: choose a k from 1 to {K_MAX}")
-        if self.regions is not None and not 1 <= self.regions <= REGIONS_MAX:
-            raise InputError(f"regions is {self.regions}: choose from 1 to {REGIONS_MAX}, or leave it out")
-        if self.parts is not None and not 1 <= self.parts <= PARTS_MAX:
-            raise InputError(f"parts is {self.parts}: choose from 1 to {PARTS_MAX}, or leave it out")
+        for name, most in [("regions", REGIONS_MAX), ("segments", SEGMENTS_MAX), ("parts", PARTS_MAX)]:
+            if (count := getattr(self, name)) is not None and not 1 <= count <= most:
+                raise InputError(f"{name} is {count}: choose from 1 to {most}, or leave it out")
         if isinstance(self.scores, bool):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
         object.__setattr__(self, "scores", SCORING_ALIASES.get(self.scores, self.scores))

@@ -107,7 +107,7 @@ def test_status_tells_a_person_how_far_a_job_is_and_who_holds_it_up(cluster, fai
     cluster.kestrel("export", "watched", tmp_path / "out")
     # While `refine` was held, only the tasks that had nothing to do, and never ran, could count as done.
     timeline = json.loads((tmp_path / "out/_report.json").read_text())["timeline"]
-    stages = ("refine", "measure", "complete", "answer")
+    stages = ("refine", "measure", "shrink", "complete", "answer")
     ran = {tuple(span["task"].values()) for span in timeline if span["task"]["stage"] in stages}
     assert int(tasks[2]) <= int(tasks[3]) - len(ran) < int(tasks[3])
     page = cluster.kestrel("report", "watched", "-o", "-").stdout

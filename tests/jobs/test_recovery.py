@@ -58,7 +58,19 @@ def hold(failpoints, stage: str) -> None:
 
 @pytest.mark.parametrize(
     "stage",
-    ["sample", "home", "sketch", "match", "refine", "measure", "complete", "answer", "merge", "finish"],
+    [
+        "sample",
+        "home",
+        "sketch",
+        "match",
+        "refine",
+        "measure",
+        "shrink",
+        "complete",
+        "answer",
+        "merge",
+        "finish",
+    ],
 )
 def test_a_node_killed_in_any_round_costs_only_time(cluster, failpoints, points, tmp_path, stage):
     point = f"task.{stage}.end"

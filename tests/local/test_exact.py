@@ -127,14 +127,23 @@ def distinct_ids(random, n):
 
 
 def assert_exact(
-    ids, vectors, k, regions=None, limit=2.0, parts=None, *, queries=None, metric="euclidean", **resources
+    ids,
+    vectors,
+    k,
+    regions=None,
+    limit=2.0,
+    division=(None, None),
+    *,
+    queries=None,
+    metric="euclidean",
+    **resources,
 ) -> dict:
-    """`queries` are ids and vectors."""
+    """`division` is the segments and the parts. `queries` are ids and vectors."""
     row_ids, query_vectors = queries or (ids, None)
     with tempfile.TemporaryDirectory() as folder:
         points = inputs.from_memory(vectors, ids, metric=metric)
         asked = queries and inputs.from_memory(query_vectors, row_ids, metric=metric)
-        options = JobOptions(k, regions, limit, parts=parts)
+        options = JobOptions(k, regions, limit, segments=division[0], parts=division[1])
         report = local.run_job(points, Path(folder), options, queries=asked, **resources)
         result = pq.read_table(folder).sort_by("id")
     assert np.array_equal(result["id"], np.sort(row_ids))
@@ -156,7 +165,7 @@ def over_all_jobs(test):
         k=st.just(20) | st.integers(1, 6) | st.integers(1, 70) | st.sampled_from([1, 2, 255, 256, 1000]),
         regions=st.integers(2, 12) | st.integers(1, 100) | st.none(),
         limit=st.sampled_from(list(LIMITS.values())),
-        parts=st.sampled_from([None, None, 2, 5]),
+        division=st.tuples(st.sampled_from([None, None, 2, 5]), st.sampled_from([None, None, 2, 5])),
         shards=st.integers(1, 7),
         threads=st.integers(1, 4),
     )
@@ -170,11 +179,11 @@ def over_all_jobs(test):
 
 
 @over_all_jobs
-def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
+def test_every_row_equals_brute_force(shape, seed, n, dim, k, regions, limit, division, shards, threads):
     random, n = np.random.default_rng(seed), min(n, int(1500 * (24 / dim) ** 0.5))
     vectors = random.permutation(shape(random, n, dim).astype(np.float32))
     ids = distinct_ids(random, n)
-    assert_exact(ids, vectors, k, regions, limit, parts, threads=threads, shard_rows=-(-n // shards))
+    assert_exact(ids, vectors, k, regions, limit, division, threads=threads, shard_rows=-(-n // shards))
 
 
 def without_zero_vectors(vectors):
@@ -183,15 +192,15 @@ def without_zero_vectors(vectors):
 
 
 @over_all_jobs
-def test_so_does_each_by_cosine(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
+def test_so_does_each_by_cosine(shape, seed, n, dim, k, regions, limit, division, shards, threads):
     random, n = np.random.default_rng(seed), min(n, int(1000 * (24 / dim) ** 0.5))
     vectors = without_zero_vectors(random.permutation(shape(random, n, dim).astype(np.float32)))
     resources = {"threads": threads, "shard_rows": -(-n // shards)}
-    assert_exact(distinct_ids(random, n), vectors, k, regions, limit, parts, metric="cosine", **resources)
+    assert_exact(distinct_ids(random, n), vectors, k, regions, limit, division, metric="cosine", **resources)
 
 
 @over_all_jobs
-def test_so_does_each_query(shape, seed, n, dim, k, regions, limit, parts, shards, threads):
+def test_so_does_each_query(shape, seed, n, dim, k, regions, limit, division, shards, threads):
     """Some queries are like the points, some equal to points, and some of another shape. Ids overlap."""
     random, n = np.random.default_rng(seed), min(n, int(1000 * (24 / dim) ** 0.5))
     count, metric = random.choice([1, 40, 150]), random.choice(["euclidean", "euclidean", "cosine"])
@@ -202,7 +211,7 @@ def test_so_does_each_query(shape, seed, n, dim, k, regions, limit, parts, shard
         vectors, queries = without_zero_vectors(vectors), without_zero_vectors(queries)
     settings = {"queries": (distinct_ids(random, count), queries), "metric": metric, "threads": threads}
     assert_exact(
-        distinct_ids(random, n), vectors, k, regions, limit, parts, shard_rows=-(-n // shards), **settings
+        distinct_ids(random, n), vectors, k, regions, limit, division, shard_rows=-(-n // shards), **settings
     )
 
 

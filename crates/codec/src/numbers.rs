@@ -20,6 +20,21 @@ pub fn read_flags(bytes: &[u8], count: usize) -> Vec<bool> {
     (0..count).map(|at| bytes.get(at / 8).is_none_or(|byte| byte >> (at % 8) & 1 == 0)).collect()
 }
 
+/// Encodes ids in any order, each in as many bytes as the largest needs. Row numbers then take half of what hashes do.
+pub fn write_ids(ids: &[u64]) -> Vec<u8> {
+    let width = bit_length(ids.iter().fold(0, |all, id| all | id)).div_ceil(8) as usize;
+    ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(width)).collect()
+}
+
+/// Undoes [`write_ids`]. `None` if the bytes are not those of `count` ids.
+pub fn read_ids(bytes: &[u8], count: usize) -> Option<Vec<u64>> {
+    let width =
+        Some(bytes.len() / count.max(1)).filter(|&width| width <= 8 && width * count == bytes.len())?;
+    let id =
+        |at: usize| bytes[at * width..][..width].iter().rev().fold(0, |id, &byte| id << 8 | u64::from(byte));
+    Some((0..count).map(id).collect())
+}
+
 /// A Rice code, of the numbers themselves or of their differences from a typical one.
 #[derive(Clone, Copy)]
 struct Rice {
@@ -136,6 +151,12 @@ mod tests {
         #[test]
         fn flags_come_back(flags in prop::collection::vec(any::<bool>(), 0..40)) {
             prop_assert_eq!(read_flags(&write_flags(&flags), flags.len()), flags);
+        }
+
+        #[test]
+        fn ids_come_back(ids in prop::collection::vec(any::<u64>(), 0..40), shift in 0..65u32) {
+            let ids = Vec::from_iter(ids.iter().map(|id| id.checked_shr(shift).unwrap_or(0)));
+            prop_assert_eq!(read_ids(&write_ids(&ids), ids.len()), Some(ids));
         }
 
         #[test]

@@ -1,30 +1,39 @@
 //! Round 1, second half: a region searches itself.
 //!
 //! A small region does that in one task, `home`, and at once stores the rows of its *settled* points, whose balls touch
-//! no other region. A large one runs `index` and then one `search` for each part, which any idle node can take.
+//! no other region. A large one runs `index` for each segment and then one `search` for each part, which any idle
+//! node can take.
 
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::{Index, Kernel, Lists, Points};
-use kestrel_task::messages::{HOME_LISTS, HomeLists, PART_RADII, Radii, SETTLED, Settled};
+use kestrel_task::messages::{
+    HOME_LISTS, HomeLists, PART_RADII, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours, SEGMENT_MATCHES,
+    SETTLED, Settled, Vectors,
+};
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
-use crate::exchange::{ProfileSample, send_profiles};
+use crate::exchange::{profile_rows, profile_stride, send_profiles};
 use crate::radius::{FINAL, code_above};
-use crate::region::{load_index, save_index};
+use crate::region::Segment;
 use crate::route::read_routed;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::{Context, repeats};
+
+/// Another segment is searched for so many neighbours at a time, whose lists take 12 bytes each.
+const NEIGHBOURS_AT_ONCE: usize = 2 << 20;
 
 /// The `Home` stage.
 pub fn home(context: Context) -> Result<Facts> {
     let plan = Plan::read(context.files)?;
     let Some(index) = build_index(context)? else { return Ok(Facts::default()) };
-    let (points, sample) = (index.points(), ProfileSample::of(index.points().len()));
-    let was_open = still_open(context, points.len())?;
-    let wanted = was_open
-        .as_ref()
-        .map(|open| Vec::from_iter((0..open.len()).map(|row| open[row] || sample.holds(row))));
+    let (points, stride) = (index.points(), profile_stride(index.points().len()));
+    let (sample, was_open) = (profile_rows(points, stride), still_open(context, points.len())?);
+    let wanted = was_open.clone().map(|mut wanted| {
+        sample.iter().for_each(|&row| wanted[row as usize] = true);
+        wanted
+    });
     let lists = context.search_visibly(&index, |stop| {
         index.self_neighbours(context.spec.list_length(), wanted.as_deref(), stop)
     })?;
@@ -34,52 +43,183 @@ pub fn home(context: Context) -> Result<Facts> {
     }
 
     let mut radii = radii(&lists);
-    send_profiles(context, &plan, points, sample, &radii)?;
+    let sample = RegionSample {
+        stride,
+        vectors: Vectors(points.select(&sample).coords),
+        radii: Radii(sample.iter().map(|&row| radii[row as usize]).collect()),
+    };
+    send_profiles(context, &plan, &sample, false)?;
     let is_open = was_open.unwrap_or_else(|| find_open(&plan, context.index, points, &radii));
     let (open, settled): (Vec<u32>, Vec<u32>) = rows.partition(|&row| is_open[row as usize]);
     settled.iter().for_each(|&row| radii[row as usize] = FINAL);
-    save_lists(context, 0, &lists, 0, open, radii)?;
+    save_lists(context, 0, &lists, 0, open)?;
+    PART_RADII.write(context.files, [(0, Radii(radii))])?;
     if !settled.is_empty() {
         SETTLED.write(context.files, [(0, Settled { bits: kestrel_codec::write_flags(&is_open) })])?;
     }
     let facts = store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &settled)?;
     drop(lists);
-    save_index(context, index)?;
+    Segment::of(context)?.save_index(index)?;
     Ok(facts)
 }
 
-/// The `Index` stage. It searches only the sample behind the profiles, so that no region waits for another's search.
+/// The `Index` and `QueryIndex` stages.
 pub fn index(context: Context) -> Result<Facts> {
-    let plan = Plan::read(context.files)?;
-    let Some(index) = build_index(context)? else { return Ok(Facts::default()) };
-    let (points, k) = (index.points(), context.spec.list_length());
-    let sample = ProfileSample::of(points.len());
-    let rows = Vec::from_iter(sample.rows());
-    let unlimited = vec![f64::INFINITY; rows.len()];
-    // Each finds itself too.
-    let lists =
-        context.search(|stop| index.neighbours_of(&points.select(&rows).coords, &unlimited, k + 1, stop))?;
-    let mut all = vec![FINAL; points.len()];
-    rows.iter().zip(radii(&lists)).for_each(|(&row, radius)| all[row as usize] = radius);
-    send_profiles(context, &plan, points, sample, &all)?;
-    save_index(context, index)?;
+    build_index(context)?.map_or(Ok(()), |index| Segment::of(context)?.save_index(index))?;
     Ok(Facts::default())
 }
 
-/// The `Search` stage: the home lists of one part of a region's positions.
-pub fn search(context: Context) -> Result<Facts> {
-    let (index, parts, k) = (load_index(context)?, context.parts()?, context.spec.list_length());
-    let (part, count) = (context.index % parts, index.points().len() as u64);
-    let [start, end] = [part, part + 1].map(|edge| (count * u64::from(edge) / u64::from(parts)) as u32);
-    if start < end {
-        let lists =
-            context.search(|stop| index.self_neighbours_in(start as usize..end as usize, k, None, stop))?;
-        save_lists(context, part, &lists, start, Vec::from_iter(start..end), radii(&lists))?;
+/// The `Profile` stage. It searches only a sample, so that the borders' rules are chosen while the search goes on.
+pub fn profile(context: Context) -> Result<Facts> {
+    let (first, dim) = (Segment::of_region(context)?, context.spec.dim);
+    let (mut vectors, mut stride) = (Vec::new(), None);
+    for segment in first.siblings() {
+        let index = segment.index()?;
+        let points = index.points();
+        // Segments are of about one size, so the first that has any points speaks for all.
+        if !points.is_empty() {
+            let count = points.len() * first.layout.segments as usize;
+            vectors.extend(
+                points.select(&profile_rows(points, *stride.get_or_insert(profile_stride(count)))).coords,
+            );
+        }
     }
+    // Each finds itself too.
+    let mut nearest = Nearest::unknown(vectors.len() / dim, context.spec.list_length() + 1);
+    for segment in first.siblings() {
+        nearest.search(context, &*segment.index()?, &vectors, |_, _, _| ())?;
+    }
+    let sample =
+        RegionSample { stride: stride.unwrap_or(1), vectors: Vectors(vectors), radii: nearest.radii() };
+    send_profiles(context, &Plan::read(context.files)?, &sample, true)?;
+    REGION_SAMPLE.write(context.files, [(0, sample)])?;
     Ok(Facts::default())
 }
 
-/// Indexes the region's points, and answers the shards that kept duplicates back. `None` if it has no points.
+/// The `Search` stage: the neighbours within their region of one part of a segment's positions.
+pub fn search(context: Context) -> Result<Facts> {
+    let (own, part) = Segment::of_part(context)?;
+    let (index, k) = (own.index()?, context.spec.list_length());
+    let points = index.points();
+    let [start, end] = [part, part + 1].map(|edge| points.len() * edge as usize / own.layout.parts as usize);
+    if start == end {
+        return Ok(Facts::default());
+    }
+    let lists = context.search(|stop| index.self_neighbours_in(start..end, k, None, stop))?;
+    save_lists(context, part, &lists, start as u32, Vec::from_iter(start as u32..end as u32))?;
+    let mut nearest = Nearest::from(lists);
+    if own.layout.segments > 1 {
+        let vectors = points.coords[start * points.dim..end * points.dim].to_vec();
+        let positions =
+            Vec::from_iter((start..end).map(|row| points.is_first_copy(row).then_some(row as u32)));
+        drop(index);
+        search_siblings(own, &vectors, &positions, &mut nearest)?;
+    }
+    PART_RADII.write(context.files, [(0, nearest.radii())])?;
+    Ok(Facts::default())
+}
+
+/// Searches the region's other segments, one at a time, and stores what they add to the lists. `positions` has
+/// that of each vector which is a first copy. The others share its matches.
+fn search_siblings(
+    own: Segment,
+    vectors: &[f32],
+    positions: &[Option<u32>],
+    nearest: &mut Nearest,
+) -> Result<()> {
+    let mut siblings = Vec::from_iter(own.siblings().filter(|other| other.lane != own.lane));
+    // Lanes are the leaves of a tree, so those with near numbers tend to be near, and shorten the radii soonest.
+    siblings.sort_by_key(|other| other.lane.abs_diff(own.lane));
+    let mut found = Vec::new();
+    for other in siblings {
+        let (index, mut matches) = (other.index()?, Vec::new());
+        nearest.search(own.context, &index, vectors, |row, position, squared| {
+            matches.push((row as u32, index.points().ids[position as usize], squared));
+        })?;
+        found.push((other.number(), matches));
+        found
+            .iter_mut()
+            .for_each(|(_, matches)| matches.retain(|found| found.2 <= nearest.limit(found.0 as usize)));
+    }
+    let block = |(sender, matches): (u32, Vec<(u32, u64, f64)>)| {
+        let (mut block, mut places) =
+            (RemoteNeighbours { sender, ..Default::default() }, FxHashMap::default());
+        for (row, id, squared) in matches {
+            let Some(position) = positions[row as usize] else { continue };
+            let place = *places.entry(id).or_insert(block.ids.len() as u32);
+            block.ids.extend((place as usize == block.ids.len()).then_some(id));
+            block.pairs.push([position, place]);
+            block.squared.push(squared);
+        }
+        RemoteNeighbours { owners: vec![sender; block.ids.len()], ..block }
+    };
+    SEGMENT_MATCHES.write(own.context.files, (0..).zip(found.into_iter().map(block)))
+}
+
+/// The `k` smallest squared distances that each of some vectors has found so far, ascending, and infinite for the rest.
+struct Nearest {
+    k: usize,
+    rows: usize,
+    squared: Vec<f64>,
+}
+
+impl From<Lists> for Nearest {
+    fn from(Lists { k, lengths, mut squared, .. }: Lists) -> Self {
+        for (row, &length) in lengths.iter().enumerate() {
+            squared[row * k..][length as usize..k].fill(f64::INFINITY);
+        }
+        Self { k, rows: lengths.len(), squared }
+    }
+}
+
+impl Nearest {
+    fn unknown(rows: usize, k: usize) -> Self {
+        Self { k, rows, squared: vec![f64::INFINITY; rows * k] }
+    }
+
+    /// No neighbour of this row is farther.
+    fn limit(&self, row: usize) -> f64 {
+        self.squared[row * self.k..][..self.k].last().copied().unwrap_or(0.0)
+    }
+
+    /// Searches one more index. `note` gets each row, position and squared distance that is within the row's new limit.
+    fn search(
+        &mut self,
+        context: Context,
+        index: &Index,
+        vectors: &[f32],
+        mut note: impl FnMut(usize, u32, f64),
+    ) -> Result<()> {
+        let (k, dim) = (self.k, context.spec.dim);
+        let step = NEIGHBOURS_AT_ONCE / k.max(1);
+        for first in (0..self.rows).step_by(step).filter(|_| !index.points().is_empty()) {
+            let rows = first..self.rows.min(first + step);
+            let limits = Vec::from_iter(rows.clone().map(|row| self.limit(row)));
+            let vectors = &vectors[rows.start * dim..rows.end * dim];
+            let lists = context.search(|stop| index.neighbours_of(vectors, &limits, k, stop))?;
+            for row in rows {
+                let ((positions, distances), own) =
+                    (lists.row(row - first), &mut self.squared[row * k..][..k]);
+                for (&position, &squared) in positions.iter().zip(distances) {
+                    // One that ties with the last may still win by its id.
+                    if squared <= own[k - 1] {
+                        let place = own[..k - 1].partition_point(|&known| known <= squared);
+                        own.copy_within(place..k - 1, place + 1);
+                        own[place] = squared;
+                        note(row, position, squared);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn radii(&self) -> Radii {
+        Radii((0..self.rows).map(|row| code_above(self.limit(row).sqrt())).collect())
+    }
+}
+
+/// Indexes the segment's points, and answers the shards that kept duplicates back. `None` if it has no points.
 pub fn build_index(context: Context) -> Result<Option<Index>> {
     let (points, piles) = read_routed(context)?;
     if points.is_empty() {
@@ -123,19 +263,11 @@ fn still_open(context: Context, count: usize) -> Result<Option<Vec<bool>>> {
     Ok(SETTLED.read_one(context.files, 0)?.map(|settled| kestrel_codec::read_flags(&settled.bits, count)))
 }
 
-/// Keeps the lists of the open `rows` and all the `radii`, both of which begin at position `first`.
-fn save_lists(
-    context: Context,
-    part: u32,
-    lists: &Lists,
-    first: u32,
-    rows: Vec<u32>,
-    radii: Vec<u32>,
-) -> Result<()> {
+/// Keeps the lists of the open `rows`. The first of `lists` is that of position `first`.
+fn save_lists(context: Context, part: u32, lists: &Lists, first: u32, rows: Vec<u32>) -> Result<()> {
     let mut neighbours = Vec::with_capacity(rows.len() * lists.k);
     rows.iter().for_each(|&row| neighbours.extend_from_slice(lists.row((row - first) as usize).0));
-    HOME_LISTS.write(context.files, (!rows.is_empty()).then_some((part, HomeLists { rows, neighbours })))?;
-    PART_RADII.write(context.files, [(0, Radii(radii))])
+    HOME_LISTS.write(context.files, (!rows.is_empty()).then_some((part, HomeLists { rows, neighbours })))
 }
 
 /// Stores the lists of `rows`, which no other region can change. Each row of `lists` belongs to one of `ids`.

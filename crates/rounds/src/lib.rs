@@ -4,7 +4,7 @@
 //! 1  a shard's points go to their regions, which search themselves      route.rs, repeats.rs, ids.rs, home.rs
 //! 2  regions send each other the points near their borders              exchange/
 //! 3  and learn exactly which of them are neighbours
-//! 4  each stores its last lists, and if asked for, scores them          exchange/finish.rs, scores/
+//! 4  each stores its last lists, and if asked for, scores them          finish.rs, scores/
 //! ```
 //!
 //! A job with queries has other tasks after `route`, which are in `queries.rs`.
@@ -12,10 +12,12 @@
 //! The messages between them are in [`kestrel_task::messages`].
 
 mod exchange;
+mod finish;
 mod home;
 mod ids;
 mod queries;
 mod radius;
+mod ragged;
 mod region;
 mod repeats;
 mod route;
@@ -23,7 +25,7 @@ mod rows;
 mod scores;
 
 use kestrel_search::{Cancelled, Index};
-use kestrel_task::{Exchange, Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
+use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
 
 /// Runs one task of any stage.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
@@ -31,7 +33,6 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
     match task.stage {
         Stage::Route if spec.holds_queries(task.index) => queries::route(context),
         Stage::CheckQueryIds => queries::check_ids(context),
-        Stage::QueryIndex => queries::index(context),
         Stage::QueryHome => queries::home(context),
         Stage::QueryRemote => queries::remote(context),
         Stage::QueryMerge => queries::merge(context),
@@ -39,19 +40,22 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::CheckIds => ids::check(context),
         Stage::Home => home::home(context),
         Stage::Repeats => repeats::answer(context),
-        Stage::Index => home::index(context),
+        Stage::Index | Stage::QueryIndex => home::index(context),
+        Stage::Profile => home::profile(context),
+        Stage::Price => exchange::price(context),
+        Stage::Balance => exchange::balance(context),
         Stage::Search => home::search(context),
-        Stage::Sketch => exchange::send_support(context, Exchange::Sketch),
+        Stage::Sketch | Stage::Send => exchange::send_support(context),
         Stage::Match => exchange::match_sketches(context),
         Stage::Refine => exchange::refine(context),
         Stage::Measure => exchange::measure(context),
+        Stage::Shrink => exchange::shrink(context),
         Stage::Complete => exchange::complete(context),
         Stage::Answer => exchange::answer(context),
-        Stage::Send => exchange::send_support(context, Exchange::Direct),
         Stage::Join => exchange::join(context),
         Stage::Merge => exchange::merge(context),
         Stage::Resolve => exchange::resolve(context),
-        Stage::Finish => exchange::finish(context),
+        Stage::Finish => finish::finish(context),
         Stage::ScoreAsk => scores::ask(context),
         Stage::ScoreScale => scores::scale(context),
         Stage::ScoreAnswer => scores::answer(context),
@@ -68,18 +72,13 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
 
 #[derive(Clone, Copy)]
 struct Context<'a> {
-    /// The task's shard, bucket or region.
+    /// The task's shard, bucket, region, segment or part.
     index: u32,
     spec: &'a JobSpec,
     files: &'a dyn Files,
 }
 
 impl Context<'_> {
-    /// How many tasks share each of a region's two long searches.
-    fn parts(&self) -> Result<u32> {
-        Ok(kestrel_plan::read_exchange(self.files)?.1)
-    }
-
     fn check_cancelled(&self) -> Result<()> {
         if self.files.cancelled() { Err(TaskError::Cancelled) } else { Ok(()) }
     }

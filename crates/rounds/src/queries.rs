@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_plan::{Plan, Walk};
+use kestrel_plan::{Plan, Walk, read_layout};
 use kestrel_search::{Index, Lists, Points};
 use kestrel_task::messages::{
     QUERIES, QUERY_ANSWERS, QUERY_IDS, QUERY_LISTS, Queries, QueryIds, QueryLists, REMOTE_QUERIES,
@@ -24,7 +24,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::home::{build_index, store_rows};
-use crate::region::{load_index, save_index};
+use crate::region::Segment;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::{Context, ids};
 
@@ -52,6 +52,7 @@ pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<Facts> 
         k: spec.k.min(PLANNED_K_MAX),
         shards: queries.first_shard,
         queries: None,
+        segments: Some(1),
         parts: spec.parts.or(Some(parts_to_fit.max(parts_to_share).max(1) as u32)),
         max_replication: None,
         ..spec.clone()
@@ -67,7 +68,8 @@ pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<Facts> 
 
 /// The `Route` stage, for a shard of queries.
 pub fn route(context: Context) -> Result<Facts> {
-    let (plan, parts, queries) = (Plan::read(context.files)?, context.parts()?, context.files.shard()?);
+    let (plan, parts, queries) =
+        (Plan::read(context.files)?, read_layout(context.files)?.parts, context.files.shard()?);
     let (mut buckets, mut tasks) = (BTreeMap::<u32, Vec<u64>>::new(), BTreeMap::<u32, Vec<u32>>::new());
     for ((row, &id), cell) in (0..).zip(&queries.ids).zip(plan.assign(&queries)) {
         let bucket =
@@ -90,18 +92,13 @@ pub fn check_ids(context: Context) -> Result<Facts> {
     ids::require_distinct(&Vec::from_iter(blocks.into_iter().map(|(shard, ids)| (shard, ids.0))))
 }
 
-/// The `QueryIndex` stage.
-pub fn index(context: Context) -> Result<Facts> {
-    build_index(context)?.map_or(Ok(()), |index| save_index(context, index))?;
-    Ok(Facts::default())
-}
-
 /// The `QueryHome` stage. With one region it also stores the rows, and if that has one part, builds its index too.
 pub fn home(context: Context) -> Result<Facts> {
-    let (plan, parts, k) = (Plan::read(context.files)?, context.parts()?, context.spec.list_length());
+    let (plan, parts, k) =
+        (Plan::read(context.files)?, read_layout(context.files)?.parts, context.spec.list_length());
     let index = match (plan.regions(), parts) {
         (1, 1) => Arc::new(build_index(context)?.ok_or_else(|| QUERIES.malformed())?),
-        _ => load_index(context)?,
+        _ => Segment::of_part(context)?.0.index()?,
     };
     let mut queries = Points::with_capacity(context.spec.dim, 0);
     for (_, block) in QUERIES.read(context.files, context.index)? {
@@ -137,7 +134,8 @@ pub fn home(context: Context) -> Result<Facts> {
 
 /// The `QueryRemote` stage.
 pub fn remote(context: Context) -> Result<Facts> {
-    let (index, blocks) = (load_index(context)?, REMOTE_QUERIES.read(context.files, context.index)?);
+    let (index, blocks) =
+        (Segment::of_part(context)?.0.index()?, REMOTE_QUERIES.read(context.files, context.index)?);
     let answer = |(sender, block): (u32, RemoteQueries)| {
         let lists = search(context, &index, &block.coords, &block.limits)?;
         let found = block.places.into_iter().enumerate().filter(|&(row, _)| lists.lengths[row] > 0);

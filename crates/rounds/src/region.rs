@@ -1,85 +1,139 @@
-//! What a region keeps from its first round for the later ones: its index, its lists and its radii.
+//! What a region keeps from its first round for the later ones: the index, the lists and the radii of each segment.
 
 use std::sync::{Arc, Mutex};
 
+use kestrel_plan::read_layout;
 use kestrel_search::{Index, Points};
-use kestrel_task::Result;
-use kestrel_task::messages::{HOME_LISTS, HOME_RADII, HomeLists, INDEX, IndexSlice};
+use kestrel_task::messages::{HOME_LISTS, HomeLists, INDEX, IndexSlice, Radii, lane_key};
+use kestrel_task::{Channel, Layout, Result};
 
 use crate::Context;
 
-/// The size of a slice of the index, which is all that writing or reading it holds twice.
+/// The size of a slice of the index, which is all that reading it holds twice.
 const SLICE_BYTES: usize = 4 << 20;
 
-/// Stores the index for the region's later tasks, and leaves it in this worker's cache for them.
-pub fn save_index(context: Context, index: Index) -> Result<()> {
-    let (points, mut skeleton) = (index.points(), index.skeleton());
-    let rows = SLICE_BYTES / (8 + 4 * points.dim) * 9 / 10;
-    let slices = points.ids.chunks(rows).zip(points.coords.chunks(rows * points.dim));
-    let slice = |(ids, coords): (&[u64], &[f32])| IndexSlice {
-        total: points.len(),
-        ids: ids.to_vec(),
-        coords: coords.to_vec(),
-        skeleton: std::mem::take(&mut skeleton),
-    };
-    INDEX.write(context.files, (0..).zip(slices.map(slice)))?;
-    cached(context, || Ok(index)).map(drop)
+/// One segment of one region, as a task sees it.
+#[derive(Clone, Copy)]
+pub struct Segment<'a> {
+    /// The task.
+    pub context: Context<'a>,
+    /// How the job is divided.
+    pub layout: Layout,
+    /// The segment's region.
+    pub region: u32,
+    /// Its number within that region.
+    pub lane: u32,
 }
 
-/// The region's index, which is empty if the region has no points.
-pub fn load_index(context: Context) -> Result<Arc<Index>> {
-    Ok(Arc::clone(&cached(context, || read_index(context))?.lock().expect("no user panics")))
-}
-
-/// The same, for a task that will not search it and needs memory of its own. Searching leaves tables in an index that
-/// are nearly as large as its points, and those are freed unless another task is using it.
-pub fn load_unsearched_index(context: Context) -> Result<Arc<Index>> {
-    let cached = cached(context, || read_index(context))?;
-    let mut index = cached.lock().expect("no user panics");
-    if let Some(index) = Arc::get_mut(&mut index) {
-        index.free_tables();
+impl<'a> Segment<'a> {
+    /// The segment of a task in a stage that has one for each segment.
+    pub fn of(context: Context<'a>) -> Result<Self> {
+        Ok(Self::numbered(context, read_layout(context.files)?, context.index))
     }
-    Ok(Arc::clone(&index))
-}
 
-fn cached(context: Context, load: impl FnOnce() -> Result<Index>) -> Result<Arc<Mutex<Arc<Index>>>> {
-    context.files.cached_as(INDEX.kind, || load().map(|index| Mutex::new(Arc::new(index))))
-}
-
-fn read_index(context: Context) -> Result<Index> {
-    let Some(IndexSlice { total, mut ids, mut coords, skeleton }) = INDEX.read_one(context.files, 0)? else {
-        return Ok(Index::build(Points::with_capacity(context.spec.dim, 0)));
-    };
-    ids.reserve_exact(total - ids.len());
-    coords.reserve_exact(total * context.spec.dim - coords.len());
-    let mut key = 0;
-    while ids.len() < total {
-        key += 1;
-        let slice = INDEX.read_one(context.files, key)?.ok_or_else(|| INDEX.malformed())?;
-        ids.extend(slice.ids);
-        coords.extend(slice.coords);
+    /// The segment of a task in a stage of parts, and the number of its part.
+    pub fn of_part(context: Context<'a>) -> Result<(Self, u32)> {
+        let layout = read_layout(context.files)?;
+        Ok((Self::numbered(context, layout, context.index / layout.parts), context.index % layout.parts))
     }
-    let index = Index::restore(Points { dim: context.spec.dim, ids, coords }, &skeleton);
-    index.ok_or_else(|| INDEX.malformed())
-}
 
-/// The code of each position's radius after the home search.
-pub fn load_radii(context: Context, points: &Points) -> Result<Vec<u32>> {
-    let radii = HOME_RADII.read_one(context.files, 0)?.map_or(Vec::new(), |radii| radii.0);
-    if radii.len() == points.len() { Ok(radii) } else { Err(HOME_RADII.malformed()) }
+    /// The first segment of a task in a stage that has one for each region.
+    pub fn of_region(context: Context<'a>) -> Result<Self> {
+        Ok(Self { context, layout: read_layout(context.files)?, region: context.index, lane: 0 })
+    }
+
+    fn numbered(context: Context<'a>, layout: Layout, number: u32) -> Self {
+        Self { context, layout, region: number / layout.segments, lane: number % layout.segments }
+    }
+
+    /// Its number among the segments of all regions.
+    pub fn number(self) -> u32 {
+        self.peer_in(self.region)
+    }
+
+    /// The number of the segment that has the same lane in another region. Those two exchange messages.
+    pub fn peer_in(self, region: u32) -> u32 {
+        region * self.layout.segments + self.lane
+    }
+
+    /// Every segment of its region, itself included.
+    pub fn siblings(self) -> impl Iterator<Item = Self> {
+        (0..self.layout.segments).map(move |lane| Self { lane, ..self })
+    }
+
+    /// Stores the index for the region's later tasks, and leaves it in this worker's cache for them.
+    pub fn save_index(self, index: Index) -> Result<()> {
+        let (points, mut skeleton) = (index.points(), index.skeleton());
+        let rows = SLICE_BYTES / (8 + 4 * points.dim) * 9 / 10;
+        let slices = points.ids.chunks(rows).zip(points.coords.chunks(rows * points.dim));
+        let slice = |(ids, coords): (&[u64], &[f32])| IndexSlice {
+            total: points.len(),
+            ids: ids.to_vec(),
+            coords: coords.to_vec(),
+            skeleton: std::mem::take(&mut skeleton),
+        };
+        INDEX.write(self.context.files, (lane_key(self.lane, 0)..).zip(slices.map(slice)))?;
+        self.cached(|| Ok(index)).map(drop)
+    }
+
+    /// Its index, which is empty if it has no points.
+    pub fn index(self) -> Result<Arc<Index>> {
+        Ok(Arc::clone(&self.cached(|| self.read_index())?.lock().expect("no user panics")))
+    }
+
+    /// The same, for a task that will not search it and needs memory of its own. Searching leaves tables in an index
+    /// that are nearly as large as its points, and those are freed unless another task is using it.
+    pub fn unsearched_index(self) -> Result<Arc<Index>> {
+        let cached = self.cached(|| self.read_index())?;
+        let mut index = cached.lock().expect("no user panics");
+        if let Some(index) = Arc::get_mut(&mut index) {
+            index.free_tables();
+        }
+        Ok(Arc::clone(&index))
+    }
+
+    /// A region has several segments because they do not fit in memory together, so those are read each time.
+    fn cached(self, load: impl FnOnce() -> Result<Index>) -> Result<Arc<Mutex<Arc<Index>>>> {
+        let load = || load().map(|index| Mutex::new(Arc::new(index)));
+        match self.layout.segments {
+            1 => self.context.files.cached_as(INDEX.kind, load),
+            _ => load().map(Arc::new),
+        }
+    }
+
+    fn read_index(self) -> Result<Index> {
+        let (dim, mut keys) = (self.context.spec.dim, lane_key(self.lane, 0)..);
+        let mut next = || INDEX.read_one(self.context.files, keys.next().expect("the range has no end"));
+        let Some(IndexSlice { total, mut ids, mut coords, skeleton }) = next()? else {
+            return Ok(Index::build(Points::with_capacity(dim, 0)));
+        };
+        ids.reserve_exact(total - ids.len());
+        coords.reserve_exact(total * dim - coords.len());
+        while ids.len() < total {
+            let slice = next()?.ok_or_else(|| INDEX.malformed())?;
+            ids.extend(slice.ids);
+            coords.extend(slice.coords);
+        }
+        Index::restore(Points { dim, ids, coords }, &skeleton).ok_or_else(|| INDEX.malformed())
+    }
+
+    /// The code of each position's radius, from a file that is keyed by lane.
+    pub fn radii(self, channel: Channel<Radii>, points: &Points) -> Result<Vec<u32>> {
+        let radii = channel.read_one(self.context.files, self.lane)?.map_or(Vec::new(), |radii| radii.0);
+        if radii.len() == points.len() { Ok(radii) } else { Err(channel.malformed()) }
+    }
+
+    /// The home lists of each part that has any, in order of position. Each is read when it is reached.
+    pub fn open_lists(self) -> impl Iterator<Item = Result<OpenLists>> {
+        let read = move |part| HOME_LISTS.read_one(self.context.files, part).transpose();
+        (0..self.layout.parts).filter_map(read).map(|lists| lists.map(OpenLists))
+    }
 }
 
 /// The home lists of one part's open points.
 pub struct OpenLists(HomeLists);
 
 impl OpenLists {
-    /// Those of each part that has any, in order of position. Each is read when it is reached.
-    pub fn each(context: Context<'_>) -> Result<impl Iterator<Item = Result<Self>>> {
-        let read =
-            move |part| HOME_LISTS.read_one(context.files, part).map(|lists| lists.map(Self)).transpose();
-        Ok((0..context.parts()?).filter_map(read))
-    }
-
     /// The open points' positions, ascending.
     pub fn rows(&self) -> &[u32] {
         &self.0.rows

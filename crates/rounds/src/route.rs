@@ -1,7 +1,7 @@
 //! Round 1, first half: each point of a shard goes to the region of its cell.
 
 use kestrel_codec::{pack, read_sorted, unpack, write_sorted};
-use kestrel_plan::Plan;
+use kestrel_plan::{Plan, read_layout};
 use kestrel_search::Points;
 use kestrel_task::messages::{POINTS, PointRun, RoutedPoints};
 use kestrel_task::{Facts, Result};
@@ -20,32 +20,33 @@ pub fn route(context: Context) -> Result<Facts> {
     ids::send(context, &points.ids)?;
 
     let cells = plan.assign(&points);
-    let region_of = |row: u32| plan.region_of(cells[row as usize]) as usize;
+    let segment_of = |row: u32| plan.segment_of(cells[row as usize], points.vector(row as usize)) as usize;
+    let segments = plan.regions() * read_layout(files)?.segments;
     let piles = repeats::find_piles(&points, spec.list_length());
 
     let mut travels = vec![true; points.len()];
-    let mut representatives = vec![Vec::new(); plan.regions() as usize];
+    let mut representatives = vec![Vec::new(); segments as usize];
     for pile in &piles {
         pile.surplus.iter().for_each(|&row| travels[row as usize] = false);
-        representatives[region_of(pile.leader)].push(points.ids[pile.leader as usize]);
+        representatives[segment_of(pile.leader)].push(points.ids[pile.leader as usize]);
     }
     match spec.queries {
         None => repeats::keep_surplus(context, &points, &piles)?,
         // Only queries have rows, so the copies that stay behind need no answer.
         Some(_) => representatives.iter_mut().for_each(Vec::clear),
     }
-    let mut rows = vec![Vec::new(); plan.regions() as usize];
+    let mut rows = vec![Vec::new(); segments as usize];
     for row in (0..points.len() as u32).filter(|&row| travels[row as usize]) {
-        rows[region_of(row)].push(row);
+        rows[segment_of(row)].push(row);
     }
 
     let is_packed = !spec.stays_in_place(plan.regions());
-    let blocks: Vec<_> = (0..plan.regions())
+    let blocks: Vec<_> = (0..segments)
         .into_par_iter()
         .zip(rows.par_iter().zip(representatives))
         .filter(|(_, (rows, _))| !rows.is_empty())
-        .map(|(region, (rows, representatives))| {
-            (region, RoutedPoints { runs: write_runs(&points, rows, is_packed), representatives })
+        .map(|(segment, (rows, representatives))| {
+            (segment, RoutedPoints { runs: write_runs(&points, rows, is_packed), representatives })
         })
         .collect();
     drop(points);
@@ -70,7 +71,7 @@ fn write_runs(points: &Points, rows: &[u32], is_packed: bool) -> Vec<PointRun> {
     rows.par_chunks(run_rows).map(packed).collect()
 }
 
-/// All the points that were routed to this task's region, and the representative of each group of duplicates among them, as `(shard, id)`.
+/// All the points that were routed to this task's segment, and the representative of each group of duplicates among them, as `(shard, id)`.
 pub fn read_routed(context: Context) -> Result<(Points, Vec<(u32, u64)>)> {
     let (mut runs, mut representatives) = (Vec::new(), Vec::new());
     for (shard, block) in POINTS.read(context.files, context.index)? {

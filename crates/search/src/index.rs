@@ -161,7 +161,7 @@ impl Index {
     }
 
     /// For each row of `queries`, the positions that [match](Ball::matches) its ball, where `radii` has each
-    /// position's own radius. A query with more than `matches_max` is abandoned. `None` if cancelled.
+    /// position's own radius. A repeated vector matches once, by its [first copy](Points::first_copy). A query with more than `matches_max` is abandoned. `None` if cancelled.
     ///
     /// Queries are searched in the order given, so it is faster if near ones come together.
     pub fn join(

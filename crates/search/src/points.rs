@@ -33,6 +33,26 @@ impl Points {
         self.coords.extend_from_slice(vector);
     }
 
+    /// Whether a row's vector differs from the one before it. In an index, a vector's copies are adjacent.
+    #[inline]
+    pub fn is_first_copy(&self, row: usize) -> bool {
+        row == 0 || self.vector(row) != self.vector(row - 1)
+    }
+
+    /// The first of the adjacent rows that have this row's vector, looking back at most `reach` rows.
+    #[inline]
+    pub fn first_copy(&self, row: usize, reach: usize) -> usize {
+        let earliest = row.saturating_sub(reach);
+        (earliest..=row).rfind(|&row| self.is_first_copy(row)).unwrap_or(earliest)
+    }
+
+    /// The adjacent rows from this one on that have its vector, and at most `most` of them.
+    #[inline]
+    pub fn copies(&self, row: usize, most: usize) -> std::ops::Range<usize> {
+        let end = self.len().min(row + most);
+        row..(row + 1..end).find(|&row| self.is_first_copy(row)).unwrap_or(end)
+    }
+
     /// The given rows, in the given order.
     pub fn select(&self, rows: &[u32]) -> Self {
         let mut chosen = Self::with_capacity(self.dim, rows.len());

@@ -112,8 +112,11 @@ fn check_join(shape: Shape, rows: usize, dim: usize, k: usize, seed: u64) {
             radius >= 0.0 && is_within(row, radius)
                 || 0.0 < own && own <= reverse_radius_max && is_within(row, own)
         };
-        let row: (Vec<u32>, Vec<f64>) =
-            (0..rows).filter(matches).map(|row| (row as u32, squared[row])).unzip();
+        let row: (Vec<u32>, Vec<f64>) = (0..rows)
+            .filter(|&row| points.is_first_copy(row))
+            .filter(matches)
+            .map(|row| (row as u32, squared[row]))
+            .unzip();
         (Ball { radius, error, reverse_radius_max }, row)
     };
     let (balls, expected): (Vec<Ball>, Vec<_>) = queries.par_chunks(dim).enumerate().map(ask).unzip();

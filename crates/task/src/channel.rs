@@ -48,10 +48,10 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
         if blocks.is_empty() { Ok(block) } else { Err(self.malformed()) }
     }
 
-    /// All the blocks of files whose keys number them from 0, decoding one key at a time.
-    pub fn read_numbered(&self, files: &dyn Files) -> Result<Vec<T>> {
+    /// The blocks under the consecutive keys from `first` on, decoding one key at a time.
+    pub fn read_numbered(&self, files: &dyn Files, first: u32) -> Result<Vec<T>> {
         let mut messages = Vec::new();
-        for key in 0.. {
+        for key in first.. {
             let blocks = self.read(files, key)?;
             if blocks.is_empty() {
                 break;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Exchange, Forecast, JobSpec, PlanSummary, Scoring};
+use crate::{Exchange, JobSpec, Layout, PlanSummary, Scoring};
 
 /// A set of like tasks. Stages are declared in an order in which they can run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,8 +37,14 @@ pub enum Stage {
     QueryMerge,
     /// Indexes and searches a region of one part, and stores the lists that no other region can change.
     Home,
-    /// Indexes a region of several parts.
+    /// Indexes one segment of a region that is searched in parts.
     Index,
+    /// Searches a sample of such a region, and describes each border to the region across it.
+    Profile,
+    /// Lists the rules that each of its borders could have, and what each would cost.
+    Price,
+    /// Chooses the rules of all borders together, so that the regions have equal work.
+    Balance,
     /// Searches one part of such a region.
     Search,
     /// Answers the surplus copies of a repeated vector where they lie.
@@ -51,7 +57,9 @@ pub enum Stage {
     Refine,
     /// Tests their candidates again, and tells their rough distances.
     Measure,
-    /// Shrinks radii by those distances, and sends the rest of the points that still matter.
+    /// Shrinks radii by those distances, and asks for the remote points that are still within them.
+    Shrink,
+    /// Sends the rest of the points that still matter.
     Complete,
     /// Ranks their candidates exactly, and replies with ids and distances.
     Answer,
@@ -107,11 +115,16 @@ pub enum Kind {
     HomeRows,
     Profiles,
     OwnProfiles,
+    RegionSample,
+    Prices,
+    Rules,
     HomeLists,
+    SegmentMatches,
     PartRadii,
     RepeatRows,
     HomeRadii,
     Support,
+    OwnRules,
     Ranks,
     Sent,
     Survivors,
@@ -120,6 +133,10 @@ pub enum Kind {
     Refined,
     Estimates,
     Measured,
+    ReverseBounds,
+    FinalRadii,
+    Requests,
+    Shrunk,
     Details,
     Completed,
     Answers,
@@ -170,8 +187,11 @@ pub enum Width {
     Shards,
     IdBuckets,
     Regions,
-    /// [`Forecast::parts`] tasks for each region, which share its work. The index of one is
-    /// `region * parts + part`, and is also the key of its mail and its name as a sender.
+    /// [`Layout::segments`] tasks for each region. All of them must run on one node, or what they pass each
+    /// other counts as replication. The index of one is `region * segments + lane`.
+    Segments,
+    /// [`Layout::parts`] tasks for each segment, which share its work. The index of one is
+    /// `segment * parts + part`, and is also the key of its mail and its name as a sender.
     Parts,
 }
 
@@ -180,9 +200,9 @@ pub enum Width {
 pub enum Input {
     /// The file with this task's own index. The task runs best where that file is.
     Own(Kind),
-    /// For a part, the file of its region. The task runs best where that file is.
+    /// All the files of the task's region. The task runs best where they are.
     Region(Kind),
-    /// For a region's task, the files of all its parts.
+    /// For a segment's task, the files of all its parts.
     Parts(Kind),
     /// Every file of the kind, once its whole stage has run.
     Every(Kind),
@@ -252,16 +272,21 @@ impl StageSpec {
 
     /// Whether each task works on one region, or on a part of one.
     pub fn is_regional(&self) -> bool {
-        matches!(self.width, Width::Regions | Width::Parts)
+        matches!(self.width, Width::Regions | Width::Segments | Width::Parts)
+    }
+
+    /// Whether each task works on a region or a segment, and is not one of several parts.
+    pub fn is_undivided(&self) -> bool {
+        matches!(self.width, Width::Regions | Width::Segments)
     }
 }
 
 /// The stages of a job, in the order of [`Stage`]. Until there is a plan, they are those of round 0.
 /// A stage may list inputs that only some jobs write: [`Graph::of`] drops the others.
 #[rustfmt::skip]
-fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
+fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
     use Input::{Earlier, Every, Mail, Own, Parts, Region};
-    use Width::{Fixed, IdBuckets, Regions, Shards};
+    use Width::{Fixed, IdBuckets, Regions, Segments, Shards};
     use {Kind as K, Stage as S};
     let stage = StageSpec::new;
     let mut stages = vec![
@@ -270,7 +295,7 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
         stage(S::Probe,  0, Shards,   &[Own(K::Reserve), Every(K::Probes)], &[K::Hits]).idle_without(K::Reserve),
         stage(S::Plan,   0, Fixed(1), &[Own(K::Survey), Every(K::Hits)],    &[K::Plan]),
     ];
-    let Some(plan) = plan else { return stages };
+    let Some(layout) = layout else { return stages };
     stages.extend([
         stage(S::Route,    1, Shards,    &[Own(K::Shard), Every(K::Plan)], &[K::Points, K::Ids, K::Surplus]),
         stage(S::CheckIds, 1, IdBuckets, &[Every(K::Ids)],                 &[]),
@@ -282,14 +307,14 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
         let home = |points, outputs| {
             stage(S::QueryHome, 2, Width::Parts, &[points, Mail(K::Queries), Every(K::Plan)], outputs).idle_without(K::Queries)
         };
-        let index = stage(S::QueryIndex, 1, Regions, &[Every(K::Points)], &[K::Index]);
-        match (plan.regions, plan.parts) {
+        let index = stage(S::QueryIndex, 1, Regions, &[Every(K::Points), Every(K::Plan)], &[K::Index]);
+        match (layout.regions, layout.parts) {
             (1, 1) => stages.push(home(Every(K::Points), &[K::FinishRows])),
             (1, _) => stages.extend([index, home(Region(K::Index), &[K::FinishRows])]),
             _ => stages.extend([
                 index,
                 home(Region(K::Index), &[K::QueryLists, K::RemoteQueries]),
-                stage(S::QueryRemote, 3, Width::Parts, &[Region(K::Index), Mail(K::RemoteQueries)],
+                stage(S::QueryRemote, 3, Width::Parts, &[Region(K::Index), Mail(K::RemoteQueries), Every(K::Plan)],
                       &[K::QueryAnswers]).idle_without(K::RemoteQueries),
                 stage(S::QueryMerge,  4, Width::Parts, &[Own(K::QueryLists), Mail(K::QueryAnswers)],
                       &[K::FinishRows]).idle_without(K::QueryLists),
@@ -297,56 +322,70 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
         }
         return stages;
     }
-    if plan.parts == 1 {
+    // Every task of the search and the exchange reads the plan, if only for its layout.
+    let stage = |name, round, width, inputs: &[Input], outputs: &[Kind]| {
+        stage(name, round, width, &[inputs, &[Every(K::Plan)]].concat(), outputs)
+    };
+    if layout.is_divided() {
+        stages.push(stage(S::Index, 1, Segments, &[Every(K::Points)], &[K::Index, K::Piles]));
+        if layout.regions > 1 {
+            stages.extend([
+                stage(S::Profile, 1, Regions,  &[Region(K::Index)],
+                      &[K::Profiles, K::OwnProfiles, K::RegionSample]).idle_without(K::Index),
+                stage(S::Price,   1, Regions,  &[Own(K::RegionSample), Own(K::OwnProfiles), Mail(K::Profiles)],
+                      &[K::Prices]).idle_without(K::RegionSample),
+                stage(S::Balance, 1, Fixed(1), &[Every(K::Prices)], &[K::Rules]),
+            ]);
+        }
         stages.push(
-            stage(S::Home, 1, Regions, &[Every(K::Points), Every(K::Plan), Earlier(K::Settled)],
-                  &[K::HomeRows, K::Settled, K::Index, K::Piles, K::Profiles, K::OwnProfiles, K::HomeLists, K::PartRadii]),
+            stage(S::Search, 1, Width::Parts, &[Region(K::Index)],
+                  &[K::HomeLists, K::SegmentMatches, K::PartRadii]).idle_without(K::Index),
         );
     } else {
-        stages.extend([
-            stage(S::Index,  1, Regions,      &[Every(K::Points), Every(K::Plan)],
-                  &[K::Index, K::Piles, K::Profiles, K::OwnProfiles]),
-            stage(S::Search, 1, Width::Parts, &[Region(K::Index), Every(K::Plan)],
-                  &[K::HomeLists, K::PartRadii]).idle_without(K::Index),
-        ]);
+        stages.push(
+            stage(S::Home, 1, Regions, &[Every(K::Points), Earlier(K::Settled)],
+                  &[K::HomeRows, K::Settled, K::Index, K::Piles, K::Profiles, K::OwnProfiles, K::HomeLists, K::PartRadii]),
+        );
     }
     stages.push(
-        stage(S::Repeats, 2, Shards, &[Own(K::Surplus), Mail(K::Piles)], &[K::RepeatRows, K::RepeatScores]).idle_without(K::Surplus),
+        StageSpec::new(S::Repeats, 2, Shards, &[Own(K::Surplus), Mail(K::Piles)], &[K::RepeatRows, K::RepeatScores]).idle_without(K::Surplus),
     );
+    let rules: &[Input] = if layout.is_divided() { &[Every(K::Rules)] } else { &[Own(K::OwnProfiles), Mail(K::Profiles)] };
     let send = |name| {
-        stage(name, 2, Regions, &[Own(K::Index), Parts(K::PartRadii), Own(K::OwnProfiles), Mail(K::Profiles), Every(K::Plan)],
-              &[K::Support, K::Ranks, K::Sent, K::HomeRadii]).idle_without(K::Index)
+        stage(name, 2, Segments, &[&[Own(K::Index), Parts(K::PartRadii)], rules].concat(),
+              &[K::Support, K::OwnRules, K::Ranks, K::Sent, K::HomeRadii]).idle_without(K::Index)
     };
-    let search = |name, round, outputs| {
-        stage(name, round, Width::Parts, &[Region(K::Index), Region(K::HomeRadii), Region(K::Ranks), Mail(K::Support), Every(K::Plan)],
-              outputs).idle_without(K::Support)
+    // A task that receives points searches every segment of its region for them.
+    let receive = |name, round, width, mail, inputs: &[Input], outputs| {
+        let region = [K::Index, K::HomeRadii, K::OwnRules, K::Ranks].map(Region);
+        stage(name, round, width, &[&region, inputs, &[Mail(mail)]].concat(), outputs).idle_without(mail)
     };
     let finish = |found: &[Input]| {
-        stage(S::Finish, 4, Regions, &[&[Own(K::Index), Parts(K::HomeLists), Every(K::Plan)], found].concat(),
+        stage(S::Finish, 4, Segments, &[&[Own(K::Index), Parts(K::HomeLists)], found].concat(),
               &[K::FinishRows, K::Owners]).idle_without(K::HomeLists)
     };
-    match plan.exchange {
-        _ if plan.regions == 1 && plan.parts == 1 => {}
+    match layout.exchange {
+        _ if layout.regions == 1 => stages.extend(layout.is_divided().then(|| finish(&[Parts(K::SegmentMatches)]))),
         Exchange::Sketch => stages.extend([
             send(S::Sketch),
-            search(S::Match, 2, &[K::Survivors, K::Matched]),
-            stage(S::Refine,   3, Regions, &[Own(K::Index), Own(K::Sent), Mail(K::Survivors), Every(K::Plan)],
+            receive(S::Match,   2, Width::Parts, K::Support, &[Earlier(K::Survivors)], &[K::Survivors, K::Matched]),
+            stage(S::Refine,    3, Segments, &[Own(K::Index), Own(K::Sent), Mail(K::Survivors)],
                   &[K::Refinements, K::Refined]).idle_without(K::Survivors),
-            stage(S::Measure,  3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Ranks), Parts(K::Matched), Mail(K::Refinements)],
-                  &[K::Estimates, K::Measured]).idle_without(K::Refinements),
-            stage(S::Complete, 3, Regions, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Own(K::Refined), Mail(K::Estimates), Every(K::Plan)],
-                  &[K::Details, K::Completed]).idle_without(K::Estimates),
-            stage(S::Answer,   3, Regions, &[Own(K::Index), Own(K::HomeRadii), Own(K::Ranks), Own(K::Measured), Mail(K::Details)],
-                  &[K::Answers, K::Told, K::ReverseMatches]).idle_without(K::Details),
-            stage(S::Merge,    4, Regions, &[Own(K::Index), Parts(K::HomeLists), Own(K::Completed), Own(K::ReverseMatches), Mail(K::Answers), Every(K::Plan)],
+            receive(S::Measure, 3, Segments, K::Refinements, &[Parts(K::Matched)], &[K::Estimates, K::Measured, K::ReverseBounds]),
+            stage(S::Shrink,    3, Segments, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Parts(K::SegmentMatches), Own(K::Refined), Region(K::ReverseBounds), Mail(K::Estimates)],
+                  &[K::FinalRadii, K::Requests, K::Shrunk]).idle_without(K::Index),
+            stage(S::Complete,  3, Segments, &[Own(K::Index), Own(K::Shrunk), Mail(K::Requests)],
+                  &[K::Details, K::Completed]).idle_without(K::Shrunk),
+            receive(S::Answer,  3, Segments, K::Details, &[Region(K::FinalRadii), Own(K::Measured)], &[K::Answers, K::Told, K::ReverseMatches]),
+            stage(S::Merge,     4, Segments, &[Own(K::Index), Parts(K::HomeLists), Parts(K::SegmentMatches), Own(K::Completed), Region(K::ReverseMatches), Mail(K::Answers)],
                   &[K::Gathered, K::Ties]).idle_without(K::HomeLists),
-            stage(S::Resolve,  4, Regions, &[Own(K::Told), Mail(K::Ties)], &[K::TieBreaks]).idle_without(K::Ties),
+            StageSpec::new(S::Resolve, 4, Segments, &[Own(K::Told), Mail(K::Ties)], &[K::TieBreaks]).idle_without(K::Ties),
             finish(&[Own(K::Gathered), Mail(K::TieBreaks)]),
         ]),
         Exchange::Direct => stages.extend([
             send(S::Send),
-            search(S::Join, 3, &[K::Answers, K::ReverseMatches]),
-            finish(&[Own(K::Sent), Parts(K::ReverseMatches), Mail(K::Answers)]),
+            receive(S::Join, 3, Width::Parts, K::Support, &[], &[K::Answers, K::ReverseMatches]),
+            finish(&[Own(K::Sent), Parts(K::SegmentMatches), Region(K::ReverseMatches), Mail(K::Answers)]),
         ]),
     }
     stages.extend(spec.scores.into_iter().flat_map(scoring_stages));
@@ -357,24 +396,24 @@ fn stages(spec: &JobSpec, plan: Option<&Forecast>) -> Vec<StageSpec> {
 #[rustfmt::skip]
 fn scoring_stages(scoring: Scoring) -> Vec<StageSpec> {
     use Input::{Every, Mail, Own};
-    use Width::{Fixed, Regions};
+    use Width::{Fixed, Segments};
     use {Kind as K, Stage as S};
     let stage = |stage, width, inputs: &[&[Input]], outputs| StageSpec::new(stage, 4, width, &inputs.concat(), outputs);
     let rows = &[Own(K::HomeRows), Own(K::FinishRows)];
     // Only the Local Outlier Factor reads the lists twice, and only the combined score needs ranks.
     let for_lof = |inputs| if scoring == Scoring::Lof { inputs } else { &[][..] };
     let mut stages = vec![
-        stage(S::ScoreAsk,     Regions,  &[rows, &[Own(K::Owners)]],
+        stage(S::ScoreAsk,     Segments, &[rows, &[Own(K::Owners)]],
               &[K::Fingerprints, K::OwnKDistances, K::Numbering, K::KDistanceCounts]),
         stage(S::ScoreScale,   Fixed(1), &[&[Every(K::KDistanceCounts)]], &[K::Scale]),
-        stage(S::ScoreAnswer,  Regions,  &[&[Own(K::OwnKDistances), Mail(K::Fingerprints)]],
+        stage(S::ScoreAnswer,  Segments, &[&[Own(K::OwnKDistances), Mail(K::Fingerprints)]],
               &[K::KDistances, K::Candidates]).idle_without(K::Fingerprints),
-        stage(S::ScoreMeasure, Regions,  &[&[Own(K::OwnKDistances), Own(K::Numbering), Mail(K::KDistances), Every(K::Scale)], rows, for_lof(&[Own(K::Candidates)])],
+        stage(S::ScoreMeasure, Segments, &[&[Own(K::OwnKDistances), Own(K::Numbering), Mail(K::KDistances), Every(K::Scale)], rows, for_lof(&[Own(K::Candidates)])],
               &[K::Sightings, K::Reachabilities, K::OwnFindings]).idle_without(K::OwnKDistances),
-        stage(S::ScoreCombine, Regions,  &[&[Own(K::OwnFindings), Own(K::Candidates), Mail(K::Sightings), Mail(K::Reachabilities)], for_lof(rows)],
+        stage(S::ScoreCombine, Segments, &[&[Own(K::OwnFindings), Own(K::Candidates), Mail(K::Sightings), Mail(K::Reachabilities)], for_lof(rows)],
               &[K::Measures, K::MeasureCounts]).idle_without(K::OwnFindings),
         stage(S::ScoreRank,    Fixed(1), &[&[Every(K::MeasureCounts)]], &[K::MeasureTotals]),
-        stage(S::Scores,       Regions,  &[&[Own(K::Measures), Every(K::MeasureTotals)]],
+        stage(S::Scores,       Segments, &[&[Own(K::Measures), Every(K::MeasureTotals)]],
               &[K::HomeScores, K::FinishScores]).idle_without(K::Measures),
     ];
     stages.retain(|spec| spec.stage != S::ScoreRank || scoring == Scoring::Combined);
@@ -387,14 +426,13 @@ pub struct Graph {
     stages: Vec<StageSpec>,
     shards: u32,
     id_buckets: u32,
-    regions: u32,
-    parts: u32,
+    layout: Layout,
 }
 
 impl Graph {
     /// Without a plan, the graph has only the stages that make one. The whole graph begins with the same stages.
     pub fn new(spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
-        Graph::of(stages(spec, plan.map(|plan| &plan.chosen)), spec, plan)
+        Graph::of(stages(spec, plan.map(|plan| plan.chosen.layout())), spec, plan)
     }
 
     /// A graph of any stages, less their inputs that none of them writes.
@@ -406,8 +444,8 @@ impl Graph {
         for stage in &mut stages {
             stage.inputs.retain(|input| input.kind() == Kind::Shard || written.contains(&input.kind()));
         }
-        let (regions, parts) = plan.map_or((0, 1), |plan| (plan.chosen.regions, plan.chosen.parts));
-        let graph = Graph { stages, shards: spec.shards, id_buckets: spec.id_buckets(), regions, parts };
+        let layout = plan.map_or(Layout::UNPLANNED, |plan| plan.chosen.layout());
+        let graph = Graph { stages, shards: spec.shards, id_buckets: spec.id_buckets(), layout };
         assert!(graph.stages.is_sorted_by(|a, b| a.stage < b.stage), "the stages are out of order");
         graph.stages.iter().for_each(|stage| graph.check(stage));
         graph
@@ -429,8 +467,8 @@ impl Graph {
             let fits = producer.stage < stage
                 && match input {
                     Input::Own(_) => readers == writers,
-                    Input::Region(_) => writers == self.regions && readers == writers * self.parts,
-                    Input::Parts(_) => readers == self.regions && writers == readers * self.parts,
+                    Input::Region(_) => spec.is_regional() && producer.is_regional(),
+                    Input::Parts(_) => spec.is_undivided() && writers == readers * self.parts(),
                     Input::Every(_) | Input::Mail(_) => true,
                     Input::Earlier(_) => false,
                 };
@@ -461,28 +499,42 @@ impl Graph {
             Width::Fixed(count) => count,
             Width::Shards => self.shards,
             Width::IdBuckets => self.id_buckets,
-            Width::Regions => self.regions,
-            Width::Parts => self.regions * self.parts,
+            Width::Regions | Width::Segments | Width::Parts => self.regions() * self.tasks_per_region(stage),
         }
+    }
+
+    /// How many tasks each region has in a stage that works on regions.
+    pub fn tasks_per_region(&self, stage: Stage) -> u32 {
+        match self.spec(stage).width {
+            Width::Parts => self.layout.segments * self.layout.parts,
+            Width::Segments => self.layout.segments,
+            _ => 1,
+        }
+    }
+
+    /// The indexes of one region's tasks in a stage that works on regions.
+    pub fn tasks_of(&self, stage: Stage, region: u32) -> Range<u32> {
+        region * self.tasks_per_region(stage)..(region + 1) * self.tasks_per_region(stage)
+    }
+
+    /// How the plan divides the work. There are no regions until there is a plan.
+    pub fn layout(&self) -> Layout {
+        self.layout
     }
 
     /// Zero until there is a plan.
     pub fn regions(&self) -> u32 {
-        self.regions
+        self.layout.regions
     }
 
-    /// How many tasks each region has in a stage of [`Width::Parts`].
+    /// How many tasks each segment has in a stage of [`Width::Parts`].
     pub fn parts(&self) -> u32 {
-        self.parts
+        self.layout.parts
     }
 
     /// The region that the task works on, if it works on one.
     pub fn region(&self, task: TaskId) -> Option<u32> {
-        match self.spec(task.stage).width {
-            Width::Regions => Some(task.index),
-            Width::Parts => Some(task.index / self.parts),
-            Width::Fixed(_) | Width::Shards | Width::IdBuckets => None,
-        }
+        self.spec(task.stage).is_regional().then(|| task.index / self.tasks_per_region(task.stage))
     }
 
     /// The job's input, and then every kind that a stage writes, in the order of the stages.
@@ -505,16 +557,15 @@ impl Graph {
         self.spec(stage).outputs.iter().all(|kind| self.readers(*kind).next().is_none())
     }
 
-    /// The indexes of the files that task `index` may read for this input. Of mail, it reads only
-    /// those that hold its key.
-    pub fn sources(&self, input: Input, index: u32) -> Range<u32> {
+    /// The indexes of the files that the task may read for this input. Of mail, it reads only those that hold its key.
+    pub fn sources(&self, TaskId { stage, index }: TaskId, input: Input) -> Range<u32> {
+        let producer = || self.producer(input.kind()).map(|spec| spec.stage);
         match input {
             Input::Own(_) | Input::Earlier(_) => index..index + 1,
-            Input::Region(_) => index / self.parts..index / self.parts + 1,
-            Input::Parts(_) => index * self.parts..(index + 1) * self.parts,
-            Input::Every(kind) | Input::Mail(kind) => {
-                0..self.producer(kind).map_or(self.shards, |spec| self.tasks(spec.stage))
-            }
+            Input::Region(_) => producer()
+                .map_or(0..0, |producer| self.tasks_of(producer, index / self.tasks_per_region(stage))),
+            Input::Parts(_) => index * self.parts()..(index + 1) * self.parts(),
+            Input::Every(_) | Input::Mail(_) => 0..producer().map_or(self.shards, |stage| self.tasks(stage)),
         }
     }
 
@@ -522,8 +573,10 @@ impl Graph {
     pub fn consumers(&self, stage: Stage, input: Input, index: u32) -> Range<u32> {
         match input {
             Input::Own(_) | Input::Earlier(_) => index..index + 1,
-            Input::Region(kind) => self.sources(Input::Parts(kind), index),
-            Input::Parts(kind) => self.sources(Input::Region(kind), index),
+            Input::Region(kind) => self
+                .producer(kind)
+                .map_or(0..0, |producer| self.tasks_of(stage, index / self.tasks_per_region(producer.stage))),
+            Input::Parts(_) => index / self.parts()..index / self.parts() + 1,
             Input::Every(_) | Input::Mail(_) => 0..self.tasks(stage),
         }
     }
@@ -539,7 +592,7 @@ impl Graph {
     /// if both kinds of mail pass between whole regions.
     pub fn correspondents(&self, kind: Kind) -> Option<Correspondents> {
         let is_between_regions = |kind| {
-            let is_whole = |spec: &StageSpec| spec.is_regional() && self.tasks(spec.stage) == self.regions;
+            let is_whole = |spec: &StageSpec| spec.is_regional() && self.tasks_per_region(spec.stage) == 1;
             self.producer(kind).is_some_and(is_whole) && self.readers(kind).all(is_whole)
         };
         kind.correspondents().filter(|those| is_between_regions(kind) && is_between_regions(those.first()))
@@ -552,6 +605,7 @@ impl Kind {
         match self {
             K::Shard => Class::Input,
             K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
+            K::Prices | K::Rules => Class::Control,
             K::Points
             | K::Ids
             | K::Piles
@@ -560,6 +614,7 @@ impl Kind {
             | K::Survivors
             | K::Refinements
             | K::Estimates
+            | K::Requests
             | K::Details
             | K::Answers
             | K::Ties
@@ -573,14 +628,20 @@ impl Kind {
             K::Surplus
             | K::Index
             | K::OwnProfiles
+            | K::RegionSample
             | K::HomeLists
+            | K::SegmentMatches
             | K::PartRadii
             | K::HomeRadii
+            | K::OwnRules
             | K::Ranks
             | K::Sent
             | K::Matched
             | K::Refined
             | K::Measured
+            | K::ReverseBounds
+            | K::FinalRadii
+            | K::Shrunk
             | K::Completed
             | K::ReverseMatches
             | K::Told
@@ -592,9 +653,9 @@ impl Kind {
 
     /// Whether a cluster fsyncs it on two hosts. All else has one copy, and is rebuilt if lost.
     pub const fn is_durable(self) -> bool {
-        matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Settled)
+        matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Rules)
             // These are small, and rebuilding one would mean repeating a search.
-            || matches!(self, Kind::Owners)
+            || matches!(self, Kind::Settled | Kind::Survivors | Kind::Owners)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.
@@ -610,7 +671,7 @@ impl Kind {
     /// Every later message follows the first pass, there or back.
     const fn correspondents(self) -> Option<Correspondents> {
         match self {
-            Kind::Survivors | Kind::Estimates | Kind::Answers | Kind::TieBreaks => {
+            Kind::Survivors | Kind::Estimates | Kind::Requests | Kind::Answers | Kind::TieBreaks => {
                 Some(Correspondents::AddressedBy(Kind::Support))
             }
             Kind::Refinements | Kind::Details | Kind::Ties => Some(Correspondents::Addressing(Kind::Support)),

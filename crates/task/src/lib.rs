@@ -22,4 +22,4 @@ pub use glimpse::{GLIMPSE_STRIDE, glimpse_of, glimpse_rows, lead_with_glimpse};
 pub use graph::{Class, Correspondents, FileId, Graph, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use metric::Metric;
 pub use scoring::{DuplicateGroup, DuplicatePart, Scoring};
-pub use spec::{Exchange, Facts, Forecast, JobSpec, PlanSummary, QuerySet};
+pub use spec::{Exchange, Facts, Forecast, JobSpec, Layout, PlanSummary, QuerySet, Revision};

@@ -6,7 +6,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::channel::{Channel, raw};
-use crate::{DuplicatePart, Kind};
+use crate::{DuplicatePart, Kind, Layout};
+
+/// The key of block `number` of one lane, in files that all the segments of a region read or write together.
+pub const fn lane_key(lane: u32, number: u32) -> u32 {
+    assert!(lane < 1 << 12 && number < 1 << 20);
+    lane << 20 | number
+}
 
 /// From `sample` to `survey`, under key 0: a shard's share of the sample.
 pub const SAMPLE: Channel<Vectors> = Channel::new(Kind::Sample);
@@ -63,7 +69,7 @@ pub struct Hits {
     pub squares: Vec<f32>,
 }
 
-/// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::PROTOCOL`].
+/// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::LAYOUT`].
 pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);
 
 /// One of the plan's two blocks. A task that needs only the second need not fetch the first.
@@ -78,21 +84,18 @@ pub enum PlanBlock {
         cell_regions: Vec<u32>,
         /// The number of regions, some of which may have no cell.
         regions: u32,
+        /// For each region in turn, the planes that cut it into segments: one fewer than it has segments.
+        cuts: Vec<Cut>,
     },
-    /// How the regions work together.
-    Protocol {
-        /// Whether they use the direct exchange, and not the sketch exchange.
-        is_direct: bool,
-        /// The number of parts in each region.
-        parts: u32,
-    },
+    /// How the work is divided.
+    Layout(Layout),
 }
 
 impl PlanBlock {
     /// The key of [`PlanBlock::Tree`].
     pub const TREE: u32 = 0;
-    /// The key of [`PlanBlock::Protocol`].
-    pub const PROTOCOL: u32 = 1;
+    /// The key of [`PlanBlock::Layout`].
+    pub const LAYOUT: u32 = 1;
 }
 
 /// How a node of the plan's tree chooses a child for a vector `x`.
@@ -124,6 +127,16 @@ pub enum Split {
     },
 }
 
+/// A plane that parts some of a region's segments from the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cut {
+    /// The plane's normal.
+    #[serde(with = "raw")]
+    pub direction: Vec<f32>,
+    /// A vector whose product with the normal is above this goes to the later segments.
+    pub threshold: f64,
+}
+
 /// A child in the plan's tree.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Child {
@@ -133,10 +146,10 @@ pub enum Child {
     Cell(u32),
 }
 
-/// From `route` to `home`, keyed by region.
+/// From `route` to `home` or `index`, keyed by segment.
 pub const POINTS: Channel<RoutedPoints> = Channel::new(Kind::Points);
 
-/// The points of one shard whose home is one region.
+/// The points of one shard whose home is one segment.
 #[derive(Serialize, Deserialize)]
 pub struct RoutedPoints {
     /// The points, in pieces that can be decoded at the same time.
@@ -230,7 +243,7 @@ pub struct Settled {
     pub bits: Vec<u8>,
 }
 
-/// A region's index, from `home` or `index` to its later tasks. The keys number its slices from 0.
+/// A segment's index, from `home` or `index` to its region's later tasks. The [`lane_key`]s number its slices.
 pub const INDEX: Channel<IndexSlice> = Channel::new(Kind::Index);
 
 /// Consecutive points of an index. A point's *position* is its place among all of them.
@@ -249,28 +262,78 @@ pub struct IndexSlice {
     pub skeleton: Vec<u8>,
 }
 
-/// From `home` or `index` to the `sketch` or `send` of each region nearby, keyed by that region.
+/// From `home` to the `sketch` or `send` of each region nearby, or from `profile` to its `price`, keyed by that region.
 pub const PROFILES: Channel<Profile> = Channel::new(Kind::Profiles);
 /// The same profiles, as their sender keeps them, keyed by receiver.
 pub const OWN_PROFILES: Channel<Profile> = Channel::new(Kind::OwnProfiles);
 
-/// A sample of a region's points near one other region. From their two profiles, both choose the same support rule.
+/// A sample of a region's points near one other region. Their two profiles tell what any rule would send.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Profile {
     /// The largest support radius whose cost this sample can tell. The lengths below are in 128ths of it.
     pub radius_max: f64,
     /// How many of the region's points each sampled one stands for.
     pub weight: f32,
-    /// About how many times the balls of all the region's points cross a border, which tells how busy it will be.
-    pub load: f32,
     /// Each sampled point's depth, bound and radius.
     pub points: Vec<(i8, u8, u8)>,
+    /// A few points that are likely to be sent, from which the receiver learns what their searches will cost it.
+    pub probes: Vec<SupportRun>,
 }
 
-/// From `home` or `search` to the region's `finish`, keyed by part.
-pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);
+/// From `profile` to the same region's `price`, under key 0.
+pub const REGION_SAMPLE: Channel<RegionSample> = Channel::new(Kind::RegionSample);
 
-/// The neighbours within their own region of the points whose rows are still to be stored.
+/// The points that a region's profiles were drawn from.
+#[derive(Serialize, Deserialize)]
+pub struct RegionSample {
+    /// How many of the region's points each stands for.
+    pub stride: usize,
+    /// Their vectors.
+    pub vectors: Vectors,
+    /// The codes of their radii.
+    pub radii: Radii,
+}
+
+/// From `price` to `balance`, under key 0.
+pub const PRICES: Channel<Prices> = Channel::new(Kind::Prices);
+
+/// What one region's work will cost, in the seconds of the planner's model.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Prices {
+    /// Indexing and searching its own points.
+    pub home_seconds: f64,
+    /// What it does for its own points after that, whatever the rules.
+    pub later_seconds: f64,
+    /// For each region across a border, ascending: the cost of one sketch from there.
+    pub sketch_seconds: Vec<(u32, f32)>,
+    /// The rules worth considering for each border. Of its two regions, only one lists them.
+    pub offers: Vec<(u32, Vec<Offer>)>,
+}
+
+/// One rule for a border, as the region that lists it sees it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Offer {
+    /// The support radius and the two depths.
+    pub rule: [f64; 3],
+    /// About how many sketches the region would send, and how many it would receive.
+    pub sketches: [f32; 2],
+}
+
+/// From `balance` to every `sketch` or `send`, keyed by region.
+pub const RULES: Channel<Rules> = Channel::new(Kind::Rules);
+/// The rules that `sketch` or `send` followed, for those of the region's own tasks that receive points, under key 0.
+pub const OWN_RULES: Channel<Rules> = Channel::new(Kind::OwnRules);
+
+/// For each region across a border with support, ascending: the support radius and the two depths, the reader's first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Rules(pub Vec<(u32, [f64; 3])>);
+
+/// From `home` or `search` to the segment's later tasks, keyed by part.
+pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);
+/// What `search` found in the region's other segments, for the same tasks. The keys number the blocks from 0.
+pub const SEGMENT_MATCHES: Channel<RemoteNeighbours> = Channel::new(Kind::SegmentMatches);
+
+/// The neighbours within their own segment of the points whose rows are still to be stored.
 #[derive(Serialize, Deserialize)]
 pub struct HomeLists {
     /// The positions of those points, ascending.
@@ -281,31 +344,43 @@ pub struct HomeLists {
     pub neighbours: Vec<u32>,
 }
 
-/// From `home` or `search` to the region's `sketch` or `send`, under key 0.
+/// From `home` or `search` to the segment's `sketch` or `send`, under key 0.
 pub const PART_RADII: Channel<Radii> = Channel::new(Kind::PartRadii);
-/// All the parts' radii together, from `sketch` or `send` to the region's later tasks, under key 0.
+/// All the parts' radii together, from `sketch` or `send` to the region's later tasks, keyed by lane.
 pub const HOME_RADII: Channel<Radii> = Channel::new(Kind::HomeRadii);
+/// The same once they have shrunk, from `shrink` to the region's `answer`, keyed by lane.
+pub const FINAL_RADII: Channel<Radii> = Channel::new(Kind::FinalRadii);
 
 /// For consecutive positions, the code of a radius beyond which no neighbour lies; zero where the list is final.
 #[derive(Serialize, Deserialize)]
 pub struct Radii(#[serde(with = "raw")] pub Vec<u32>);
 
-/// The first pass, from `sketch` or `send` to each region nearby. A large one is divided among that region's parts,
-/// and each block is keyed by its part.
+/// The first pass, from `sketch` or `send` to each region nearby. Here and in all later passes, a segment
+/// writes to the same lane of the other region. A large message is divided among that lane's parts, and keyed by part.
 pub const SUPPORT: Channel<Support> = Channel::new(Kind::Support);
 
-/// The points that one region sends another. Later messages name them only by their order here.
+/// The distinct vectors that one segment sends to another region. Later messages name them only by their order here.
 #[derive(Serialize, Deserialize)]
 pub struct Support {
     /// The points, grouped by grid.
     pub runs: Vec<SupportRun>,
     /// Their ids, in a direct exchange where the receiver's points may list them. Otherwise empty.
+    pub identities: Identities,
+}
+
+/// The ids that some distinct vectors have: for each, those of its first `k` copies.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Identities {
+    /// Numbers: how many ids each vector has beside its first.
     #[serde(with = "raw")]
-    pub ids: Vec<u64>,
+    pub repeats: Vec<u8>,
+    /// The ids, from `kestrel_codec::write_ids`.
+    #[serde(with = "raw")]
+    pub ids: Vec<u8>,
 }
 
 /// Points that are sent with the same precision.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SupportRun {
     /// How many points there are.
     pub count: usize,
@@ -325,14 +400,12 @@ pub struct SupportRun {
     pub radii: Vec<u8>,
 }
 
-/// From `sketch` or `send` to those of the region's own tasks that receive points, keyed by the region across the border.
+/// From `sketch` or `send` to those of the region's own tasks that receive points. The [`lane_key`]s number the regions across its borders.
 pub const RANKS: Channel<Ranks> = Channel::new(Kind::Ranks);
 
-/// What a region needs to know of its own first pass, to tell which pairs it answers for.
+/// What a region needs to know of one segment's first pass, to tell which pairs it answers for.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Ranks {
-    /// The support radius and the two depths that the pair of regions chose, this region's first.
-    pub rule: [f64; 3],
     /// Sorted numbers: the positions that were sent.
     #[serde(with = "raw")]
     pub positions: Vec<u8>,
@@ -343,7 +416,7 @@ pub struct Ranks {
 
 /// What `sketch` or `send` sent, for the region's `refine` or `finish`, under the same keys as it was sent.
 pub const SENT: Channel<Outgoing> = Channel::new(Kind::Sent);
-/// The same from `refine`, keyed by the receiving region.
+/// The same from `refine`, keyed by the receiving task.
 pub const REFINED: Channel<Outgoing> = Channel::new(Kind::Refined);
 /// The same from `complete`.
 pub const COMPLETED: Channel<Outgoing> = Channel::new(Kind::Completed);
@@ -360,7 +433,8 @@ pub struct Outgoing {
     pub radii: Vec<u32>,
 }
 
-/// From `match` back to `refine`, keyed by the region that sent the sketches.
+/// From `match` back to `refine`, keyed by the segment that sent the sketches. It is stored on two hosts, so that
+/// a `match` that is redone searches only for the survivors.
 pub const SURVIVORS: Channel<Survivors> = Channel::new(Kind::Survivors);
 
 /// Flags: whether each sketch may be near enough to some point of the receiver.
@@ -379,7 +453,17 @@ pub struct Candidates {
     pub points: Vec<RemotePoint>,
     /// For each run of points on one grid, their sketches, or their packed vectors.
     pub vectors: Vec<Vec<u8>>,
-    /// Wide numbers: the positions of their candidates, each as a signed step from the one before.
+    /// Their candidates in each of the receiver's segments.
+    pub lanes: Vec<CandidateLists>,
+}
+
+/// Some remote points' candidates in one segment.
+#[derive(Serialize, Deserialize)]
+pub struct CandidateLists {
+    /// Numbers: one more than each point's count, or zero if there were too many to keep and it must be searched for again.
+    #[serde(with = "raw")]
+    pub counts: Vec<u8>,
+    /// Wide numbers: the candidates' positions, each as a signed step from the one before.
     #[serde(with = "raw")]
     pub steps: Vec<u8>,
 }
@@ -395,11 +479,9 @@ pub struct RemotePoint {
     pub radius: u32,
     /// See [`Ranks::ranks`].
     pub rank: u8,
-    /// Whether it is searched for in reverse, and comes whole with its id. At first that holds for every point across a
-    /// border with support. `measure` clears it where no local point can list it, and its sender can judge the rest.
+    /// Whether it is searched for in reverse. At first that holds for every point across a border with support, and in
+    /// the last pass for those that came with their ids.
     pub is_wanted: bool,
-    /// How many candidates it has. `None` if they are unknown or were too many to keep, and it must be searched for.
-    pub candidates: Option<u32>,
 }
 
 /// The second pass, from `refine` to `measure`, keyed by receiver.
@@ -416,24 +498,66 @@ pub struct Refinements {
     pub errors: Vec<u8>,
 }
 
-/// From `measure` back to `complete`, keyed by the region that sent the sketches.
+/// From `measure` back to `shrink`, keyed by the segment that sent the sketches.
 pub const ESTIMATES: Channel<Estimates> = Channel::new(Kind::Estimates);
 
-/// What a region makes of refined sketches: which it wants, and roughly how far its points are from the queries.
+/// What a region makes of refined sketches: which survive, and roughly how far its points are from the queries.
 #[derive(Serialize, Deserialize)]
 pub struct Estimates {
     /// Flags: whether each still has a candidate. The other lists are about those that do.
     #[serde(with = "raw")]
     pub survivors: Vec<u8>,
-    /// Flags: whether it must come whole, with its id, however far its radius shrinks.
+    /// Flags: whether its distances tell its sender if it matters. One for which they do not must come whole, with its ids.
     #[serde(with = "raw")]
-    pub are_wanted: Vec<u8>,
+    pub are_judged: Vec<u8>,
     /// Numbers: how many distances follow for it.
     #[serde(with = "raw")]
     pub counts: Vec<u8>,
     /// Numbers: those distances in levels, farthest first, each as a step down from the one before.
     #[serde(with = "raw")]
     pub steps: Vec<u8>,
+}
+
+/// From `measure` to the `shrink` of each segment of its own region. The [`lane_key`]s number the blocks.
+pub const REVERSE_BOUNDS: Channel<ReverseBounds> = Channel::new(Kind::ReverseBounds);
+
+/// One sender's refined sketches that may lie within the radii of one segment's points.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReverseBounds {
+    /// The segment that sent them.
+    pub sender: u32,
+    /// For each match, the local point's position, and the sketch's place among the survivors of its [`Estimates`].
+    #[serde(with = "raw")]
+    pub pairs: Vec<[u32; 2]>,
+    /// For each match, a lower and an upper bound on its distance.
+    #[serde(with = "raw")]
+    pub distances: Vec<[f32; 2]>,
+}
+
+/// From `shrink` to `complete`, keyed by the segment that sent the sketches.
+pub const REQUESTS: Channel<Requests> = Channel::new(Kind::Requests);
+
+/// Sorted numbers: the places, among the survivors of one [`Estimates`], of the points that a segment may still list.
+#[derive(Serialize, Deserialize)]
+pub struct Requests(#[serde(with = "raw")] pub Vec<u8>);
+
+/// From `shrink` to the same segment's `complete`, keyed by the receiving task.
+pub const SHRUNK: Channel<Shrunk> = Channel::new(Kind::Shrunk);
+
+/// The survivors of one [`Estimates`], and what their sender has made of it.
+#[derive(Serialize, Deserialize)]
+pub struct Shrunk {
+    /// The points, with the radii that the receiver knows.
+    pub sent: Outgoing,
+    /// The code of each one's shrunken radius.
+    #[serde(with = "raw")]
+    pub radii: Vec<u32>,
+    /// Flags: whether it may still have a neighbour there.
+    #[serde(with = "raw")]
+    pub are_in_reach: Vec<u8>,
+    /// See [`Estimates::are_judged`].
+    #[serde(with = "raw")]
+    pub are_judged: Vec<u8>,
 }
 
 /// The last pass, from `complete` to `answer`, keyed by receiver.
@@ -451,12 +575,14 @@ pub struct Details {
     /// Numbers: how far the code of each query's radius has fallen.
     #[serde(with = "raw")]
     pub shrinkage: Vec<u8>,
-    /// The ids of those that are wanted.
+    /// Flags: whether each is wanted as a neighbour of the receiver's points.
     #[serde(with = "raw")]
-    pub ids: Vec<u64>,
+    pub are_wanted: Vec<u8>,
+    /// The ids of those that are.
+    pub identities: Identities,
 }
 
-/// From `answer` or `join` back to `finish`, keyed by the region that sent the points.
+/// From `answer` or `join` back to `merge` or `finish`, keyed by the segment that sent the points.
 pub const ANSWERS: Channel<Answers> = Channel::new(Kind::Answers);
 
 /// The neighbours that whole queries found.
@@ -465,9 +591,12 @@ pub struct Answers {
     /// Numbers: how many each point found.
     #[serde(with = "raw")]
     pub counts: Vec<u8>,
-    /// The neighbours' ids, each once, in the order of first use.
+    /// The neighbours' ids, each once, in the order of first use, from `kestrel_codec::write_ids`.
     #[serde(with = "raw")]
-    pub ids: Vec<u64>,
+    pub ids: Vec<u8>,
+    /// Numbers: the lane of each id's segment.
+    #[serde(with = "raw")]
+    pub lanes: Vec<u8>,
     /// Wide numbers: for each neighbour, zero for the next unused id, or how far back among the used ones it is.
     #[serde(with = "raw")]
     pub references: Vec<u8>,
@@ -484,21 +613,24 @@ pub const TOLD: Channel<ExactDistances> = Channel::new(Kind::Told);
 #[derive(Serialize, Deserialize)]
 pub struct ExactDistances(#[serde(with = "raw")] pub Vec<f64>);
 
-/// From `answer` or `join` to the region's own `merge` or `finish`. The keys number the blocks from 0.
+/// From `answer` or `join` to the `merge` or `finish` of each segment of its own region. The [`lane_key`]s number the blocks.
 pub const REVERSE_MATCHES: Channel<RemoteNeighbours> = Channel::new(Kind::ReverseMatches);
 
-/// Those and the decoded answers, from `merge` to the region's `finish`, keyed likewise.
+/// Those and the decoded answers, from `merge` to the segment's `finish`. The keys number the blocks from 0.
 pub const GATHERED: Channel<RemoteNeighbours> = Channel::new(Kind::Gathered);
 
-/// One region's points that came within the radii of this region's.
+/// Points from elsewhere that came within the radii of one segment's.
 #[derive(Default, Serialize, Deserialize)]
 pub struct RemoteNeighbours {
-    /// The region that sent them.
-    pub region: u32,
+    /// The segment or lane whose task told of them.
+    pub sender: u32,
     /// Their ids.
     #[serde(with = "raw")]
     pub ids: Vec<u64>,
-    /// For each match, the local point's position and the remote point's place in `ids`.
+    /// The segment that each belongs to.
+    #[serde(with = "raw")]
+    pub owners: Vec<u32>,
+    /// For each match, the position of the local vector's first copy, and the remote point's place in `ids`.
     #[serde(with = "raw")]
     pub pairs: Vec<[u32; 2]>,
     /// For each match, the squared distance; or if it was told rounded, a value that rounds the same.

@@ -22,7 +22,10 @@ pub struct JobSpec {
     pub queries: Option<QuerySet>,
     /// Fixes the number of regions, and overrides the limit on replication.
     pub regions: Option<u32>,
-    /// Fixes [`Forecast::parts`].
+    /// Fixes [`Layout::segments`].
+    #[serde(default)]
+    pub segments: Option<u32>,
+    /// Fixes [`Layout::parts`].
     #[serde(default)]
     pub parts: Option<u32>,
     /// `None` is no limit.
@@ -104,9 +107,23 @@ pub struct Facts {
     pub copies: u64,
     /// From the task that fixes the plan.
     pub plan: Option<PlanSummary>,
+    /// From the task that chooses the borders' rules.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<Revision>,
     /// With scores, the parts of duplicate groups that the task found.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub duplicates: Vec<DuplicatePart>,
+}
+
+/// What the regions have counted, once the borders' rules are chosen. It replaces part of the plan's forecast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    /// How many points will be sent across borders in the first pass.
+    pub sketches: f64,
+    /// As in [`PlanSummary`].
+    pub region_seconds: Vec<f32>,
+    /// As in [`PlanSummary`].
+    pub region_later_seconds: Vec<f32>,
 }
 
 /// The plan without its geometry: enough to schedule the job and to explain it.
@@ -144,8 +161,11 @@ pub enum Exchange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
     pub regions: u32,
-    /// How many tasks share each region's work in a stage of [`crate::Width::Parts`]. At least 1.
-    #[serde(default = "one_part")]
+    /// See [`Layout::segments`].
+    #[serde(default = "one")]
+    pub segments: u32,
+    /// See [`Layout::parts`].
+    #[serde(default = "one")]
     pub parts: u32,
     #[serde(default)]
     pub exchange: Exchange,
@@ -157,6 +177,37 @@ pub struct Forecast {
     pub disk_bytes: u64,
 }
 
-fn one_part() -> u32 {
+fn one() -> u32 {
     1
+}
+
+impl Forecast {
+    /// How this plan divides the work.
+    pub fn layout(&self) -> Layout {
+        Layout { regions: self.regions, segments: self.segments, parts: self.parts, exchange: self.exchange }
+    }
+}
+
+/// How a plan divides a job's work among tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    /// The pieces of space between which points are exchanged.
+    pub regions: u32,
+    /// Each region is stored as this many indexes, so that it can be larger than its node's memory. A segment's
+    /// number within its region is its *lane*. At least 1.
+    pub segments: u32,
+    /// How many tasks share each segment's two long searches. At least 1.
+    pub parts: u32,
+    /// How regions complete each other's lists.
+    pub exchange: Exchange,
+}
+
+impl Layout {
+    /// What a job has until it is planned.
+    pub const UNPLANNED: Self = Self { regions: 0, segments: 1, parts: 1, exchange: Exchange::Sketch };
+
+    /// Whether a region's search is more than one task.
+    pub fn is_divided(self) -> bool {
+        self.segments > 1 || self.parts > 1
+    }
 }

@@ -29,7 +29,8 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("job options").add_argument
     add("--k", type=int, default=JobOptions.k, help="neighbours for each point (default: %(default)s)")
     add("--regions", type=int, metavar="R", help="fix the number of regions; overrides --max-replication")
-    add("--parts", type=int, metavar="P", help="fix how many tasks share each region's searches")
+    add("--segments", type=int, metavar="S", help="fix how many indexes each region is stored as")
+    add("--parts", type=int, metavar="P", help="fix how many tasks share each segment's searches")
     add(
         "--max-replication",
         type=float,
@@ -46,7 +47,7 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
 def job_options(arguments: argparse.Namespace) -> JobOptions:
     scores = arguments.scoring or arguments.scores
     planning = arguments.regions, arguments.max_replication, arguments.deadline
-    return JobOptions(arguments.k, *planning, scores, arguments.parts, arguments.insist)
+    return JobOptions(arguments.k, *planning, scores, arguments.parts, arguments.insist, arguments.segments)
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:

@@ -107,9 +107,7 @@ impl Files for TaskFiles<'_, '_> {
     fn cached(&self, kind: Kind, load: &mut dyn FnMut() -> Result<Cached>) -> Result<Cached> {
         let spec = self.graph.spec(self.task.stage);
         let index = match spec.input(kind) {
-            Some(input @ (Input::Own(_) | Input::Region(_))) => {
-                self.graph.sources(input, self.task.index).start
-            }
+            Some(input @ (Input::Own(_) | Input::Region(_))) => self.graph.sources(self.task, input).start,
             _ if spec.outputs.contains(&kind) => self.task.index,
             _ => return load(),
         };

@@ -35,6 +35,8 @@ pub struct Options {
     pub k: usize,
     pub regions: Option<u32>,
     #[serde(default)]
+    pub segments: Option<u32>,
+    #[serde(default)]
     pub parts: Option<u32>,
     pub max_replication: Option<f64>,
     pub deadline_seconds: Option<f64>,
@@ -91,6 +93,7 @@ pub fn run(
         shards: shards.len() as u32,
         queries: query_set,
         regions: options.regions,
+        segments: options.segments,
         parts: options.parts,
         max_replication: options.max_replication,
         deadline_seconds: options.deadline_seconds,
@@ -246,7 +249,7 @@ impl Job<'_, '_> {
         self.failed.fetch_or(outcome.is_err(), Relaxed);
         for input in last_inputs(graph, task.stage) {
             if let Input::Own(kind) | Input::Parts(kind) = input {
-                self.shelf.discard(kind, graph.sources(input, task.index));
+                self.shelf.discard(kind, graph.sources(task, input));
             }
         }
         let (written, read) = files.into_traffic();

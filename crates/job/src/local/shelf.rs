@@ -76,7 +76,7 @@ impl Shelf {
             _ => true,
         };
         let mut files = self.files.lock().unwrap();
-        let sources = files.entry(kind).or_default().range(graph.sources(input, task.index));
+        let sources = files.entry(kind).or_default().range(graph.sources(task, input));
         sources.map(|(_, file)| file).filter(is_read).cloned().collect()
     }
 

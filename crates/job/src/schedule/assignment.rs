@@ -19,7 +19,7 @@ impl Schedule {
         let stage = self.graph.spec(need.task.stage);
         for &input in &stage.inputs {
             let mut sources = Vec::new();
-            for (id, file) in self.lineage.input_files(input, need.task.index) {
+            for (id, file) in self.lineage.input_files(need.task, input) {
                 let holders = self.best_holders(file, node);
                 holders.iter().for_each(|node| is_named[*node as usize] = true);
                 if id.kind == Kind::Shard {

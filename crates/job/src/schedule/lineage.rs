@@ -172,10 +172,10 @@ impl Lineage {
     }
 
     /// The files behind one of a task's inputs, in ascending order.
-    pub fn input_files(&self, input: Input, index: u32) -> Vec<(FileId, &File)> {
+    pub fn input_files(&self, task: TaskId, input: Input) -> Vec<(FileId, &File)> {
         let mut indexes = match input {
-            Input::Mail(kind) => self.inbox(kind, index).to_vec(),
-            _ => self.graph.sources(input, index).collect(),
+            Input::Mail(kind) => self.inbox(kind, task.index).to_vec(),
+            _ => self.graph.sources(task, input).collect(),
         };
         indexes.sort_unstable();
         let ids = indexes.into_iter().map(|index| FileId { kind: input.kind(), index });

@@ -96,7 +96,7 @@ impl Pace {
     pub fn weight(&self, task: TaskId) -> f64 {
         let weight = match self.graph.spec(task.stage).width {
             Width::Shards => self.shard_rows[task.index as usize] as f64,
-            Width::Regions | Width::Parts => self.forecast(task),
+            Width::Regions | Width::Segments | Width::Parts => self.forecast(task),
             _ => 1.0,
         };
         weight.max(1e-6)

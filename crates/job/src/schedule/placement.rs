@@ -352,7 +352,7 @@ impl Schedule {
     fn own_holders(&self, task: TaskId, counts: fn(Kind) -> bool) -> &[NodeId] {
         let own = self.graph.spec(task.stage).inputs.iter().filter_map(|&input| match input {
             Input::Own(kind) | Input::Region(kind) if counts(kind) => {
-                self.lineage.file(FileId { kind, index: self.graph.sources(input, task.index).start })
+                self.lineage.file(FileId { kind, index: self.graph.sources(task, input).start })
             }
             _ => None,
         });

@@ -97,16 +97,16 @@ impl Schedule {
     /// the largest of its own. There are none in a job without parts, whose state is not worth a copy.
     pub(super) fn anchors(&self, task: TaskId) -> Vec<FileId> {
         let spec = self.graph.spec(task.stage);
-        if self.graph.parts() == 1 || !spec.is_regional() {
+        if !self.graph.layout().is_divided() || !spec.is_regional() {
             return Vec::new();
         }
-        let is_whole = spec.width == Width::Regions;
+        let is_whole = spec.is_undivided();
         let inputs = spec.inputs.iter().filter(|input| match input {
             Input::Own(kind) => is_whole && kind.class() == Class::State,
             Input::Region(kind) => kind.class() == Class::State,
             _ => false,
         });
-        let files = inputs.flat_map(|input| self.lineage.input_files(*input, task.index));
+        let files = inputs.flat_map(|input| self.lineage.input_files(task, *input));
         if is_whole {
             Vec::from_iter(files.max_by_key(|(_, file)| file.bytes).map(|(id, _)| id))
         } else {
@@ -136,7 +136,7 @@ impl Schedule {
         }
         let inputs =
             self.graph.spec(task.stage).inputs.iter().filter(|input| input.kind().class() == Class::State);
-        let files: Vec<_> = inputs.flat_map(|input| self.lineage.input_files(*input, task.index)).collect();
+        let files: Vec<_> = inputs.flat_map(|input| self.lineage.input_files(task, *input)).collect();
         let bytes_on = |node: &NodeId| -> u64 {
             files.iter().filter(|(_, file)| file.holders.contains(node)).map(|(_, file)| file.bytes).sum()
         };
@@ -149,8 +149,8 @@ impl Schedule {
 
     /// Notes that `node` is running, or has run, this task.
     pub(super) fn note_keeper(&mut self, task: TaskId, node: NodeId) {
-        if self.graph.get(task.stage).is_some_and(|spec| spec.width == Width::Regions) {
-            self.keepers.insert(task.index, node);
+        if self.graph.get(task.stage).is_some_and(StageSpec::is_undivided) {
+            self.keepers.extend(self.graph.region(task).map(|region| (region, node)));
         }
     }
 
@@ -164,7 +164,7 @@ impl Schedule {
 
     /// Orders the copies of state that will end the job sooner.
     pub(super) fn balance(&mut self, survey: &Survey) {
-        if self.graph.parts() == 1 {
+        if !self.graph.layout().is_divided() {
             return;
         }
         let redone = survey.needs.iter().filter(|need| need.is_redo);
@@ -489,8 +489,11 @@ impl Schedule {
                 if let Some(keeper) =
                     keeper.filter(|node| room.is_willing(*node) && !arrivals.laggards.contains(node))
                 {
-                    let files =
-                        self.lineage.input_files(Input::Parts(kind), index).into_iter().map(|(id, _)| id);
+                    let files = self
+                        .lineage
+                        .input_files(first.task, Input::Parts(kind))
+                        .into_iter()
+                        .map(|(id, _)| id);
                     self.fetch_state(&Vec::from_iter(files), keeper, arrivals);
                 }
             }

@@ -94,7 +94,7 @@ impl Lineage {
                 let wrote_none = |index| {
                     self.has_run(producer, index) == Some(true) && self.file(FileId { kind, index }).is_none()
                 };
-                open.filter(|&index| graph.sources(input, index).all(wrote_none)).collect()
+                open.filter(|&index| graph.sources(TaskId { stage, index }, input).all(wrote_none)).collect()
             };
             idle.into_iter().for_each(|index| self.mark_run(stage, index));
         }
@@ -154,7 +154,7 @@ impl Lineage {
                 if let Some(producer) = graph.producer(kind) {
                     let has_run = |index| self.has_run(producer.stage, index) == Some(true);
                     for need in needs.iter_mut().flatten() {
-                        need.is_ready &= graph.sources(input, need.task.index).all(has_run);
+                        need.is_ready &= graph.sources(need.task, input).all(has_run);
                     }
                 }
                 for loss in lost {

@@ -203,14 +203,17 @@ impl Model {
             .graph
             .kinds()
             .filter(|&kind| kind.class() == Class::Exchange && !self.is_for_scores_only(kind))
+            .filter(|kind| !kind.is_durable())
             .count()
             - 1;
         match (kind.class(), producer.round, producer.width) {
             (Class::Exchange, 1, Width::Shards) if is_first => 0.85,
+            // Mail that is stored twice is a bit for each sketch.
+            (Class::Exchange, ..) if kind.is_durable() => 0.002,
             (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / mail as f64,
-            (Class::State, 1, Width::Regions) if is_first => 1.0,
+            (Class::State, 1, Width::Segments) if is_first => 1.0,
             (Class::State, 1, Width::Parts) if is_first => 0.77,
-            (Class::Result, _, Width::Regions) if kind.scores().is_some() => 1.2,
+            (Class::Result, _, Width::Segments) if kind.scores().is_some() => 1.2,
             (Class::State, 2.., _) => 0.15,
             _ => 0.01,
         }
@@ -229,11 +232,11 @@ impl Model {
     /// The share of a region's work that a task of this stage is.
     fn parted_share(&self, stage: Stage) -> f64 {
         let spec = self.graph.spec(stage);
-        let light =
-            self.graph.stages().iter().filter(|spec| spec.width == Width::Regions && spec.round > 2).count();
+        let light = self.graph.stages().iter().filter(|spec| spec.is_undivided() && spec.round > 2).count();
         match (spec.round, spec.width) {
             (1, Width::Parts) => 0.35 / f64::from(self.parts),
             (_, Width::Parts) => 0.4 / f64::from(self.parts),
+            (1, Width::Regions) => 0.003,
             (1 | 2, _) => 0.05,
             _ => 0.15 / light as f64,
         }
@@ -281,8 +284,10 @@ impl Model {
             }
             (1, Width::Regions) => 0.4 * self.region_seconds(task.index),
             (1, Width::Shards) => 0.4,
+            // `shrink` does most of what a sender must do before the last pass.
+            _ if task.stage == Stage::Complete => 0.03,
             // Most regions get little mail, and a few get nearly all.
-            (2 | 3, Width::Regions) if hash((self.seed, task.index, "mail")).is_multiple_of(8) => 0.5,
+            (2 | 3, Width::Segments) if hash((self.seed, task.index, "mail")).is_multiple_of(8) => 0.5,
             _ => 0.03,
         };
         usual * Dice(hash((self.seed, task))).between(0.85, 1.15)
@@ -317,6 +322,7 @@ impl Model {
             chosen: Forecast {
                 exchange: kestrel_task::Exchange::Sketch,
                 regions: self.regions,
+                segments: 1,
                 parts: self.parts,
                 replication: if self.parts > 1 { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,

@@ -198,5 +198,6 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
         nodes: tree.nodes,
         cell_regions: order.iter().map(|&cell| homes[cell as usize]).collect(),
         regions,
+        cuts: Vec::new(),
     }
 }

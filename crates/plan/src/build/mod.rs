@@ -9,4 +9,5 @@ pub mod draft;
 mod gaps;
 pub mod grow;
 mod refine;
+pub mod segments;
 mod spheres;

@@ -101,18 +101,21 @@ impl Totals<'_> {
             (load.points * (1.0 + SIZE_STANDARD_ERRORS * error)).min(count)
         };
         let peak_points = loads.iter().map(largest).fold(0.0, f64::max);
-        let parts = self.parts(peak_points);
+        let segments = spec.segments.unwrap_or(1);
+        let parts = self.parts(peak_points / f64::from(segments));
         let home_seconds = Vec::from_iter(loads.iter().map(|load| load.home_seconds));
         let later_seconds = Vec::from_iter(loads.iter().map(|load| load.traffic.seconds(spec, exchange)));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         Outlook {
             forecast: Forecast {
                 regions: loads.len() as u32,
+                segments,
                 parts,
                 exchange,
                 replication: written / input_bytes,
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
-                task_memory_bytes: (peak_points * costs::memory_per_point(spec, parts)) as u64,
+                task_memory_bytes: (peak_points / f64::from(segments) * costs::memory_per_point(spec, parts))
+                    as u64,
                 disk_bytes: (written + self.kept_bytes(parts)) as u64,
             },
             peak_points,

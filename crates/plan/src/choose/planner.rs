@@ -12,6 +12,7 @@ use libm::{log, pow};
 use super::forecast::{Outlook, forecast};
 use crate::build::draft::{Outline, Request, draft};
 use crate::build::grow::Seams;
+use crate::build::segments::cut_regions;
 use crate::costs::task_memory;
 use crate::estimate::terrain::Terrain;
 use crate::partition::plan::Plan;
@@ -53,7 +54,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
             planner.attempt(other);
         }
     }
-    let Candidate { plan, outlook, .. } = planner.tried.swap_remove(chosen);
+    let Candidate { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
+    plan.cuts = cut_regions(terrain, &plan, outlook.forecast.segments);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.regions);

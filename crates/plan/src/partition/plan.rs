@@ -1,7 +1,7 @@
 //! The plan: a tree that takes each vector to a cell, and the region of each cell.
 
 use kestrel_search::Points;
-pub(crate) use kestrel_task::messages::Child;
+pub(crate) use kestrel_task::messages::{Child, Cut};
 use rayon::prelude::*;
 
 use super::diagram::Diagram;
@@ -14,6 +14,8 @@ pub struct Plan {
     pub(crate) nodes: Vec<Node>,
     pub(crate) cell_regions: Vec<u32>,
     pub(crate) regions: u32,
+    /// For each region in turn, the planes between its segments. The plane at `i` parts lane `i` from lane `i + 1`.
+    pub(crate) cuts: Vec<Cut>,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +48,20 @@ impl Plan {
     #[inline]
     pub fn region_of(&self, cell: u32) -> u32 {
         self.cell_regions[cell as usize]
+    }
+
+    /// The segment of a vector that was assigned to `cell`, among those of all regions. Equal vectors share one.
+    /// No bound rests on this, since a region's tasks search all its segments.
+    #[inline]
+    pub fn segment_of(&self, cell: u32, vector: &[f32]) -> u32 {
+        let (region, count) = (self.region_of(cell) as usize, self.cuts.len() / self.regions as usize);
+        let (cuts, mut lanes) = (&self.cuts[region * count..], 0..count + 1);
+        while lanes.len() > 1 {
+            let middle = lanes.start.midpoint(lanes.end);
+            let is_later = along(&cuts[middle - 1].direction, vector) > cuts[middle - 1].threshold;
+            lanes = if is_later { middle..lanes.end } else { lanes.start..middle };
+        }
+        (region * (count + 1) + lanes.start) as u32
     }
 
     /// The cell of each point: a function of its vector alone, the same on every processor.
@@ -87,6 +103,11 @@ impl Node {
             Rule::Whole => vec![0; rows.len()],
         }
     }
+}
+
+/// A dot product that is the same on every processor.
+pub(crate) fn along(direction: &[f32], vector: &[f32]) -> f64 {
+    direction.iter().zip(vector).map(|(&a, &b)| f64::from(a) * f64::from(b)).sum()
 }
 
 /// The members of each of `count` groups, given each member's group.

@@ -1,7 +1,7 @@
 //! The plan as a message, and back.
 
 use kestrel_task::messages::{PLAN, PlanBlock, Split};
-use kestrel_task::{Exchange, Files, Forecast, Result};
+use kestrel_task::{Files, Forecast, Layout, Result};
 
 use super::diagram::Diagram;
 use super::frame::Frame;
@@ -9,31 +9,31 @@ use super::lanes::flat;
 use super::plan::{Node, Plan, Rule};
 use super::sphere::Sphere;
 
-/// The exchange that the plan chose, and the number of parts in a region, without its tree.
-pub fn read_exchange(files: &dyn Files) -> Result<(Exchange, u32)> {
-    let Some(PlanBlock::Protocol { is_direct, parts }) = PLAN.read_one(files, PlanBlock::PROTOCOL)? else {
-        return Err(PLAN.malformed());
-    };
-    Ok((if is_direct { Exchange::Direct } else { Exchange::Sketch }, parts))
+/// How the plan divides the work, without its tree.
+pub fn read_layout(files: &dyn Files) -> Result<Layout> {
+    match PLAN.read_one(files, PlanBlock::LAYOUT)? {
+        Some(PlanBlock::Layout(layout)) => Ok(layout),
+        _ => Err(PLAN.malformed()),
+    }
 }
 
 impl Plan {
     pub(crate) fn write(&self, chosen: &Forecast, files: &dyn Files) -> Result<()> {
         let nodes = self.nodes.iter().map(|node| (split_of(&node.rule), node.children.clone())).collect();
-        let tree = PlanBlock::Tree { nodes, cell_regions: self.cell_regions.clone(), regions: self.regions };
-        let protocol =
-            PlanBlock::Protocol { is_direct: chosen.exchange == Exchange::Direct, parts: chosen.parts };
-        PLAN.write(files, [(PlanBlock::TREE, tree), (PlanBlock::PROTOCOL, protocol)])
+        let (cell_regions, cuts) = (self.cell_regions.clone(), self.cuts.clone());
+        let tree = PlanBlock::Tree { nodes, cell_regions, regions: self.regions, cuts };
+        PLAN.write(files, [(PlanBlock::TREE, tree), (PlanBlock::LAYOUT, PlanBlock::Layout(chosen.layout()))])
     }
 
     /// Reads the job's plan. Costs about as much as copying its pivots.
     pub fn read(files: &dyn Files) -> Result<Plan> {
-        let Some(PlanBlock::Tree { nodes, cell_regions, regions }) = PLAN.read_one(files, PlanBlock::TREE)?
+        let Some(PlanBlock::Tree { nodes, cell_regions, regions, cuts }) =
+            PLAN.read_one(files, PlanBlock::TREE)?
         else {
             return Err(PLAN.malformed());
         };
         let nodes = nodes.into_iter().map(|(split, children)| Node { rule: rule_of(split), children });
-        Ok(Plan { nodes: nodes.collect(), cell_regions, regions })
+        Ok(Plan { nodes: nodes.collect(), cell_regions, regions, cuts })
     }
 }
 

@@ -1,16 +1,20 @@
 //! The reply to whole points: ids and distances. Both its writing and its reading are here.
 
-use kestrel_codec::{read_numbers, read_wide_numbers, write_numbers, write_wide_numbers};
-use kestrel_task::messages::{
-    ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, REVERSE_MATCHES, RemoteNeighbours, SENT,
+use kestrel_codec::{
+    read_ids, read_numbers, read_wide_numbers, write_ids, write_numbers, write_wide_numbers,
 };
-use kestrel_task::{Metric, Result};
+use kestrel_task::messages::{
+    ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, REVERSE_MATCHES, RemoteNeighbours,
+    SEGMENT_MATCHES, SENT, lane_key,
+};
+use kestrel_task::{Exchange, Metric, Result};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::candidates::{Block, Extent, Finding, Receiver};
-use crate::Context;
+use super::candidates::{Block, Collector, Extent, Finding, Receiver};
 use crate::radius::{FINAL, length};
+use crate::ragged::Ragged;
+use crate::region::Segment;
 
 /// Stands for any squared distance whose root is too large for a float32.
 const BEYOND_FLOAT32: f64 = 1e300;
@@ -25,6 +29,14 @@ pub enum Precision {
 }
 
 impl Precision {
+    /// That of the segment's job. With one region nothing is told, and every distance is exact.
+    pub fn of(Segment { context, layout, .. }: Segment) -> Self {
+        match layout.exchange {
+            Exchange::Sketch if layout.regions > 1 => Self::Rounded(context.spec.metric),
+            _ => Self::Exact,
+        }
+    }
+
     /// Bits that never fall as the squared distance grows.
     #[inline]
     pub fn bits(self, squared: f64) -> u64 {
@@ -48,93 +60,125 @@ impl Precision {
     }
 }
 
-/// What a region finds for the whole points of one sender, in the making.
+/// What one segment holds for the whole points of one sender.
 #[derive(Default)]
 pub struct Ranked {
-    counts: Vec<u32>,
-    ids: Vec<u64>,
-    /// From a position to its place in `ids`.
-    places: FxHashMap<u32, u32>,
-    references: Vec<u64>,
-    steps: Vec<u64>,
-    exact: Vec<f64>,
-    reverse: RemoteNeighbours,
-    hubs: Vec<(usize, u32)>,
-    wanted_so_far: u32,
+    /// For each point, the squared distance and the id of each local one within its radius.
+    forward: Ragged<(f64, u64)>,
+    /// A local position, a squared distance, and the place of a remote point that is within its radius.
+    reverse: Vec<(u32, f64, u32)>,
+    hubs: Vec<u32>,
 }
 
-impl Ranked {
-    /// Adds the next point: its nearest `k` candidates within its radius, and the local points that may list it.
-    pub fn add(&mut self, k: usize, ids: &[u64], precision: Precision, finding: Finding) {
-        let Finding { at, point, candidates, extent, .. } = finding;
-        let is_hub = extent == Extent::Unknown;
-        self.hubs.extend(is_hub.then_some((at, self.wanted_so_far)));
-        for found in candidates.iter().filter(|found| found.is_reverse && !is_hub) {
-            self.reverse.pairs.push([found.position, self.wanted_so_far]);
-            self.reverse.squared.push(found.squared);
-        }
-        self.wanted_so_far += u32::from(point.is_wanted);
-
-        let limit = length(point.radius) * length(point.radius);
-        let id = |position: u32| ids[position as usize];
-        candidates.sort_unstable_by(|a, b| {
-            a.squared.total_cmp(&b.squared).then_with(|| id(a.position).cmp(&id(b.position)))
-        });
-        let count =
-            candidates.partition_point(|found| point.radius != FINAL && found.squared <= limit).min(k);
-        self.counts.push(count as u32);
-        let mut above = precision.bits(limit);
-        for found in candidates[..count].iter().rev() {
-            let (used, bits) = (self.ids.len() as u32, precision.bits(found.squared));
-            let place = *self.places.entry(found.position).or_insert(used);
-            self.ids.extend((place == used).then(|| id(found.position)));
-            self.references.push((used - place).into());
-            self.steps.push(std::mem::replace(&mut above, bits) - bits);
-            self.exact.push(found.squared);
-        }
-    }
-
-    /// The reply to the block's sender, the exact distances behind it, and the reverse matches.
-    pub fn finish(
-        self,
+impl Collector for Ranked {
+    fn add(
+        &mut self,
         receiver: &Receiver,
-        block: Block,
-    ) -> Result<(Answers, ExactDistances, RemoteNeighbours)> {
-        let mut reverse = self.reverse;
-        for (position, squared, place) in receiver.nearest_hubs(&block, self.hubs)? {
-            reverse.pairs.push([position, place]);
-            reverse.squared.push(squared);
+        _: &Block,
+        Finding { at, point, candidates, extent, .. }: Finding,
+    ) {
+        if extent == Extent::Unknown {
+            self.hubs.push(at as u32);
+        } else {
+            let reverse = candidates.iter().filter(|found| found.is_reverse);
+            self.reverse.extend(reverse.map(|found| (found.position, found.squared, at as u32)));
         }
-        let (references, steps) = (write_wide_numbers(&self.references), write_wide_numbers(&self.steps));
-        let answers = Answers { counts: write_numbers(&self.counts), ids: self.ids, references, steps };
-        Ok((
-            answers,
-            ExactDistances(self.exact),
-            RemoteNeighbours { region: block.region, ids: block.ids, ..reverse },
-        ))
+        let (limit, points) = (length(point.radius) * length(point.radius), receiver.points());
+        let forward = candidates.iter().filter(|found| point.radius != FINAL && found.squared <= limit);
+        self.forward.push(forward.flat_map(|found| {
+            points.ids[points.copies(found.position as usize, receiver.k())]
+                .iter()
+                .map(|&id| (found.squared, id))
+        }));
+    }
+
+    fn end(&mut self, receiver: &Receiver, block: &Block) -> Result<()> {
+        self.reverse.extend(receiver.nearest_hubs(block, std::mem::take(&mut self.hubs))?);
+        Ok(())
     }
 }
 
-/// The pairs that this region was told of, and those that it found itself, in one form.
-pub fn gather(context: Context, precision: Precision) -> Result<[Vec<RemoteNeighbours>; 2]> {
-    let files = context.files;
+/// The reply to a block's sender with the exact distances behind it, unless it is empty; and each segment's reverse matches.
+pub fn reply(
+    k: usize,
+    precision: Precision,
+    block: &Block,
+    lanes: Vec<Ranked>,
+) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
+    let (mut counts, mut references, mut steps, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let (mut ids, mut id_lanes, mut places, mut nearest) =
+        (Vec::new(), Vec::new(), FxHashMap::default(), Vec::new());
+    for (at, point) in block.incoming.points.iter().enumerate() {
+        nearest.clear();
+        for (lane, ranked) in (0u32..).zip(&lanes) {
+            nearest.extend(ranked.forward.row(at).iter().map(|&(squared, id)| (squared.to_bits(), id, lane)));
+        }
+        nearest.sort_unstable();
+        nearest.truncate(k);
+        counts.push(nearest.len() as u32);
+        let mut above = precision.bits(length(point.radius) * length(point.radius));
+        for &(squared, id, lane) in nearest.iter().rev() {
+            let (used, squared) = (ids.len() as u64, f64::from_bits(squared));
+            let (place, bits) = (*places.entry(id).or_insert(used), precision.bits(squared));
+            if place == used {
+                ids.push(id);
+                id_lanes.push(lane);
+            }
+            references.push(used - place);
+            steps.push(std::mem::replace(&mut above, bits) - bits);
+            exact.push(squared);
+        }
+    }
+    let answers = (!ids.is_empty()).then(|| Answers {
+        counts: write_numbers(&counts),
+        ids: write_ids(&ids),
+        lanes: write_numbers(&id_lanes),
+        references: write_wide_numbers(&references),
+        steps: write_wide_numbers(&steps),
+    });
+    let reverse = lanes.into_iter().map(|ranked| name_copies(block, ranked.reverse)).collect();
+    (answers.map(|answers| (answers, ExactDistances(exact))), reverse)
+}
+
+/// Reverse matches with distinct vectors, as matches with each of their ids.
+fn name_copies(block: &Block, matches: Vec<(u32, f64, u32)>) -> RemoteNeighbours {
+    let mut named = RemoteNeighbours { sender: block.sender, ..Default::default() };
+    let mut firsts = vec![None; if matches.is_empty() { 0 } else { block.incoming.points.len() }];
+    for (position, squared, at) in matches {
+        let ids = block.incoming.ids.row(at as usize);
+        let first = *firsts[at as usize].get_or_insert_with(|| {
+            named.ids.extend_from_slice(ids);
+            (named.ids.len() - ids.len()) as u32
+        });
+        named.pairs.extend((first..).take(ids.len()).map(|place| [position, place]));
+        named.squared.resize(named.pairs.len(), squared);
+    }
+    RemoteNeighbours { owners: vec![block.sender; named.ids.len()], ..named }
+}
+
+/// The pairs that a segment was told of, and those that its own region found, in one form.
+pub fn gather(segment: Segment) -> Result<[Vec<RemoteNeighbours>; 2]> {
+    let (files, precision) = (segment.context.files, Precision::of(segment));
     let (last_pass, parts) =
-        if precision == Precision::Exact { (SENT, context.parts()?) } else { (COMPLETED, 1) };
+        if precision == Precision::Exact { (SENT, segment.layout.parts) } else { (COMPLETED, 1) };
     let decode = |(task, answers): (u32, Answers)| {
         let sent = last_pass.read_one(files, task)?;
-        sent.and_then(|sent| read_answers(task / parts, &sent, precision, answers))
+        sent.and_then(|sent| read_answers(segment, task / parts, &sent, answers))
             .ok_or_else(|| ANSWERS.malformed())
     };
-    let told = ANSWERS.read(files, context.index)?.into_par_iter().map(decode).collect::<Result<_>>()?;
-    Ok([told, REVERSE_MATCHES.read_numbered(files)?])
+    let told = ANSWERS.read(files, segment.number())?.into_par_iter().map(decode).collect::<Result<_>>()?;
+    let mut found = REVERSE_MATCHES.read_numbered(files, lane_key(segment.lane, 0))?;
+    found.extend(SEGMENT_MATCHES.read_numbered(files, 0)?);
+    Ok([told, found])
 }
 
 fn read_answers(
-    region: u32,
+    segment: Segment,
+    sender: u32,
     sent: &Outgoing,
-    precision: Precision,
     answers: Answers,
 ) -> Option<RemoteNeighbours> {
+    let precision = Precision::of(segment);
     let counts = read_numbers(&answers.counts, sent.positions.len())?;
     let total = counts.iter().map(|&count| count as usize).sum();
     let mut told = read_wide_numbers(&answers.references, total)?
@@ -150,11 +194,8 @@ fn read_answers(
             used += u64::from(reference == 0);
         }
     }
-    (used == answers.ids.len() as u64).then_some(RemoteNeighbours {
-        region,
-        ids: answers.ids,
-        pairs,
-        squared,
-        tied: Vec::new(),
-    })
+    let (ids, mut owners) =
+        read_ids(&answers.ids, used as usize).zip(read_numbers(&answers.lanes, used as usize))?;
+    owners.iter_mut().for_each(|lane| *lane += sender - segment.lane);
+    Some(RemoteNeighbours { sender, ids, owners, pairs, squared, tied: Vec::new() })
 }

@@ -3,9 +3,13 @@
 //! They are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
 
 use kestrel_codec::{
-    Grid, pack, read_sketches, read_wide_numbers, unpack, write_sketches, write_wide_numbers,
+    Grid, pack, read_ids, read_numbers, read_sketches, read_wide_numbers, unpack, write_ids, write_numbers,
+    write_sketches, write_wide_numbers,
 };
-use kestrel_task::messages::{Candidates, RemotePoint};
+use kestrel_search::Points;
+use kestrel_task::messages::{CandidateLists, Candidates, Identities, RemotePoint};
+
+use crate::ragged::Ragged;
 
 /// Remote points as they are known so far.
 #[derive(Default)]
@@ -14,11 +18,87 @@ pub struct Incoming {
     pub coords: Vec<f32>,
     /// All else about each.
     pub points: Vec<RemotePoint>,
-    /// The positions of their candidates, end to end.
-    pub candidates: Vec<u32>,
+    /// Their candidates in each of the receiver's segments. Empty until they have been searched for.
+    pub lanes: Vec<Shortlists>,
+    /// Once they are whole, the ids of each one that is wanted.
+    pub ids: Ragged<u64>,
+}
+
+/// The positions of each remote point's candidates in one segment.
+#[derive(Default)]
+pub struct Shortlists {
+    positions: Ragged<u32>,
+    /// False where there were too many to keep.
+    are_known: Vec<bool>,
+}
+
+impl Shortlists {
+    /// Adds the next point's.
+    #[inline]
+    pub fn push(&mut self, positions: Option<impl IntoIterator<Item = u32>>) {
+        self.are_known.push(positions.is_some());
+        self.positions.push(positions.into_iter().flatten());
+    }
+
+    /// `None` if the point must be searched for.
+    #[inline]
+    pub fn of(&self, at: usize) -> Option<&[u32]> {
+        self.are_known[at].then(|| self.positions.row(at))
+    }
+
+    fn store(&self) -> CandidateLists {
+        let lists = || (0..self.are_known.len()).map(|at| self.of(at));
+        let counts = Vec::from_iter(lists().map(|list| list.map_or(0, |list| list.len() as u32 + 1)));
+        let step = |last: &mut u32, &position: &u32| {
+            let step = position.wrapping_sub(std::mem::replace(last, position)) as i32;
+            Some(u64::from((step << 1 ^ step >> 31) as u32))
+        };
+        let steps = Vec::from_iter(lists().flatten().flatten().scan(0, step));
+        CandidateLists { counts: write_numbers(&counts), steps: write_wide_numbers(&steps) }
+    }
+
+    fn load(&mut self, stored: &CandidateLists, count: usize) -> Option<()> {
+        let counts = read_numbers(&stored.counts, count)?;
+        let total = counts.iter().map(|count| count.saturating_sub(1) as usize).sum();
+        let mut positions =
+            read_wide_numbers(&stored.steps, total)?.into_iter().scan(0u32, |position, step| {
+                *position = position.wrapping_add((step >> 1) as u32 ^ (step as u32 & 1).wrapping_neg());
+                Some(*position)
+            });
+        for count in counts {
+            self.push(count.checked_sub(1).map(|count| positions.by_ref().take(count as usize)));
+        }
+        Some(())
+    }
 }
 
 impl Incoming {
+    /// The candidates of the point `at` in one segment, unless it must be searched for there.
+    #[inline]
+    pub fn candidates(&self, lane: u32, at: usize) -> Option<&[u32]> {
+        self.lanes.get(lane as usize)?.of(at)
+    }
+
+    /// Whether each point has a candidate in some segment, or may have one.
+    pub fn survivors(&self) -> Vec<bool> {
+        let survives = |at| self.lanes.iter().any(|lists| lists.of(at).is_none_or(|list| !list.is_empty()));
+        (0..self.points.len()).map(survives).collect()
+    }
+
+    /// The flagged points, without ids.
+    pub fn select(&self, dim: usize, flags: &[bool]) -> Self {
+        let chosen = || (0..self.points.len()).filter(|&at| flags[at]);
+        let select = |lists: &Shortlists| {
+            let mut selected = Shortlists::default();
+            chosen().for_each(|at| selected.push(lists.of(at).map(|list| list.iter().copied())));
+            selected
+        };
+        let mut coords = Vec::with_capacity(chosen().count() * dim);
+        chosen().for_each(|at| coords.extend_from_slice(&self.coords[at * dim..][..dim]));
+        let points = chosen().map(|at| self.points[at]).collect();
+        Self { coords, points, lanes: self.lanes.iter().map(select).collect(), ids: Ragged::default() }
+    }
+
     /// The form in which a later task gets them.
     pub fn store(self, dim: usize) -> Candidates {
         let mut rest = &self.coords[..];
@@ -26,12 +106,7 @@ impl Incoming {
             write_vectors(dim, run[0].grid, rest.split_off(..run.len() * dim).expect("each has a vector"))
         };
         let vectors = self.points.chunk_by(|a, b| a.grid == b.grid).map(write).collect();
-        let step = |last: &mut u32, &position: &u32| {
-            let step = position.wrapping_sub(std::mem::replace(last, position)) as i32;
-            Some(u64::from((step << 1 ^ step >> 31) as u32))
-        };
-        let steps = write_wide_numbers(&Vec::from_iter(self.candidates.iter().scan(0, step)));
-        Candidates { points: self.points, vectors, steps }
+        Candidates { points: self.points, vectors, lanes: self.lanes.iter().map(Shortlists::store).collect() }
     }
 
     /// Appends what [`Incoming::store`] made. `None` if it is malformed.
@@ -42,17 +117,37 @@ impl Incoming {
             self.coords.resize(start + run.len() * dim, 0.0);
             read_vectors(vectors.next()?, dim, run[0].grid, &mut self.coords[start..])?;
         }
-        let count = stored.points.iter().map(|point| point.candidates.unwrap_or(0) as usize).sum();
-        self.candidates.extend(read_wide_numbers(&stored.steps, count)?.into_iter().scan(
-            0u32,
-            |position, step| {
-                *position = position.wrapping_add((step >> 1) as u32 ^ (step as u32 & 1).wrapping_neg());
-                Some(*position)
-            },
-        ));
+        self.lanes.resize_with(stored.lanes.len(), Shortlists::default);
+        for (lists, lane) in self.lanes.iter_mut().zip(&stored.lanes) {
+            lists.load(lane, stored.points.len())?;
+        }
         self.points.extend(stored.points);
         Some(())
     }
+
+    /// Gives the wanted points their ids. `None` if those are malformed.
+    pub fn identify(&mut self, identities: &Identities) -> Option<()> {
+        let repeats =
+            read_numbers(&identities.repeats, self.points.iter().filter(|point| point.is_wanted).count())?;
+        let ids = read_ids(&identities.ids, repeats.iter().map(|&repeats| repeats as usize + 1).sum())?;
+        let (mut repeats, mut ids) = (repeats.into_iter(), ids.into_iter());
+        for point in &self.points {
+            let count = if point.is_wanted { repeats.next()? as usize + 1 } else { 0 };
+            self.ids.push(ids.by_ref().take(count));
+        }
+        Some(())
+    }
+}
+
+/// The ids of the vectors at these positions. Ties go to the lower id, so only a vector's first `k` copies can be
+/// a stranger's neighbours.
+pub fn write_identities(points: &Points, k: usize, positions: impl Iterator<Item = u32>) -> Identities {
+    let (mut repeats, mut ids) = (Vec::new(), Vec::new());
+    for copies in positions.map(|position| points.copies(position as usize, k)) {
+        repeats.push(copies.len() as u32 - 1);
+        ids.extend_from_slice(&points.ids[copies]);
+    }
+    Identities { repeats: write_numbers(&repeats), ids: write_ids(&ids) }
 }
 
 /// Encodes vectors as sketches on the grid of this exponent, or whole if there is none.

@@ -7,10 +7,12 @@
 //!            sender                                       receiver
 //! pass 1     sketch    coarse sketches, by `rule`  ──▶    match     searches; keeps each sketch's candidates
 //!                                                  ◀──              which sketches have any
-//! pass 2     refine    three more bits of those    ──▶    measure   tests the candidates again
-//!                                                  ◀──              rough distances; which points it wants
-//! pass 3     complete  shrinks radii; sends the    ──▶    answer    ranks the candidates exactly
-//!                      rest of those that matter   ◀──              ids and rounded distances
+//! pass 2     refine    more bits of those          ──▶    measure   tests the candidates again
+//!                                                  ◀──              rough distances
+//!            shrink    shortens its radii                 shrink    shortens its radii
+//!                                                  ◀──              which points its own may still list
+//! pass 3     complete  the rest of those that      ──▶    answer    ranks the candidates exactly
+//!                      matter to either side       ◀──              ids and rounded distances
 //! ties       merge     the few that tie            ──▶    resolve   looks them up
 //!            finish    stores the rows             ◀──              their exact distances
 //! ```
@@ -18,15 +20,18 @@
 //! That is the *sketch* exchange. Where bytes are plentiful the *direct* one does it in one pass: `send` sends the same
 //! points whole, and `join` searches and answers.
 //!
+//! A repeated vector travels once, as its first copy, and its other copies share what that one finds. A region that is
+//! larger than memory sends each segment by itself, to the same lane of the other region. That lane's tasks search all
+//! their region's segments in turn, so a point crosses a border once however many segments lie behind it.
+//!
 //! Why the answer is exact: a radius is never less than the k-th distance among some real points, so every true
 //! neighbour lies within it. [`rule`] proves that each such pair is the business of exactly one of its two regions.
 //! There, a sketch and its measured error only ever rule candidates out, by the triangle inequality. Lists are ranked
 //! by the contract's distance, between vectors that arrived losslessly.
 
 mod answers;
-mod by_position;
+mod balance;
 mod candidates;
-mod finish;
 mod incoming;
 mod levels;
 mod profile;
@@ -37,9 +42,9 @@ mod support;
 mod ties;
 mod tuning;
 
-pub use finish::finish;
-pub use profile::{ProfileSample, send_profiles};
+pub use balance::{balance, price};
+pub use profile::{profile_rows, profile_stride, send_profiles};
 pub use receive::{answer, join, match_sketches, measure};
-pub use send::{complete, refine};
+pub use send::{complete, refine, shrink};
 pub use support::send_support;
-pub use ties::{merge, resolve};
+pub use ties::{load_found, merge, resolve};

@@ -1,68 +1,47 @@
-//! How two regions choose their [`Rule`]: each sends the other a sample of its points near their border, and both
-//! run the same search for the three numbers that send the fewest.
+//! What a border's [`Rule`]s would cost. Each region sends the other a *profile*, a sample of its points near the
+//! border, and the two profiles tell how many points any rule would send each way.
 //!
-//! Nothing here bears on exactness, except that both must arrive at the same numbers.
+//! Nothing here bears on exactness, except that both regions must arrive at the same rule.
 
 use std::collections::BTreeMap;
 
 use kestrel_plan::{Plan, Visit};
 use kestrel_search::Points;
-use kestrel_task::Result;
-use kestrel_task::messages::{OWN_PROFILES, PROFILES, Profile};
+use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSample, Rules};
+use kestrel_task::{Exchange, Result};
 use rayon::prelude::*;
 
-use super::rule::Rule;
+use super::rule::{Border, Rule};
+use super::support::{Crossing, write_runs};
 use super::tuning;
 use crate::Context;
-use crate::radius::{FINAL, length};
+use crate::radius::{FINAL, code_above, length};
 
 /// A profile's lengths are in this many parts of its largest support radius.
 const UNITS: f64 = 128.0;
 
-/// The points of a region that stand for all in its profiles: one in every `stride` positions.
-#[derive(Clone, Copy)]
-pub struct ProfileSample {
-    count: usize,
-    stride: usize,
+/// In a region of `count` points, one position in this many is sampled for the profiles.
+pub fn profile_stride(count: usize) -> usize {
+    let size = (count / tuning::PROFILE_STRIDE).clamp(tuning::PROFILE_SAMPLE_MIN, tuning::PROFILE_SAMPLE_MAX);
+    count.div_ceil(size).max(1)
 }
 
-impl ProfileSample {
-    /// The sample of a region of `count` points.
-    pub fn of(count: usize) -> Self {
-        let size =
-            (count / tuning::PROFILE_STRIDE).clamp(tuning::PROFILE_SAMPLE_MIN, tuning::PROFILE_SAMPLE_MAX);
-        Self { count, stride: count.div_ceil(size).max(1) }
-    }
-
-    /// Whether this position is sampled.
-    pub fn holds(self, row: usize) -> bool {
-        row.is_multiple_of(self.stride)
-    }
-
-    /// The sampled positions.
-    pub fn rows(self) -> impl Iterator<Item = u32> {
-        (0..self.count as u32).step_by(self.stride)
-    }
+/// The sampled positions of an index. Only a vector's first copy travels, so the others are left out.
+pub fn profile_rows(points: &Points, stride: usize) -> Vec<u32> {
+    (0..points.len()).step_by(stride).filter(|&row| points.is_first_copy(row)).map(|row| row as u32).collect()
 }
 
-/// Sends a profile to each region that a sampled point is near. Only the sampled positions' `radii` are read.
-pub fn send_profiles(
-    context: Context,
-    plan: &Plan,
-    points: &Points,
-    sample: ProfileSample,
-    radii: &[u32],
-) -> Result<()> {
-    let rows = Vec::from_iter(sample.rows());
-    let (points, radii) = (points.select(&rows), Vec::from_iter(rows.iter().map(|&row| radii[row as usize])));
+/// Sends a profile to each region that a sampled point is near.
+pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_probes: bool) -> Result<()> {
+    let radii = &sample.radii.0;
+    let points =
+        Points { dim: context.spec.dim, ids: vec![0; radii.len()], coords: sample.vectors.0.clone() };
     let Some(widest) = high_radius(radii.iter().copied()) else { return Ok(()) };
     let squares = Vec::from_iter(radii.iter().map(|&radius| length(radius).max(widest)).map(|r| r * r));
     let mut by_region = BTreeMap::<u32, Vec<Visit>>::new();
     for visit in plan.visits(context.index, &points, &squares) {
         by_region.entry(visit.region).or_default().push(visit);
     }
-    let crosses = |visit: &&Visit| f64::from(visit.bound) <= length(radii[visit.row as usize]);
-    let load = ((1 + by_region.values().flatten().filter(crosses).count()) * sample.stride) as f32;
     let separators = plan.separators(context.index);
     let profile = |(region, mut visits): (u32, Vec<Visit>)| {
         let radius = |visit: &Visit| radii[visit.row as usize];
@@ -71,8 +50,11 @@ pub fn send_profiles(
         let queries = visits.iter().filter(|visit| is_within(visit, length(radius(visit)))).map(radius);
         let radius_max = high_radius(queries).map_or(widest, |high| widest.min(high));
         visits.retain(|visit| is_within(visit, length(radius(visit)).max(radius_max)));
-        let (separator, step, scale) =
-            (separators(region), visits.len().div_ceil(tuning::PROFILE_POINTS_MAX), UNITS / radius_max);
+        let (separator, step, scale) = (
+            &separators[region as usize],
+            visits.len().div_ceil(tuning::PROFILE_POINTS_MAX),
+            UNITS / radius_max,
+        );
         let point = |visit: &Visit| {
             let (depth, bound) = (separator.depth(points.vector(visit.row as usize)), f64::from(visit.bound));
             (
@@ -81,8 +63,17 @@ pub fn send_profiles(
                 (length(radius(visit)) * scale).round() as u8,
             )
         };
+        // A probe is searched for as far as the typical sketch is, whose reach is also that of the receiver's points.
+        let reach = |visit: &Visit| length(radius(visit)).max(tuning::SUPPORT_RADIUS_TYPICAL * radius_max);
+        let is_shallow =
+            |visit: &&Visit| separator.depth(points.vector(visit.row as usize)) <= reach(visit) / 2.0;
+        let probes = visits.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
+        let probes = probes.map(|visit| Crossing { position: visit.row, radius: code_above(reach(visit)) });
+        let border = Border { rule: Rule::default(), separator: Default::default(), is_first: false };
+        let (probes, _) =
+            write_runs(Exchange::Sketch, &points, &Vec::from_iter(probes), &border, &mut Vec::new());
         let points = visits.iter().step_by(step.max(1)).map(point).collect();
-        (region, Profile { radius_max, weight: (sample.stride * step) as f32, load, points })
+        (region, Profile { radius_max, weight: (sample.stride * step) as f32, points, probes })
     };
     let mut profiles: Vec<_> = by_region.into_par_iter().map(profile).collect();
     profiles.retain(|(_, profile)| profile.points.len() >= tuning::PROFILE_POINTS_MIN);
@@ -99,28 +90,31 @@ fn high_radius(radii: impl Iterator<Item = u32>) -> Option<f64> {
         .filter(|radius| radius.is_finite())
 }
 
-/// This region's rule with each region, for the pairs that exchanged profiles both ways. The others have the default.
-pub fn agree(context: Context) -> Result<Vec<(u32, Rule)>> {
-    let mut pairs = Vec::new();
-    for (region, other) in PROFILES.read(context.files, context.index)? {
-        pairs.extend(OWN_PROFILES.read_one(context.files, region)?.map(|own| (region, own, other)));
-    }
-    // Both regions pass the profiles in one order. It alternates, so that ties do not always burden the same region.
-    let rule = |(region, own, other): (u32, Profile, Profile)| match (context.index < region)
-        == (context.index + region).is_multiple_of(2)
-    {
-        true => (region, cheapest_rule(&own, &other)),
-        false => (region, cheapest_rule(&other, &own).reversed()),
-    };
-    Ok(pairs.into_par_iter().map(rule).collect())
+/// Whether the first of two regions is the one from whose side their offers are listed. It alternates, so that ties
+/// do not always burden the same region.
+pub fn leads(region: u32, other: u32) -> bool {
+    (region < other) == (region + other).is_multiple_of(2)
 }
 
-/// The rule, as the region of `own` sees it, under which crossing costs least.
-fn cheapest_rule(own: &Profile, other: &Profile) -> Rule {
+/// The rule that sends the fewest points across each of this region's borders. The other region finds the same.
+pub fn agree(context: Context) -> Result<Rules> {
+    let rule = |(region, other): (u32, Profile)| {
+        let rule =
+            OWN_PROFILES.read_one(context.files, region)?.map(|own| match leads(context.index, region) {
+                true => Rule::from(offers(&own, &other)[0].rule),
+                false => Rule::from(offers(&other, &own)[0].rule).reversed(),
+            });
+        Ok(rule.filter(|rule| rule.has_support()).map(|rule| (region, rule.into())))
+    };
+    let rules: Vec<_> =
+        PROFILES.read(context.files, context.index)?.into_par_iter().map(rule).collect::<Result<_>>()?;
+    Ok(Rules(rules.into_iter().flatten().collect()))
+}
+
+/// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the
+/// other. The one that sends the fewest in all comes first.
+pub fn offers(own: &Profile, other: &Profile) -> Vec<Offer> {
     let (own_costs, other_costs) = (Costs::of(own), Costs::of(other));
-    // A point costs its receiver a search, so one that is sent to the busier region counts for more.
-    let price = f64::from(other.load / own.load).clamp(1.0 / tuning::PRICE_MAX, tuning::PRICE_MAX);
-    let cost = |rule: &Rule| (price * own_costs.sent(*rule) + other_costs.sent(rule.reversed())).to_bits();
     let rules = tuning::SUPPORT_RADIUS_SHARES.into_iter().flat_map(|share| {
         let radius = share * own.radius_max.min(other.radius_max);
         let depth = move |tenths: u32| radius * f64::from(tenths) / 10.0;
@@ -129,7 +123,20 @@ fn cheapest_rule(own: &Profile, other: &Profile) -> Rule {
         let one_way = [[f64::MAX, 0.0], [0.0, f64::MAX]];
         depths.chain(one_way).map(move |[own, other]| Rule::from([radius, own, other]))
     });
-    std::iter::once(Rule::default()).chain(rules).min_by_key(cost).expect("there are rules")
+    let offer = |rule: Rule| Offer {
+        rule: rule.into(),
+        sketches: [own_costs.sent(rule) as f32, other_costs.sent(rule.reversed()) as f32],
+    };
+    let all = Vec::from_iter(std::iter::once(Rule::default()).chain(rules).map(offer));
+    let cheapest = |price: f32| {
+        let cost = |&at: &usize| (price * all[at].sketches[0] + all[at].sketches[1]).to_bits();
+        (0..all.len()).min_by_key(cost).expect("there are rules")
+    };
+    let mut chosen = vec![cheapest(1.0)];
+    for at in tuning::PRICE_RATIOS.into_iter().flat_map(|ratio| [ratio, 1.0 / ratio]).map(cheapest) {
+        chosen.extend(Some(at).filter(|at| !chosen.contains(at)));
+    }
+    chosen.into_iter().map(|at| all[at]).collect()
 }
 
 /// A profile by columns, so that counting vectorises.

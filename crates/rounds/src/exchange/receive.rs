@@ -1,217 +1,269 @@
-//! The receiver's side of each pass.
+//! The receiver's side of each pass. One task takes the messages of one lane, and searches all its region's segments.
 
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
 use kestrel_plan::Plan;
+use kestrel_search::ROUND_UP;
 use kestrel_task::messages::{
-    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, MATCHED, MEASURED, REFINEMENTS, REVERSE_MATCHES,
-    Refinements, RemotePoint, SUPPORT, SURVIVORS, Support, Survivors, TOLD,
+    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, MATCHED, MEASURED, OWN_RULES, REFINEMENTS,
+    REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SUPPORT, SURVIVORS, Support, Survivors,
+    TOLD, lane_key,
 };
-use kestrel_task::{Facts, Result};
+use kestrel_task::{Channel, Facts, Result};
 use rayon::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::answers::{Precision, Ranked};
-use super::candidates::{Block, Extent, Finding, Pass, Receiver};
-use super::incoming::Incoming;
+use super::answers::{Precision, Ranked, reply};
+use super::candidates::{Block, Collector, Extent, Finding, Pass, Receiver};
+use super::incoming::{Incoming, Shortlists};
 use super::levels::Levels;
-use super::rule::Border;
+use super::rule::{Border, Rule};
 use super::support::read_support;
+use super::tuning;
 use crate::Context;
 use crate::radius::length;
-use crate::region::{load_index, load_radii};
-
-/// Blocks are opened until they hold this many coordinates, and then searched together.
-const WAVE_COORDS: usize = 3 << 20;
+use crate::ragged::Ragged;
+use crate::region::Segment;
 
 /// The `Match` stage: searches for coarse sketches.
 pub fn match_sketches(context: Context) -> Result<Facts> {
-    let (mut replies, mut kept) = (Vec::new(), Vec::new());
-    let keep = |kept: &mut Kept, block: &Block, finding: Finding| {
-        kept.offer(block, &finding, finding.point.is_wanted)
+    let (files, dim, (segment, _)) = (context.files, context.spec.dim, Segment::of_part(context)?);
+    let (mut messages, open_support) = (SUPPORT.read(files, context.index)?, open_support(segment)?);
+    // When this task is redone and its survivors are safe, the other sketches are known to have no candidate.
+    let mut earlier = Vec::new();
+    for &(sender, _) in messages.iter().filter(|_| !files.wants(SURVIVORS.kind)) {
+        earlier.extend(SURVIVORS.read_one(files, sender)?.map(|survivors| (sender, survivors)));
+    }
+    let earlier_of =
+        |sender| earlier.binary_search_by_key(&sender, |known| known.0).ok().map(|at| &earlier[at].1);
+    messages.retain(|&(sender, _)| earlier.is_empty() || earlier_of(sender).is_some());
+    let open = |sender, rule, message: &Support| {
+        let all = open_support(sender, rule, message)?;
+        Ok(match earlier_of(sender) {
+            Some(Survivors(flags)) => all.select(dim, &read_flags(flags, all.points.len())),
+            None => all,
+        })
     };
-    let messages = SUPPORT.read(context.files, context.index)?;
-    receive(
-        context,
-        Pass::Coarse,
-        messages,
-        open_support(context)?,
-        keep,
-        |_, Block { region, .. }, found: Kept| {
-            if !found.incoming.points.is_empty() {
-                replies.push((region, Survivors(write_flags(&found.flags))));
-                kept.push((region, found.incoming.store(context.spec.dim)));
-            }
-            Ok(())
-        },
-    )?;
-    SURVIVORS.write(context.files, replies)?;
-    MATCHED.write(context.files, kept)?;
+    let close = |Block { sender, incoming, .. }, lanes: Vec<Shortlists>| {
+        let incoming = Incoming { lanes, ..incoming };
+        let flags = incoming.survivors();
+        let kept = || (sender, incoming.select(dim, &flags).store(dim));
+        flags.contains(&true).then(|| ((sender, Survivors(write_flags(&flags))), kept()))
+    };
+    let (replies, kept): (Vec<_>, Vec<_>) =
+        receive(segment, Pass::Coarse, messages, open, close)?.into_iter().flatten().unzip();
+    SURVIVORS.write(files, replies)?;
+    MATCHED.write(files, kept)?;
     Ok(Facts::default())
 }
 
-/// The `Measure` stage: tests the candidates of refined sketches, and tells their rough distances.
+/// The `Measure` stage: tests the candidates of refined sketches, and bounds their distances for both ends.
 pub fn measure(context: Context) -> Result<Facts> {
-    let (k, dim) = (context.spec.list_length(), context.spec.dim);
-    let open = |block: &mut Block, message: &Refinements| {
-        for (_, part) in MATCHED.read(context.files, block.region)? {
-            block.incoming.load(dim, part).ok_or_else(|| MATCHED.malformed())?;
+    let (files, dim, segment) = (context.files, context.spec.dim, Segment::of(context)?);
+    let open = |sender, _, message: &Refinements| {
+        let mut incoming = Incoming::default();
+        for (_, part) in MATCHED.read(files, sender)? {
+            incoming.load(dim, part).ok_or_else(|| MATCHED.malformed())?;
         }
-        apply_refinements(dim, &mut block.incoming, message).ok_or_else(|| REFINEMENTS.malformed())
+        apply_refinements(dim, &mut incoming, message).ok_or_else(|| REFINEMENTS.malformed())?;
+        Ok(incoming)
     };
-    let (mut replies, mut kept) = (Vec::new(), Vec::new());
-    let estimate = |measured: &mut Measured, block: &Block, finding: Finding| measured.add(k, block, finding);
-    let messages = REFINEMENTS.read(context.files, context.index)?;
-    receive(
-        context,
-        Pass::Refined,
-        messages,
-        open,
-        estimate,
-        |_, Block { region, .. }, measured: Measured| {
-            let Measured { kept: Kept { flags, incoming }, counts, steps } = measured;
-            if !incoming.points.is_empty() {
-                let are_wanted =
-                    write_flags(&Vec::from_iter(incoming.points.iter().map(|point| point.is_wanted)));
-                let (counts, steps) = (write_numbers(&counts), write_numbers(&steps));
-                replies
-                    .push((region, Estimates { survivors: write_flags(&flags), are_wanted, counts, steps }));
-                kept.push((region, incoming.store(dim)));
-            }
-            Ok(())
-        },
-    )?;
-    ESTIMATES.write(context.files, replies)?;
-    MEASURED.write(context.files, kept)?;
+    let close = |block: Block, lanes: Vec<Measured>| {
+        let sender = block.sender;
+        let (estimates, kept, reverse) = estimate(context, block, lanes)?;
+        Some(((sender, estimates), (sender, kept.store(dim)), reverse))
+    };
+    let messages = REFINEMENTS.read(files, context.index)?;
+    let (replies, kept, reverse): (Vec<_>, Vec<_>, Vec<_>) =
+        receive(segment, Pass::Refined, messages, open, close)?.into_iter().flatten().collect();
+    ESTIMATES.write(files, replies)?;
+    MEASURED.write(files, kept)?;
+    write_by_lane(segment, REVERSE_BOUNDS, reverse, |bounds| !bounds.pairs.is_empty())?;
     Ok(Facts::default())
 }
 
 /// The `Answer` stage: ranks the candidates of completed points.
 pub fn answer(context: Context) -> Result<Facts> {
-    let open = |block: &mut Block, message: &Details| {
-        let (stored, mut measured) = (MEASURED.read_one(context.files, block.region)?, Incoming::default());
-        stored
-            .and_then(|stored| measured.load(context.spec.dim, stored))
-            .ok_or_else(|| MEASURED.malformed())?;
-        block.incoming =
-            apply_details(context.spec.dim, &measured, message).ok_or_else(|| DETAILS.malformed())?;
-        block.ids.clone_from(&message.ids);
-        Ok(())
+    let (files, dim) = (context.files, context.spec.dim);
+    let open = |sender, _, message: &Details| {
+        let (stored, mut measured) = (MEASURED.read_one(files, sender)?, Incoming::default());
+        stored.and_then(|stored| measured.load(dim, stored)).ok_or_else(|| MEASURED.malformed())?;
+        apply_details(dim, &measured, message).ok_or_else(|| DETAILS.malformed())
     };
-    let messages = DETAILS.read(context.files, context.index)?;
-    answer_whole(context, Precision::Rounded(context.spec.metric), messages, open)
+    answer_whole(Segment::of(context)?, Pass::Completed, DETAILS.read(files, context.index)?, open)
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.
 pub fn join(context: Context) -> Result<Facts> {
-    let messages = SUPPORT.read(context.files, context.index)?;
-    answer_whole(context, Precision::Exact, messages, open_support(context)?)
+    let (segment, _) = Segment::of_part(context)?;
+    let open_support = open_support(segment)?;
+    let open = |sender, rule, message: &Support| {
+        let mut incoming = open_support(sender, rule, message)?;
+        incoming.identify(&message.identities).map(|()| incoming).ok_or_else(|| SUPPORT.malformed())
+    };
+    answer_whole(segment, Pass::Direct, SUPPORT.read(context.files, context.index)?, open)
 }
 
-/// Runs a pass over a task's messages, a few senders at a time, so that memory does not grow with the traffic.
-/// `open` fills a sender's block, `each` sees each of its points, and `close` takes what `each` made of them.
-fn receive<M: Sync, T: Default + Send>(
-    context: Context,
+/// Runs a pass over a task's messages, a *wave* of senders at a time, so that memory does not grow with the traffic.
+/// `open` decodes one sender's points, and `close` takes what was collected for them in each segment.
+fn receive<M: Sync, C: Collector, T: Send>(
+    segment: Segment,
     pass: Pass,
     messages: Vec<(u32, M)>,
-    open: impl Fn(&mut Block, &M) -> Result<()> + Sync,
-    each: impl Fn(&mut T, &Block, Finding) + Sync,
-    mut close: impl FnMut(&Receiver, Block, T) -> Result<()>,
-) -> Result<()> {
-    let (index, threads) = (load_index(context)?, rayon::current_num_threads());
-    if index.points().is_empty() {
-        return Ok(());
-    }
-    let receiver = Receiver::new(context, &index, load_radii(context, index.points())?, pass);
-    let open = |(region, message): &(u32, M)| {
-        let mut block = Block::open(context, *region)?;
-        open(&mut block, message).map(|()| block)
+    open: impl Fn(u32, Rule, &M) -> Result<Incoming> + Sync,
+    close: impl Fn(Block, Vec<C>) -> T + Sync,
+) -> Result<Vec<T>> {
+    let Segment { context, layout, .. } = segment;
+    // Every segment that has points wrote the same rules.
+    let Some((_, rules)) = OWN_RULES.read(context.files, 0)?.pop() else { return Ok(Vec::new()) };
+    let open = |&(sender, ref message): &(u32, M)| {
+        let place = rules.0.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
+        let rule = place.map_or(Rule::default(), |at| rules.0[at].1.into());
+        Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
     };
-    let mut messages = messages.into_iter();
+    let only = (layout.segments == 1).then(|| Receiver::load(segment, pass)).transpose()?;
+    let (mut messages, mut closed) = (messages.into_iter(), Vec::new());
     while !messages.as_slice().is_empty() {
         context.check_cancelled()?;
         let mut blocks: Vec<Block> = Vec::new();
-        for next in messages.as_slice().chunks(threads) {
+        for next in messages.as_slice().chunks(rayon::current_num_threads()) {
             blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
-            if blocks.iter().map(|block| block.incoming.coords.len()).sum::<usize>() >= WAVE_COORDS {
+            let points = blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>();
+            if points >= tuning::wave_points(context.spec, layout) {
                 break;
             }
         }
         messages.by_ref().take(blocks.len()).for_each(drop);
-        for (found, block) in receiver.find(&blocks, &each)?.into_iter().zip(blocks) {
-            close(&receiver, block, found)?;
+        let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
+        for segment in segment.siblings() {
+            let collected = match &only {
+                Some(receiver) => receiver.find(&blocks)?,
+                None => Receiver::load(segment, pass)?.find(&blocks)?,
+            };
+            found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
         }
+        closed.par_extend(
+            blocks.into_par_iter().zip(found).with_max_len(1).map(|(block, lanes)| close(block, lanes)),
+        );
     }
-    Ok(())
+    Ok(closed)
 }
 
 /// Returns the way to open a message of the first pass.
-fn open_support(context: Context) -> Result<impl Fn(&mut Block, &Support) -> Result<()> + Sync> {
-    let (plan, home) = (Plan::read(context.files)?, context.index / context.parts()?);
-    Ok(move |block: &mut Block, message: &Support| {
+fn open_support(segment: Segment) -> Result<impl Fn(u32, Rule, &Support) -> Result<Incoming> + Sync> {
+    let Segment { context, layout, region: home, .. } = segment;
+    let separators = Plan::read(context.files)?.separators(home);
+    Ok(move |sender: u32, rule: Rule, message: &Support| {
+        let region = sender / layout.segments;
         let separator =
-            if block.rule.has_support() { plan.separators(home)(block.region) } else { Default::default() };
-        let border = Border { rule: block.rule, separator, is_first: home < block.region };
-        block.incoming =
-            read_support(context.spec.dim, message, &border.reversed()).ok_or_else(|| SUPPORT.malformed())?;
-        block.ids.clone_from(&message.ids);
-        Ok(())
+            if rule.has_support() { separators[region as usize].clone() } else { Default::default() };
+        let border = Border { rule, separator, is_first: home < region };
+        read_support(context.spec.dim, &message.runs, &border.reversed()).ok_or_else(|| SUPPORT.malformed())
     })
 }
 
-/// The points of a block that go on to the next pass.
-#[derive(Default)]
-struct Kept {
-    flags: Vec<bool>,
-    incoming: Incoming,
+/// Writes what each sender's points mean to each of the region's segments, for those segments' own tasks.
+fn write_by_lane<T: Serialize + DeserializeOwned + Send>(
+    segment: Segment,
+    channel: Channel<T>,
+    by_sender: Vec<Vec<T>>,
+    matters: impl Fn(&T) -> bool,
+) -> Result<()> {
+    let mut lanes = Vec::from_iter(segment.siblings().map(|_| Vec::new()));
+    for (lane, block) in by_sender.into_iter().flat_map(|blocks| blocks.into_iter().enumerate()) {
+        lanes[lane].extend(Some(block).filter(&matters));
+    }
+    let keyed = (0..).zip(lanes).flat_map(|(lane, blocks)| (lane_key(lane, 0)..).zip(blocks));
+    channel.write(segment.context.files, keyed)
 }
 
-impl Kept {
-    /// Keeps the point if it has a candidate, or may have one.
-    fn offer(&mut self, block: &Block, finding: &Finding, is_wanted: bool) {
-        let (is_listed, dim) =
-            (finding.extent == Extent::All, block.incoming.coords.len() / block.incoming.points.len());
-        self.flags.push(!is_listed || !finding.candidates.is_empty());
-        if self.flags[finding.at] {
-            let candidates = is_listed.then_some(finding.candidates.len() as u32);
-            self.incoming.points.push(RemotePoint { candidates, is_wanted, ..finding.point });
-            self.incoming.coords.extend_from_slice(&block.incoming.coords[finding.at * dim..][..dim]);
-            self.incoming
-                .candidates
-                .extend(finding.candidates.iter().filter(|_| is_listed).map(|found| found.position));
-        }
+impl Collector for Shortlists {
+    #[inline]
+    fn add(&mut self, _: &Receiver, _: &Block, finding: Finding) {
+        self.push(finding.shortlist());
     }
 }
 
-/// A block's [`Estimates`] in the making.
+/// What refined sketches found in one segment.
 #[derive(Default)]
 struct Measured {
-    kept: Kept,
-    counts: Vec<u32>,
-    steps: Vec<u32>,
+    shortlists: Shortlists,
+    /// The [`Levels`] of each point's forward candidates. A repeated vector has one for each copy.
+    levels: Ragged<u32>,
+    /// The places of the points that must come whole, because no level tells their sender that they matter.
+    unjudged: Vec<u32>,
+    reverse: ReverseBounds,
 }
 
-impl Measured {
-    fn add(&mut self, k: usize, block: &Block, finding: Finding) {
-        let (start, levels) = (self.steps.len(), Levels::new(length(finding.point.radius), finding.error));
-        if let Some(levels) = levels {
-            let forward = finding.candidates.iter().filter(|found| found.is_forward);
-            self.steps.extend(forward.map(|found| levels.of(found.squared.sqrt())));
-            self.steps[start..].sort_unstable();
-            self.steps.truncate(start + k);
-            self.steps[start..].reverse();
-            self.steps[start..]
-                .iter_mut()
-                .fold(levels.top, |above, level| std::mem::replace(level, above - *level));
+impl Collector for Measured {
+    fn add(&mut self, receiver: &Receiver, _: &Block, finding: Finding) {
+        let Finding { at, point, error, candidates, extent } = finding;
+        let (levels, forward) =
+            (Levels::new(length(point.radius), error), || candidates.iter().filter(|found| found.is_forward));
+        self.levels.push(levels.into_iter().flat_map(|levels| {
+            forward().flat_map(move |found| {
+                let copies = receiver.points().copies(found.position as usize, receiver.k());
+                std::iter::repeat_n(levels.of(found.squared.sqrt()), copies.len())
+            })
+        }));
+        let may_have_forward = extent != Extent::All || forward().next().is_some();
+        if extent == Extent::Unknown || may_have_forward && self.levels.row(at).is_empty() {
+            self.unjudged.push(at as u32);
         }
-        // The sender judges by the nearest level whether to go on. A point that has none to judge by must come.
-        let count = self.steps.len() - start;
-        let is_wanted = count == 0
-            || finding.extent == Extent::Unknown
-            || finding.candidates.iter().any(|found| found.is_reverse);
-        self.kept.offer(block, &finding, is_wanted);
-        if self.kept.flags[finding.at] {
-            self.counts.push(count as u32);
+        for found in candidates.iter().filter(|found| found.is_reverse) {
+            self.reverse.pairs.push([found.position, at as u32]);
+            self.reverse.distances.push(distance_bounds(found.squared, error));
         }
+        self.shortlists.push(finding.shortlist());
     }
+}
+
+/// The least and the greatest contract distance between a point and another whose sketch is this far from it.
+fn distance_bounds(squared: f64, error: f64) -> [f32; 2] {
+    let distance = squared.sqrt();
+    [((distance / ROUND_UP - error) as f32).next_down(), (((distance + error) * ROUND_UP) as f32).next_up()]
+}
+
+/// The reply to a block's sender, the points that survive, and their reverse matches in each segment. `None` if none survives.
+fn estimate(
+    context: Context,
+    Block { sender, incoming, .. }: Block,
+    mut lanes: Vec<Measured>,
+) -> Option<(Estimates, Incoming, Vec<ReverseBounds>)> {
+    let (k, dim) = (context.spec.list_length(), context.spec.dim);
+    let shortlists = lanes.iter_mut().map(|lane| std::mem::take(&mut lane.shortlists)).collect();
+    let incoming = Incoming { lanes: shortlists, ..incoming };
+    let flags = Some(incoming.survivors()).filter(|flags| flags.contains(&true))?;
+
+    let (mut places, mut counts, mut steps) = (vec![0; flags.len()], Vec::new(), Vec::new());
+    for (at, point) in incoming.points.iter().enumerate().filter(|&(at, _)| flags[at]) {
+        let start = steps.len();
+        steps.extend(lanes.iter().flat_map(|lane| lane.levels.row(at)));
+        steps[start..].sort_unstable();
+        steps.truncate(start + k);
+        steps[start..].reverse();
+        let error = point.grid.map_or(0.0, |exponent| Grid { exponent }.error(point.error, dim));
+        let top = Levels::new(length(point.radius), error).map_or(0, |levels| levels.top);
+        steps[start..].iter_mut().fold(top, |above, level| std::mem::replace(level, above - *level));
+        places[at] = counts.len() as u32;
+        counts.push((steps.len() - start) as u32);
+    }
+    let mut are_wanted = vec![false; counts.len()];
+    lanes
+        .iter()
+        .flat_map(|lane| &lane.unjudged)
+        .for_each(|&at| are_wanted[places[at as usize] as usize] = true);
+    let estimates = Estimates {
+        survivors: write_flags(&flags),
+        are_judged: write_flags(&Vec::from_iter(are_wanted.iter().map(|is_wanted| !is_wanted))),
+        counts: write_numbers(&counts),
+        steps: write_numbers(&steps),
+    };
+    let renumber = |Measured { mut reverse, .. }| {
+        reverse.pairs.iter_mut().for_each(|pair| pair[1] = places[pair[1] as usize]);
+        ReverseBounds { sender, ..reverse }
+    };
+    Some((estimates, incoming.select(dim, &flags), lanes.into_iter().map(renumber).collect()))
 }
 
 /// Those of a block's points that are still sketches, each with its grid.
@@ -231,53 +283,35 @@ fn apply_refinements(dim: usize, incoming: &mut Incoming, message: &Refinements)
 
 /// The points that were completed, whole and with their shrunken radii.
 fn apply_details(dim: usize, measured: &Incoming, message: &Details) -> Option<Incoming> {
-    let (mut whole, mut candidates) = (Incoming::default(), &measured.candidates[..]);
-    let points = measured.points.iter().zip(measured.coords.chunks_exact(dim));
-    for ((&point, centre), is_completed) in
-        points.zip(read_flags(&message.are_completed, measured.points.len()))
-    {
-        let candidates = candidates.split_off(..point.candidates.unwrap_or(0) as usize)?;
-        if is_completed {
-            whole.points.push(point);
-            whole.coords.extend_from_slice(centre);
-            whole.candidates.extend_from_slice(candidates);
-        }
-    }
+    let mut whole = measured.select(dim, &read_flags(&message.are_completed, measured.points.len()));
     complete(&message.bits, sketches(dim, &mut whole))?;
     let shrinkage = read_numbers(&message.shrinkage, whole.points.len())?;
-    for (point, shrinkage) in whole.points.iter_mut().zip(shrinkage) {
-        (point.grid, point.radius) = (None, point.radius.checked_sub(shrinkage)?);
+    let are_wanted = read_flags(&message.are_wanted, whole.points.len());
+    for ((point, shrinkage), is_wanted) in whole.points.iter_mut().zip(shrinkage).zip(are_wanted) {
+        (point.grid, point.radius, point.is_wanted) = (None, point.radius.checked_sub(shrinkage)?, is_wanted);
     }
-    (whole.points.iter().filter(|point| point.is_wanted).count() == message.ids.len()).then_some(whole)
+    whole.identify(&message.identities).map(|()| whole)
 }
 
 /// The last pass of either exchange.
 fn answer_whole<M: Sync>(
-    context: Context,
-    precision: Precision,
+    segment: Segment,
+    pass: Pass,
     messages: Vec<(u32, M)>,
-    open: impl Fn(&mut Block, &M) -> Result<()> + Sync,
+    open: impl Fn(u32, Rule, &M) -> Result<Incoming> + Sync,
 ) -> Result<Facts> {
-    let (index, k) = (load_index(context)?, context.spec.list_length());
-    let (mut replies, mut told, mut kept) = (Vec::new(), Vec::new(), Vec::new());
-    let rank = |ranked: &mut Ranked, _: &Block, finding: Finding| {
-        ranked.add(k, &index.points().ids, precision, finding)
+    let (context, precision) = (segment.context, Precision::of(segment));
+    let close = |block: Block, lanes: Vec<Ranked>| {
+        let (told, reverse) = reply(context.spec.list_length(), precision, &block, lanes);
+        (told.map(|(answers, exact)| ((block.sender, answers), (block.sender, exact))), reverse)
     };
-    receive(context, Pass::Whole, messages, open, rank, |receiver, block, ranked: Ranked| {
-        let (region, (answers, exact, reverse)) = (block.region, ranked.finish(receiver, block)?);
-        if !answers.ids.is_empty() {
-            replies.push((region, answers));
-            told.extend((precision != Precision::Exact).then_some((region, exact)));
-        }
-        if !reverse.pairs.is_empty() {
-            kept.push(reverse);
-        }
-        Ok(())
-    })?;
+    let (told, reverse): (Vec<_>, Vec<_>) =
+        receive(segment, pass, messages, open, close)?.into_iter().unzip();
+    let (replies, exact): (Vec<_>, Vec<_>) = told.into_iter().flatten().unzip();
     if precision != Precision::Exact {
-        TOLD.write(context.files, told)?;
+        TOLD.write(context.files, exact)?;
     }
     ANSWERS.write(context.files, replies)?;
-    REVERSE_MATCHES.write(context.files, (0..).zip(kept))?;
+    write_by_lane(segment, REVERSE_MATCHES, reverse, |matches| !matches.pairs.is_empty())?;
     Ok(Facts::default())
 }

@@ -1,27 +1,31 @@
-//! The sender's side of the second and third passes.
+//! The sender's side of the passes after the first, and the shrinking of radii between them.
 
 use kestrel_codec::{
-    Grid, read_flags, read_numbers, write_details, write_flags, write_numbers, write_refinements,
+    Grid, read_flags, read_numbers, read_sorted, write_details, write_flags, write_numbers,
+    write_refinements, write_sorted,
 };
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
-    COMPLETED, DETAILS, Details, ESTIMATES, Estimates, Outgoing, REFINED, REFINEMENTS, Refinements, SENT,
-    SURVIVORS, Survivors,
+    COMPLETED, DETAILS, Details, ESTIMATES, Estimates, FINAL_RADII, HOME_RADII, Outgoing, REFINED,
+    REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SEGMENT_MATCHES,
+    SENT, SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
 
-use super::by_position::ByPosition;
+use super::incoming::write_identities;
 use super::levels::Levels;
 use crate::Context;
 use crate::radius::{code_above, length};
-use crate::region::{OpenLists, load_index, load_radii, load_unsearched_index};
+use crate::ragged::Ragged;
+use crate::region::Segment;
 
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
 pub fn refine(context: Context) -> Result<Facts> {
-    let (files, index, parts) = (context.files, load_index(context)?, context.parts()?);
+    let (files, segment) = (context.files, Segment::of(context)?);
+    let (index, parts) = (segment.index()?, segment.layout.parts);
     let refine = |replies: &[(u32, Survivors)]| {
-        let (region, mut sent) = (replies[0].0 / parts, Outgoing::default());
+        let (receiver, mut sent) = (replies[0].0 / parts, Outgoing::default());
         for (part, Survivors(flags)) in replies {
             let block = SENT.read_one(files, *part)?.ok_or_else(|| SURVIVORS.malformed())?;
             append(&mut sent, &block, &read_flags(flags, block.positions.len()));
@@ -32,7 +36,7 @@ pub fn refine(context: Context) -> Result<Facts> {
             .flatten()
             .for_each(|exponent| *exponent = Grid { exponent: *exponent }.refined().exponent);
         let errors = write_numbers(&errors(index.points(), &sent));
-        Ok(((region, Refinements { bits, errors }), (region, sent)))
+        Ok(((receiver, Refinements { bits, errors }), (receiver, sent)))
     };
     let replies = SURVIVORS.read(files, context.index)?;
     let (messages, sent): (Vec<_>, Vec<_>) =
@@ -42,40 +46,94 @@ pub fn refine(context: Context) -> Result<Facts> {
     Ok(Facts::default())
 }
 
-/// The `Complete` stage: shrinks radii by the rough distances from all regions, and completes the points that still matter.
+/// The `Shrink` stage: shortens each radius by the rough distances of all its point's pairs, whichever region found
+/// them. That tells which of the segment's points must still be completed, and which remote ones it must ask for.
 ///
 /// A point in a corner of its region has few of its neighbours at home, so its home radius is far too long.
-pub fn complete(context: Context) -> Result<Facts> {
-    let (files, index) = (context.files, load_unsearched_index(context)?);
-    let read = |(region, estimates): (u32, Estimates)| {
-        let sent = REFINED.read_one(files, region)?;
-        sent.and_then(|sent| Heard::read(region, index.points(), &sent, &estimates))
+pub fn shrink(context: Context) -> Result<Facts> {
+    let (files, segment) = (context.files, Segment::of(context)?);
+    let index = segment.unsearched_index()?;
+    let read = |(receiver, estimates): (u32, Estimates)| {
+        let sent = REFINED.read_one(files, receiver)?;
+        sent.and_then(|sent| Heard::read(receiver, index.points(), &sent, estimates))
             .ok_or_else(|| ESTIMATES.malformed())
     };
     let heard: Vec<Heard> =
         ESTIMATES.read(files, context.index)?.into_par_iter().map(read).collect::<Result<_>>()?;
-    let radii = shrunken_radii(context, &index, &heard)?;
-    let (messages, sent): (Vec<_>, Vec<_>) =
-        heard.into_par_iter().filter_map(|heard| heard.complete(index.points(), &radii)).unzip();
+    let mut reverse = REVERSE_BOUNDS.read_numbered(files, lane_key(segment.lane, 0))?;
+    let radii = shrunken_radii(segment, &index, &heard, &reverse)?;
+
+    let request = |ReverseBounds { sender, pairs, distances }| {
+        let is_within =
+            |(pair, [least, _]): &([u32; 2], [f32; 2])| f64::from(*least) <= length(radii[pair[0] as usize]);
+        let mut places = Vec::from_iter(
+            pairs.into_iter().zip(distances).filter(is_within).map(|(pair, _)| pair[1].into()),
+        );
+        places.dedup();
+        (!places.is_empty()).then(|| (sender, Requests(write_sorted(&places))))
+    };
+    reverse.sort_unstable_by_key(|bounds| bounds.sender);
+    REQUESTS.write(files, reverse.into_par_iter().filter_map(request).collect::<Vec<_>>())?;
+    SHRUNK.write(files, heard.into_par_iter().map(|heard| heard.judge(&radii)).collect::<Vec<_>>())?;
+    FINAL_RADII.write(files, [(segment.lane, Radii(radii))])?;
+    Ok(Facts::default())
+}
+
+/// The `Complete` stage: sends the rest of the points that may still have a neighbour abroad, or be one.
+pub fn complete(context: Context) -> Result<Facts> {
+    let (files, segment) = (context.files, Segment::of(context)?);
+    let (index, requests) = (segment.unsearched_index()?, REQUESTS.read(files, context.index)?);
+    let (points, k, segments) = (index.points(), context.spec.list_length(), segment.layout.segments);
+    let complete = |region: u32| {
+        let receiver = segment.peer_in(region);
+        let Some(shrunk) = SHRUNK.read_one(files, receiver)? else { return Ok(None) };
+        let (count, mut places) = (shrunk.radii.len(), Vec::new());
+        for (_, Requests(sorted)) in requests.iter().filter(|(asker, _)| asker / segments == region) {
+            read_sorted(sorted, &mut places).ok_or_else(|| REQUESTS.malformed())?;
+        }
+        let mut are_wanted = Vec::from_iter(read_flags(&shrunk.are_judged, count).into_iter().map(|is| !is));
+        for place in places {
+            *are_wanted.get_mut(place as usize).ok_or_else(|| REQUESTS.malformed())? = true;
+        }
+        let mut flags = read_flags(&shrunk.are_in_reach, count);
+        flags.iter_mut().zip(&are_wanted).for_each(|(flag, is_wanted)| *flag |= is_wanted);
+        let chosen = || (0..count).filter(|&at| flags[at]);
+        let wanted = chosen().filter(|&at| are_wanted[at]).map(|at| shrunk.sent.positions[at]);
+        let sent =
+            Outgoing { radii: chosen().map(|at| shrunk.radii[at]).collect(), ..select(&shrunk.sent, &flags) };
+        let details = Details {
+            are_completed: write_flags(&flags),
+            bits: write_details(sketches(points, &sent)),
+            shrinkage: write_numbers(&Vec::from_iter(
+                chosen().map(|at| shrunk.sent.radii[at] - shrunk.radii[at]),
+            )),
+            are_wanted: write_flags(&Vec::from_iter(chosen().map(|at| are_wanted[at]))),
+            identities: write_identities(points, k, wanted),
+        };
+        Ok(flags.contains(&true).then_some(((receiver, details), (receiver, sent))))
+    };
+    let completed: Vec<_> =
+        (0..segment.layout.regions).into_par_iter().map(complete).collect::<Result<_>>()?;
+    let (messages, sent): (Vec<_>, Vec<_>) = completed.into_iter().flatten().unzip();
     DETAILS.write(files, messages)?;
     COMPLETED.write(files, sent)?;
     Ok(Facts::default())
 }
 
-/// One region's estimates, decoded.
+/// One receiver's estimates, decoded.
 struct Heard {
-    region: u32,
+    receiver: u32,
     /// The points that still have candidates there.
     sent: Outgoing,
-    are_wanted: Vec<bool>,
+    are_judged: Vec<u8>,
     /// For each that has any, its levels and the lowest of them.
     nearest: Vec<Option<(Levels, u32)>>,
     /// A position, and a distance that some point of that region is within. Each stands for a different pair.
-    distances: Vec<(u32, f64)>,
+    distances: Vec<(u32, f32)>,
 }
 
 impl Heard {
-    fn read(region: u32, points: &Points, sent: &Outgoing, estimates: &Estimates) -> Option<Self> {
+    fn read(receiver: u32, points: &Points, sent: &Outgoing, estimates: Estimates) -> Option<Self> {
         let sent = select(sent, &read_flags(&estimates.survivors, sent.positions.len()));
         let counts = read_numbers(&estimates.counts, sent.positions.len())?;
         let mut steps =
@@ -87,56 +145,50 @@ impl Heard {
             let mut level = levels.top;
             for step in steps.by_ref().take(counts[at] as usize) {
                 level = level.checked_sub(step)?;
-                distances.push((sent.positions[at], levels.at_most(level)));
+                distances.push((sent.positions[at], (levels.at_most(level) as f32).next_up()));
             }
             nearest[at] = Some((levels, level));
         }
-        Some(Self {
-            region,
-            are_wanted: read_flags(&estimates.are_wanted, counts.len()),
-            sent,
-            nearest,
-            distances,
-        })
+        Some(Self { receiver, sent, are_judged: estimates.are_judged, nearest, distances })
     }
 
-    /// The message for this region and the record of it, unless no point matters any more.
-    fn complete(self, points: &Points, radii: &[u32]) -> Option<((u32, Details), (u32, Outgoing))> {
-        let radius = |position: u32| radii[position as usize];
-        let is_in_reach = |at: usize| {
-            self.nearest[at].is_some_and(|(levels, level)| {
-                levels.may_be_within(level, length(radius(self.sent.positions[at])))
-            })
+    /// Which of the points may still have a neighbour there, given every position's shrunken radius.
+    fn judge(self, radii: &[u32]) -> (u32, Shrunk) {
+        let sent = self.sent.positions.iter().zip(&self.sent.radii);
+        let radii = Vec::from_iter(sent.map(|(&position, &known)| radii[position as usize].min(known)));
+        let is_in_reach = |(nearest, &radius): (&Option<(Levels, u32)>, &u32)| {
+            nearest.is_some_and(|(levels, level)| levels.may_be_within(level, length(radius)))
         };
-        let flags = Vec::from_iter((0..self.nearest.len()).map(|at| self.are_wanted[at] || is_in_reach(at)));
-        let mut sent = select(&self.sent, &flags);
-        let shrink = |(known, &position): (&mut u32, &u32)| {
-            std::mem::replace(known, radius(position).min(*known)) - *known
-        };
-        let shrinkage =
-            write_numbers(&Vec::from_iter(sent.radii.iter_mut().zip(&sent.positions).map(shrink)));
-        let wanted = self.sent.positions.iter().zip(&self.are_wanted).filter(|(_, is_wanted)| **is_wanted);
-        let ids = wanted.map(|(&position, _)| points.ids[position as usize]).collect();
-        let details = Details {
-            are_completed: write_flags(&flags),
-            bits: write_details(sketches(points, &sent)),
-            shrinkage,
-            ids,
-        };
-        (!sent.positions.is_empty()).then_some(((self.region, details), (self.region, sent)))
+        let are_in_reach = write_flags(&Vec::from_iter(self.nearest.iter().zip(&radii).map(is_in_reach)));
+        (self.receiver, Shrunk { sent: self.sent, radii, are_in_reach, are_judged: self.are_judged })
     }
 }
 
-/// For each position, the k-th smallest of its home distances and of those that it heard. All belong to distinct points.
-fn shrunken_radii(context: Context, index: &Index, heard: &[Heard]) -> Result<Vec<u32>> {
-    let (k, mut radii) = (context.spec.list_length(), load_radii(context, index.points())?);
-    let heard = ByPosition::new(radii.len(), heard.iter().flat_map(|heard| heard.distances.iter().copied()));
-    for lists in OpenLists::each(context)? {
+/// For each first copy, the k-th smallest of its distances at home and of the upper bounds on those abroad.
+///
+/// All belong to distinct points, so k points lie within the result. A pair with another region is among the
+/// `heard` if that region answers for it, and among the `reverse` matches if this one does, and never both.
+fn shrunken_radii(
+    segment: Segment,
+    index: &Index,
+    heard: &[Heard],
+    reverse: &[ReverseBounds],
+) -> Result<Vec<u32>> {
+    let (k, mut radii) = (segment.context.spec.list_length(), segment.radii(HOME_RADII, index.points())?);
+    let siblings = SEGMENT_MATCHES.read_numbered(segment.context.files, 0)?;
+    let at_home = siblings.iter().flat_map(|found| found.pairs.iter().zip(&found.squared));
+    let found_here = reverse.iter().flat_map(|found| found.pairs.iter().zip(&found.distances));
+    let bounds = (heard.iter().flat_map(|heard| heard.distances.iter().copied()))
+        .chain(found_here.map(|(pair, [_, greatest])| (pair[0], *greatest)))
+        .chain(at_home.map(|(pair, squared)| (pair[0], (squared.sqrt() as f32).next_up())));
+    let bounds = Ragged::grouped(radii.len(), bounds);
+    drop(siblings);
+    for lists in segment.open_lists() {
         let lists = lists?;
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
-            let heard = Some(heard.of(position)).filter(|heard| !heard.is_empty())?;
+            let bounds = Some(bounds.row(position as usize)).filter(|bounds| !bounds.is_empty())?;
             lists.list(at, index, squared);
-            squared.extend(heard.iter().map(|distance| distance * distance));
+            squared.extend(bounds.iter().map(|&bound| f64::from(bound) * f64::from(bound)));
             let kth = (k <= squared.len())
                 .then(|| *squared.select_nth_unstable_by_key(k - 1, |squared| squared.to_bits()).1)?;
             Some((position, code_above(kth.sqrt())))

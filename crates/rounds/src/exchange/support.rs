@@ -4,84 +4,92 @@ use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, 
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
-    HOME_RADII, Outgoing, PART_RADII, RANKS, Radii, Ranks, RemotePoint, SENT, SUPPORT, Support, SupportRun,
+    HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Radii, Ranks, RemotePoint, SENT, SUPPORT,
+    Support, SupportRun, lane_key,
 };
 use kestrel_task::{Exchange, Facts, Result};
 use rayon::prelude::*;
 
-use super::incoming::{Incoming, read_vectors, write_vectors};
+use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
 use super::rule::{Border, Rule};
 use super::tuning;
 use crate::Context;
 use crate::radius::{FINAL, length};
-use crate::region::load_index;
+use crate::region::Segment;
 
 /// Positions that one thread walks the plan for at a time.
 const WALK_ROWS: usize = 4096;
 
 /// The `Sketch` stage, or in a direct exchange the `Send` stage.
-pub fn send_support(context: Context, exchange: Exchange) -> Result<Facts> {
-    let (files, home, parts) = (context.files, context.index, context.parts()?);
-    let (plan, index) = (Plan::read(files)?, load_index(context)?);
+pub fn send_support(context: Context) -> Result<Facts> {
+    let (files, segment) = (context.files, Segment::of(context)?);
+    let Segment { layout, region: home, lane, .. } = segment;
+    let (plan, index) = (Plan::read(files)?, segment.index()?);
     let radii = Vec::from_iter(PART_RADII.read(files, 0)?.into_iter().flat_map(|(_, radii)| radii.0));
     if radii.len() != index.points().len() {
         return Err(PART_RADII.malformed());
     }
+    let rules = match layout.is_divided() {
+        true => RULES.read_one(files, home)?.ok_or_else(|| RULES.malformed())?,
+        false => agree(context)?,
+    };
     let border =
         |region| Border { rule: Rule::default(), separator: Default::default(), is_first: home < region };
     let (mut borders, separators) = (Vec::from_iter((0..plan.regions()).map(border)), plan.separators(home));
-    for (region, rule) in agree(context)?.into_iter().filter(|(_, rule)| rule.has_support()) {
-        borders[region as usize] = Border { rule, separator: separators(region), ..border(region) };
+    for &(region, rule) in &rules.0 {
+        let separator = separators[region as usize].clone();
+        borders[region as usize] = Border { rule: rule.into(), separator, ..border(region) };
     }
 
-    let crossings = find_crossings(context, &plan, index.points(), &radii, &borders)?;
+    let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders)?;
     let write = |(region, (crossings, border)): (usize, (Vec<Crossing>, &Border))| {
         let (region, mut ranks) = (region as u32, Vec::with_capacity(crossings.len()));
         // Each sender begins at a part of its own, so that small blocks are spread over them all.
-        let size = crossings.len().div_ceil(parts as usize).max(tuning::BLOCK_POINTS_MIN);
-        let keys = (home..).map(|turn| region * parts + turn % parts);
-        let write = |crossings| write_support(exchange, index.points(), crossings, border, &mut ranks);
+        let size = crossings.len().div_ceil(layout.parts as usize).max(tuning::BLOCK_POINTS_MIN);
+        let keys = (home..).map(|turn| segment.peer_in(region) * layout.parts + turn % layout.parts);
+        let write = |crossings| write_support(segment, index.points(), crossings, border, &mut ranks);
         let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
         blocks.sort_by_key(|block| block.0);
-        (blocks, border.rule.has_support().then(|| (region, write_ranks(border.rule, ranks))))
+        (blocks, border.rule.has_support().then(|| (lane_key(lane, region), write_ranks(ranks))))
     };
     let (blocks, ranks): (Vec<_>, Vec<_>) =
-        crossings.into_par_iter().zip(&borders).enumerate().map(write).unzip();
+        crossings.into_par_iter().zip(&borders).enumerate().with_max_len(1).map(write).unzip();
     let (messages, sent): (Vec<_>, Vec<_>) =
         blocks.into_iter().flatten().map(|(key, (message, sent))| ((key, message), (key, sent))).unzip();
     let copies = sent.iter().map(|(_, sent)| sent.positions.len() as u64).sum();
     SUPPORT.write(files, messages)?;
+    OWN_RULES.write(files, [(0, rules)])?;
     RANKS.write(files, ranks.into_iter().flatten())?;
     SENT.write(files, sent)?;
-    HOME_RADII.write(files, [(0, Radii(radii))])?;
+    HOME_RADII.write(files, [(lane, Radii(radii))])?;
     Ok(Facts { copies, ..Facts::default() })
 }
 
 /// A point that is sent to some region.
 #[derive(Clone, Copy)]
-struct Crossing {
-    position: u32,
+pub struct Crossing {
+    /// The position of its vector's first copy.
+    pub position: u32,
     /// The code of its radius; or [`FINAL`] if its ball misses that region, and it goes only as support.
-    radius: u32,
+    pub radius: u32,
 }
 
 /// For each region, the points that [`Rule`] sends there, by position.
 fn find_crossings(
-    context: Context,
+    Segment { context, region: home, .. }: Segment,
     plan: &Plan,
     points: &Points,
     radii: &[u32],
     borders: &[Border],
 ) -> Result<Vec<Vec<Crossing>>> {
-    let (k, home) = (context.spec.list_length(), context.index..context.index + 1);
+    let home = home..home + 1;
     let support_radius_max = borders.iter().map(|border| border.rule.support_radius).fold(0.0, f64::max);
     let walk_from = |first: usize| {
         let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
             let (vector, radius) = (points.vector(row), length(code));
-            // Equal vectors are adjacent and ascend by id, so only the first k of them can be a stranger's neighbours.
-            if code == FINAL && (support_radius_max == 0.0 || row >= k && vector == points.vector(row - k)) {
+            if code == FINAL && support_radius_max == 0.0 || !points.is_first_copy(row) {
                 continue;
             }
             let bound_max = |region: u32, bound: f64| {
@@ -108,21 +116,35 @@ fn find_crossings(
 }
 
 /// The record of the positions that were sent across one border, and their ranks.
-fn write_ranks(rule: Rule, mut ranks: Vec<(u32, u8)>) -> Ranks {
+fn write_ranks(mut ranks: Vec<(u32, u8)>) -> Ranks {
     ranks.sort_unstable();
     let (positions, ranks): (Vec<u64>, _) =
         ranks.into_iter().map(|(position, rank)| (u64::from(position), rank)).unzip();
-    Ranks { rule: rule.into(), positions: write_sorted(&positions), ranks }
+    Ranks { positions: write_sorted(&positions), ranks }
 }
 
 /// One block of the first pass, and what its sender must remember of it. Each position is added to `ranks`.
 fn write_support(
-    exchange: Exchange,
+    Segment { context, layout, .. }: Segment,
     points: &Points,
     crossings: &[Crossing],
     border: &Border,
     ranks: &mut Vec<(u32, u8)>,
 ) -> (Support, Outgoing) {
+    let (runs, sent) = write_runs(layout.exchange, points, crossings, border, ranks);
+    let needs_ids = layout.exchange == Exchange::Direct && border.rule.has_support();
+    let wanted = sent.positions.iter().copied().filter(|_| needs_ids);
+    (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted) }, sent)
+}
+
+/// The same without ids.
+pub fn write_runs(
+    exchange: Exchange,
+    points: &Points,
+    crossings: &[Crossing],
+    border: &Border,
+    ranks: &mut Vec<(u32, u8)>,
+) -> (Vec<SupportRun>, Outgoing) {
     let (dim, vector) = (points.dim, |crossing: &Crossing| points.vector(crossing.position as usize));
     // A support point is compared with the receiver's radii, so however short its own is, it needs no finer grid than theirs.
     let grid = |crossing: &Crossing| {
@@ -160,17 +182,14 @@ fn write_support(
         }
     };
     let runs = crossings.chunk_by(|a, b| a.0 == b.0).map(&mut write_run).collect();
-    let needs_ids = exchange == Exchange::Direct && border.rule.has_support();
-    let ids =
-        sent.positions.iter().filter(|_| needs_ids).map(|&position| points.ids[position as usize]).collect();
-    (Support { runs, ids }, sent)
+    (runs, sent)
 }
 
 /// As the receiver: the points of a message, whose sender sees their border as `border`. `None` if it is malformed.
-pub fn read_support(dim: usize, message: &Support, border: &Border) -> Option<Incoming> {
-    let count = message.runs.iter().map(|run| run.count).sum::<usize>();
+pub fn read_support(dim: usize, runs: &[SupportRun], border: &Border) -> Option<Incoming> {
+    let count = runs.iter().map(|run| run.count).sum::<usize>();
     let (mut coords, mut points) = (vec![0.0; count * dim], Vec::with_capacity(count));
-    for run in &message.runs {
+    for run in runs {
         let known = &mut coords[points.len() * dim..][..run.count * dim];
         read_vectors(&run.vectors, dim, run.grid, known)?;
         let are_queries = read_flags(&run.are_queries, run.count);
@@ -180,8 +199,8 @@ pub fn read_support(dim: usize, message: &Support, border: &Border) -> Option<In
         {
             let radius = if is_query { radii.next()? } else { FINAL };
             let (rank, is_wanted) = (border.rank(known, radius), border.rule.has_support());
-            points.push(RemotePoint { grid: run.grid, error, radius, rank, is_wanted, candidates: None });
+            points.push(RemotePoint { grid: run.grid, error, radius, rank, is_wanted });
         }
     }
-    Some(Incoming { coords, points, candidates: Vec::new() })
+    Some(Incoming { coords, points, ..Incoming::default() })
 }

@@ -10,9 +10,9 @@ use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
 
 use super::answers::{Precision, gather};
-use super::by_position::ByPosition;
 use crate::Context;
-use crate::region::{OpenLists, load_unsearched_index};
+use crate::ragged::Ragged;
+use crate::region::Segment;
 
 /// The source of every distance that is known exactly.
 const EXACT: u32 = u32::MAX;
@@ -35,21 +35,22 @@ impl Entry {
 
 /// The `Merge` stage.
 pub fn merge(context: Context) -> Result<Facts> {
-    let precision = Precision::Rounded(context.spec.metric);
-    let (index, [mut told, found]) = (load_unsearched_index(context)?, gather(context, precision)?);
+    let segment = Segment::of(context)?;
+    let (index, precision) = (segment.unsearched_index()?, Precision::of(segment));
+    let [mut told, found] = gather(segment)?;
     let sources = told.iter().zip(0..).chain(found.iter().map(|found| (found, EXACT)));
     let entries = sources.flat_map(|(from, source)| {
         let pairs = from.pairs.iter().zip(&from.squared).enumerate();
         pairs.map(move |(place, (pair, &squared))| (pair[0], Entry::new(precision, squared, source, place)))
     });
-    let remote = ByPosition::new(index.points().len(), entries);
+    let remote = Ragged::grouped(index.points().len(), entries);
 
-    for lists in OpenLists::each(context)? {
+    for lists in segment.open_lists() {
         let lists = lists?;
         let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
             entries.clear();
-            if remote.of(position).iter().any(|entry| entry.source != EXACT) {
-                entries.extend_from_slice(remote.of(position));
+            if remote.row(position as usize).iter().any(|entry| entry.source != EXACT) {
+                entries.extend_from_slice(remote.row(position as usize));
                 lists.list(at, &index, squared);
                 entries.extend(squared.iter().map(|&squared| Entry::new(precision, squared, EXACT, 0)));
                 entries.sort();
@@ -67,7 +68,7 @@ pub fn merge(context: Context) -> Result<Facts> {
 
     let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
         from.tied.sort_unstable();
-        (from.region, Ties(write_sorted(&from.tied)))
+        (from.sender, Ties(write_sorted(&from.tied)))
     });
     TIES.write(context.files, requests)?;
     told.extend(found);
@@ -89,14 +90,18 @@ pub fn resolve(context: Context) -> Result<Facts> {
     Ok(Facts::default())
 }
 
-/// What `merge` gathered, with exact distances in place of the tied ones.
-pub fn load_resolved(context: Context) -> Result<Vec<RemoteNeighbours>> {
-    let mut found = GATHERED.read_numbered(context.files)?;
+/// All that was found for a segment's points outside it, with distances that can be ranked.
+pub fn load_found(segment: Segment) -> Result<Vec<RemoteNeighbours>> {
+    let context = segment.context;
+    if Precision::of(segment) == Precision::Exact {
+        return Ok(gather(segment)?.into_iter().flatten().collect());
+    }
+    let mut found = GATHERED.read_numbered(context.files, 0)?;
     let mut replies = TIE_BREAKS.read(context.files, context.index)?.into_iter();
     for from in found.iter_mut().filter(|from| !from.tied.is_empty()) {
         let reply = replies
             .next()
-            .filter(|(region, exact)| (*region, exact.0.len()) == (from.region, from.tied.len()));
+            .filter(|(region, exact)| (*region, exact.0.len()) == (from.sender, from.tied.len()));
         let (_, ExactDistances(exact)) = reply.ok_or_else(|| TIE_BREAKS.malformed())?;
         from.tied.iter().zip(exact).for_each(|(&place, squared)| from.squared[place as usize] = squared);
     }

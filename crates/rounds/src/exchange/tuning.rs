@@ -1,6 +1,8 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
 //! the measurements behind them.
 
+use kestrel_task::{JobSpec, Layout};
+
 /// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
 /// from 0.08 to 0.18, and a finer sketch is searched faster.
 pub const SKETCH_ERROR_MAX: f64 = 0.11;
@@ -12,9 +14,24 @@ pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 /// The support radii that two regions try, as shares of the largest allowed.
 pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 0.45, 0.3];
 
-/// A point that is sent to the busier of two regions counts as at most this many sent the other way. Pricing by load
-/// took the busiest search from up to 1.7 times the mean to under 1.5, for 0.01 of replication.
-pub const PRICE_MAX: f64 = 3.0;
+/// A border offers its cheapest rule when a sketch one way costs this many of the other way, and the reverse.
+pub const PRICE_RATIOS: [f32; 10] = [1.2, 1.4, 1.7, 2.0, 2.5, 3.2, 4.5, 7.0, 12.0, 32.0];
+/// One in this many of a profile's shallow points is a probe.
+pub const PROBE_STRIDE: usize = 48;
+/// A border's few probes are pooled with this many that cost what the region's mean one does.
+pub const PRIOR_PROBES: f64 = 3.0;
+/// The most points of its own from which a region estimates its home search.
+pub const HOME_PROBES_MAX: usize = 1024;
+/// What a sketch costs in all passes, in home searches that have as many points nearby.
+pub const SKETCH_SEARCHES: f64 = 2.0;
+/// What a sketch that a rule adds or removes costs, as a share of the border's usual one.
+pub const MARGINAL_SKETCH_SHARE: f64 = 0.85;
+/// A region sheds work only beyond this multiple of the usual region's.
+pub const BALANCE_TARGET: f64 = 1.02;
+/// A region whose work is over the target by a share `x` counts as `x²` times this many regions' sketches.
+pub const OVERLOAD_PENALTY: f64 = 60.0;
+/// How often each border's rule is reconsidered.
+pub const BALANCE_SWEEPS: u32 = 24;
 
 /// Profiles are drawn from one point in this many. One in 8 chose no better rules.
 pub const PROFILE_STRIDE: usize = 32;
@@ -34,4 +51,17 @@ pub const BLOCK_POINTS_MIN: usize = 8192;
 /// The most candidates that are kept for one sketch. With a third as many, searching again doubled the time of `measure`.
 pub fn candidates_max(k: usize) -> usize {
     8 * k + 16
+}
+
+/// The points that each thread searches for in one go. Each takes its vector, and about 25 bytes for each neighbour.
+pub fn searches_at_once(spec: &JobSpec) -> usize {
+    (20 << 20) / (4 * spec.dim + 25 * spec.k.max(20))
+}
+
+/// The remote points that a receiver holds at once. A region of several segments reads them all for each wave, so its
+/// waves take a quarter of the memory.
+pub fn wave_points(spec: &JobSpec, layout: Layout) -> usize {
+    let bytes = if layout.segments > 1 { spec.worker_memory_bytes as usize / 4 } else { 0 };
+    let each = 4 * spec.dim + 10 * spec.k.max(20) + 16 * layout.segments as usize;
+    (bytes / each).max(searches_at_once(spec) * (3 + rayon::current_num_threads()))
 }

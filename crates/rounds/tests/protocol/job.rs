@@ -91,6 +91,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         shards: 0,
         regions,
         max_replication: None,
+        segments: None,
         parts: None,
         deadline_seconds: None,
         metric: Default::default(),
@@ -164,7 +165,7 @@ impl Job {
     /// The files of `kind` that the graph lets the task read.
     fn inputs(&self, task: TaskId, kind: Kind) -> impl Iterator<Item = (&FileId, &File)> {
         let input = self.graph.spec(task.stage).input(kind);
-        let sources = input.map_or(0..0, |input| self.graph.sources(input, task.index));
+        let sources = input.map_or(0..0, |input| self.graph.sources(task, input));
         self.disk.range(FileId { kind, index: sources.start }..FileId { kind, index: sources.end })
     }
 

@@ -39,10 +39,13 @@ fn print_fingerprints() {
     let (mut kinds, mut listed) = (BTreeSet::new(), BTreeSet::new());
     // Without a limit the exchange is direct.
     let limits = [Some(2.0), Some(2.0), None].into_iter().cycle();
-    let divisions = limits.zip([None, Some(3)].into_iter().cycle());
-    for ((shape, dim, rows, regions, last), (max_replication, parts)) in fixed.chain(chosen).zip(divisions) {
+    let divisions =
+        limits.zip([(None, None), (None, Some(3)), (None, None), (Some(2), Some(2))].into_iter().cycle());
+    for ((shape, dim, rows, regions, last), (max_replication, (segments, parts))) in
+        fixed.chain(chosen).zip(divisions)
+    {
         let scores = Some(if max_replication.is_some() { Scoring::Combined } else { Scoring::Lof });
-        let spec = JobSpec { workers: 4, max_replication, parts, scores, ..spec(7, regions) };
+        let spec = JobSpec { workers: 4, max_replication, segments, parts, scores, ..spec(7, regions) };
         let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
         job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));

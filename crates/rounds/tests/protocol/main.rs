@@ -22,10 +22,14 @@ fn run(points: &Points, regions: u32) -> Job {
 }
 
 fn run_by(exchange: Exchange, points: &Points, regions: u32, parts: u32) -> Job {
+    run_in_segments(exchange, points, regions, (1, parts))
+}
+
+fn run_in_segments(exchange: Exchange, points: &Points, regions: u32, (segments, parts): (u32, u32)) -> Job {
     let max_replication = (exchange == Exchange::Sketch).then_some(2.0);
     let job = Job::run(
         deal(points, SHARDS),
-        JobSpec { max_replication, parts: Some(parts), ..spec(5, Some(regions)) },
+        JobSpec { max_replication, segments: Some(segments), parts: Some(parts), ..spec(5, Some(regions)) },
     );
     assert_eq!(job.forecast().exchange, exchange);
     job
@@ -51,12 +55,13 @@ fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
         for parts in [1, 3] {
             redo_every_task(&run_by(exchange, &cloud_with_bot(3000, 1e-4), 6, parts));
         }
+        redo_every_task(&run_in_segments(exchange, &cloud_with_bot(3000, 1e-4), 4, (3, 2)));
     }
 }
 
 fn redo_every_task(job: &Job) {
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    let stored = [Kind::HomeRows, Kind::Settled, Kind::FinishRows];
+    let stored = [Kind::HomeRows, Kind::Settled, Kind::Survivors, Kind::FinishRows];
     for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in job.graph.spec(task.stage).outputs.iter().filter(|kind| !unwanted.contains(kind)) {
@@ -72,7 +77,8 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let (whole, job) = (run(&points, 1), run(&points, 12));
     assert_eq!(job.digest(), whole.digest());
     let is_crowded = |(_, batch): &(u32, _)| {
-        job::decode::<Candidates>(batch).points.iter().any(|point| point.candidates.is_none())
+        let Candidates { points, lanes, .. } = job::decode(batch);
+        kestrel_codec::read_numbers(&lanes[0].counts, points.len()).unwrap().contains(&0)
     };
     assert!(
         job.files(Kind::Matched).any(|(_, file)| file.batches.iter().any(is_crowded)),
@@ -82,7 +88,7 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     assert!(job.bytes(Kind::Details) + job.bytes(Kind::Answers) < 60_000 * 4 * DIM);
     let blocks = |kind| job.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| batch);
     let completed = blocks(Kind::Completed).map(|batch| job::decode::<Outgoing>(batch).positions.len());
-    let named = blocks(Kind::Answers).map(|batch| job::decode::<Answers>(batch).ids.len());
+    let named = blocks(Kind::Answers).map(|batch| job::decode::<Answers>(batch).ids.len() / 8);
     let revealed = completed.sum::<usize>() + named.sum::<usize>();
     assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");
 }
@@ -104,6 +110,32 @@ fn whole_queries_get_the_answer_of_one_region_without_a_sketch() {
     let job = run_by(Exchange::Direct, &cloud_with_bot(0, 0.0), 6, 1);
     assert_eq!(job.total(Stage::Sketch, |facts| facts.copies), 0);
     assert!(job.total(Stage::Send, |facts| facts.copies) > 500);
+}
+
+#[test]
+fn a_point_crosses_a_border_once_however_many_segments_lie_behind_it() {
+    let points = shapes::Shape::Noise.points(&mut shapes::Random(4), 40_000, 8);
+    let [whole, cut] = [1, 5].map(|segments| run_in_segments(Exchange::Sketch, &points, 4, (segments, 2)));
+    assert_eq!(cut.digest(), whole.digest());
+    assert_eq!(cut.files(Kind::Index).count(), 20);
+    let sketches = |job: &Job| job.total(Stage::Sketch, |facts| facts.copies) as f64;
+    assert!(sketches(&cut) < 1.05 * sketches(&whole), "{} against {}", sketches(&cut), sketches(&whole));
+}
+
+#[test]
+fn a_repeated_vector_crosses_a_border_once() {
+    let (distinct, mut points) = (cloud_with_bot(0, 0.0), Points::with_capacity(DIM, 12_000));
+    (0..12_000).for_each(|id| points.push(id, distinct.vector(id as usize % 3000)));
+    let job = run(&points, 4);
+    assert_eq!(job.digest(), run(&points, 1).digest());
+    for (_, file) in job.files(Kind::Sent) {
+        for (_, batch) in &file.batches {
+            let mut positions = job::decode::<Outgoing>(batch).positions;
+            positions.sort_unstable();
+            assert!(positions.iter().all(|position| position % 4 == 0), "a later copy was sent");
+        }
+    }
+    assert!(job.total(Stage::Sketch, |facts| facts.copies) > 100);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use super::probes::{ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
-use crate::cell::{Cell, REPEATED, Tiles, copies};
+use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{GROUP, Matrix};
 use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
@@ -42,8 +42,7 @@ pub(crate) struct Join<'a> {
     cell_radii: Vec<(f32, OnceLock<CellRadii>)>,
 }
 
-/// The radius of each vector of a cell, and the longest that counts in each of its groups. A vector whose copies
-/// have different radii gets minus the longest that counts.
+/// The radius of each vector of a cell, and the longest that counts in each of its groups.
 struct CellRadii {
     tiles: Vec<Floats>,
     groups: Vec<f32>,
@@ -113,22 +112,13 @@ impl<'a> Join<'a> {
 
     fn radii_of(&self, cell: usize, tiles: &Tiles) -> &CellRadii {
         self.cell_radii[cell].1.get_or_init(|| {
-            let starts = tiles.entries().iter().map(|entry| entry & !REPEATED);
-            let ends = starts.clone().skip(1).chain([self.search.cells[cell].positions.end]);
             let mut by_tile = vec![Floats::default(); tiles.count.next_multiple_of(GROUP) / LANES];
             let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
-            for (radius, (start, end)) in radii.iter_mut().zip(starts.zip(ends)) {
-                let of_copies = &self.radii[start as usize..end as usize];
-                *radius = if of_copies.iter().all(|&radius| radius == of_copies[0]) {
-                    if f64::from(of_copies[0]) <= self.radius_max { of_copies[0].max(0.0) } else { 0.0 }
-                } else {
-                    -self.longest_radius(start, end)
-                };
+            for (radius, entry) in radii.iter_mut().zip(tiles.entries()) {
+                let own = self.radii[(entry & !REPEATED) as usize];
+                *radius = if f64::from(own) <= self.radius_max { own.max(0.0) } else { 0.0 };
             }
-            let groups = radii
-                .chunks(GROUP)
-                .map(|radii| radii.iter().map(|radius| radius.abs()).fold(0.0, f32::max))
-                .collect();
+            let groups = radii.chunks(GROUP).map(|radii| radii.iter().copied().fold(0.0, f32::max)).collect();
             CellRadii { tiles: by_tile, groups }
         })
     }
@@ -144,13 +134,9 @@ impl<'a> Join<'a> {
             let rows: [u32; 8] =
                 std::array::from_fn(|index| entries[index.min(entries.len() - 1)] & !REPEATED);
             let distances = points.squared_distances(simd, self.queries.row(query as u32), &rows);
-            for (&entry, squared) in entries.iter().zip(distances) {
-                for position in copies(points, entry) {
-                    if self.overflows(row) {
-                        break;
-                    } else if ball.matches(squared, self.radii[position as usize]) {
-                        row.matches.push((position, squared));
-                    }
+            for (position, squared) in rows.into_iter().zip(distances).take(entries.len()) {
+                if ball.matches(squared, self.radii[position as usize]) {
+                    row.matches.push((position, squared));
                 }
             }
         }
@@ -281,9 +267,7 @@ impl<'a> Worker<'a> {
         }
         let (mut steps, mut longest) = ([simd.splat(0.0); GROUP / LANES], simd.splat(0.0));
         for (steps, &radii) in steps.iter_mut().zip(&radii.tiles[group * GROUP / LANES..]) {
-            let (zero, most) = (simd.splat(0.0), simd.splat(self.radius_max));
-            let radii =
-                simd.max(simd.if_above(radii, most, zero, radii), simd.min(simd.sub(zero, radii), most));
+            let radii = simd.if_above(radii, simd.splat(self.radius_max), simd.splat(0.0), radii);
             *steps = probes.ruler.bare_steps(simd, radii);
             longest = simd.max(longest, *steps);
         }

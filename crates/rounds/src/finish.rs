@@ -1,44 +1,40 @@
-//! Round 4: a region merges what other regions found into its home lists, and stores the rows of its open points.
+//! Round 4: a segment merges what was found elsewhere into its home lists, and stores the rows of its open points.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_plan::read_exchange;
-use kestrel_task::{Exchange, Facts, Kind, Result};
+use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
-use super::answers::{Precision, gather};
-use super::by_position::ByPosition;
-use super::ties;
 use crate::Context;
-use crate::region::{OpenLists, load_unsearched_index};
+use crate::exchange::load_found;
+use crate::ragged::Ragged;
+use crate::region::{OpenLists, Segment};
 use crate::rows::{Group, group_rows, write_groups};
 use crate::scores::Wants;
 
 /// The `Finish` stage.
 pub fn finish(context: Context) -> Result<Facts> {
-    let (index, k) = (load_unsearched_index(context)?, context.spec.list_length());
+    let segment = Segment::of(context)?;
+    let (index, k, mut found) =
+        (segment.unsearched_index()?, context.spec.list_length(), load_found(segment)?);
     let points = index.points();
-    let mut found = match read_exchange(context.files)?.0 {
-        Exchange::Direct => gather(context, Precision::Exact)?.into_iter().flatten().collect(),
-        Exchange::Sketch => ties::load_resolved(context)?,
-    };
 
-    // A list holds *slots* of one dictionary: the region's own ids, and then those of each sender in turn.
-    let (mut dictionary, mut regions) = (points.ids.clone(), Vec::new());
+    // A list holds *slots* of one dictionary: the segment's own ids, and then those of each sender in turn.
+    let (mut dictionary, mut owners) = (points.ids.clone(), Vec::new());
     for found in &mut found {
         let first = dictionary.len();
         dictionary.append(&mut found.ids);
         assert!(u32::try_from(dictionary.len()).is_ok(), "a region has fewer than 2^32 neighbours");
         found.pairs.iter_mut().for_each(|pair| pair[1] += first as u32);
-        regions.push((found.region, first..dictionary.len()));
+        owners.append(&mut found.owners);
     }
     let pairs = found.iter().flat_map(|found| found.pairs.iter().zip(&found.squared));
     let remote =
-        ByPosition::new(points.len(), pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
+        Ragged::grouped(points.len(), pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
     drop(found);
 
-    let lists = OpenLists::each(context)?.collect::<Result<Vec<_>>>()?;
+    let lists = segment.open_lists().collect::<Result<Vec<_>>>()?;
     let groups = lists
         .iter()
         .flat_map(|lists| (0..lists.rows().len()).step_by(group_rows(k)).map(move |first| (lists, first)));
@@ -53,7 +49,8 @@ pub fn finish(context: Context) -> Result<Facts> {
             near.clear();
             let positions = lists.list(at, &index, &mut squared);
             near.extend(squared.iter().copied().zip(positions.iter().copied()));
-            for &found in remote.of(position) {
+            // A vector with more than k copies has no neighbour elsewhere.
+            for &found in remote.row(points.first_copy(position as usize, k)) {
                 insert(&mut near, k, found, &dictionary);
             }
             near.iter()
@@ -69,10 +66,8 @@ pub fn finish(context: Context) -> Result<Facts> {
     }
 
     let mut wants = Wants::default();
-    for (region, slots) in regions {
-        slots
-            .filter(|&slot| is_listed[slot].load(Relaxed))
-            .for_each(|slot| wants.add(region, dictionary[slot]));
+    for (slot, owner) in (points.len()..).zip(owners).filter(|&(slot, _)| is_listed[slot].load(Relaxed)) {
+        wants.add(owner, dictionary[slot]);
     }
     wants.send(context)?;
     Ok(facts)

@@ -1,0 +1,67 @@
+//! Cutting each region into segments of equal size, for regions that are larger than memory.
+//!
+//! A region is halved across its widest direction again and again, as in a PCA tree. Compact segments matter only for
+//! time: a search in one then seldom reaches far into the others.
+
+use kestrel_search::Points;
+use rayon::prelude::*;
+
+use crate::estimate::terrain::Terrain;
+use crate::partition::plan::{Cut, Plan, along, grouped};
+
+/// Steps of the power method. Any direction is safe, and one that is nearly the widest does as well.
+const POWER_STEPS: usize = 8;
+
+/// The planes that cut every region of the plan into this many segments.
+pub fn cut_regions(terrain: &Terrain, plan: &Plan, segments: u32) -> Vec<Cut> {
+    if segments == 1 {
+        return Vec::new();
+    }
+    let regions = plan.assign(&terrain.vectors).into_iter().map(|cell| plan.region_of(cell));
+    let members = grouped(plan.regions() as usize, regions.zip(0usize..));
+    let mut cuts = vec![Cut::default(); members.len() * (segments as usize - 1)];
+    let regions = cuts.par_chunks_mut(segments as usize - 1).zip(members);
+    regions.for_each(|(cuts, mut rows)| divide(terrain, &mut rows, cuts));
+    cuts
+}
+
+/// Fills `cuts`, so that they part these rows of the sample into one more segment than there are cuts.
+fn divide(terrain: &Terrain, rows: &mut [usize], cuts: &mut [Cut]) {
+    if cuts.is_empty() || rows.is_empty() {
+        return;
+    }
+    let (segments, direction) = (cuts.len() + 1, widest_direction(&terrain.vectors, rows));
+    let place = |row: usize| along(&direction, terrain.vectors.vector(row));
+    rows.sort_by(|&a, &b| place(a).total_cmp(&place(b)));
+    let points = |&row: &usize| terrain.sites[row].points;
+    let mut room = rows.iter().map(points).sum::<f64>() * (segments / 2) as f64 / segments as f64;
+    let fits = |row: &&usize| {
+        room -= points(row);
+        room >= 0.0
+    };
+    let count = rows.iter().take_while(fits).count().max(1);
+    let threshold = place(rows[count - 1]).midpoint(place(rows[count.min(rows.len() - 1)]));
+    let ((earlier_cuts, rest), (earlier, later)) =
+        (cuts.split_at_mut(segments / 2 - 1), rows.split_at_mut(count));
+    rest[0] = Cut { direction, threshold };
+    divide(terrain, earlier, earlier_cuts);
+    divide(terrain, later, &mut rest[1..]);
+}
+
+/// About the first principal axis of the rows. Its largest coordinate is 1, unless the rows are all equal.
+fn widest_direction(vectors: &Points, rows: &[usize]) -> Vec<f32> {
+    let column = |axis: usize| rows.iter().map(move |&row| f64::from(vectors.vector(row)[axis]));
+    let mean = Vec::from_iter((0..vectors.dim).map(|axis| column(axis).sum::<f64>() / rows.len() as f64));
+    let offsets = |row: usize| vectors.vector(row).iter().zip(&mean).map(|(&x, mean)| f64::from(x) - mean);
+    let mut direction = Vec::from_iter(offsets(rows[0]));
+    for _ in 0..POWER_STEPS {
+        let mut sums = vec![0.0; vectors.dim];
+        for &row in rows {
+            let product: f64 = offsets(row).zip(&direction).map(|(offset, along)| offset * along).sum();
+            sums.iter_mut().zip(offsets(row)).for_each(|(sum, offset)| *sum += product * offset);
+        }
+        let largest = sums.iter().fold(f64::MIN_POSITIVE, |largest, sum| largest.max(sum.abs()));
+        direction = Vec::from_iter(sums.iter().map(|sum| sum / largest));
+    }
+    direction.into_iter().map(|x| x as f32).collect()
+}

@@ -1,0 +1,44 @@
+//! Many short lists in one allocation, as in a compressed sparse row matrix.
+
+/// A list of lists.
+pub struct Ragged<T> {
+    /// Where each row begins, and then where the last ends.
+    starts: Vec<usize>,
+    values: Vec<T>,
+}
+
+impl<T> Default for Ragged<T> {
+    fn default() -> Self {
+        Self { starts: vec![0], values: Vec::new() }
+    }
+}
+
+impl<T: Copy + Default> Ragged<T> {
+    /// A counting sort of `(row, value)`, for rows below `count`.
+    pub fn grouped(count: usize, values: impl Iterator<Item = (u32, T)> + Clone) -> Self {
+        let mut starts = vec![0; count + 1];
+        values.clone().for_each(|(row, _)| starts[row as usize] += 1);
+        (1..=count).for_each(|row| starts[row] += starts[row - 1]);
+        let mut sorted = vec![T::default(); starts[count]];
+        values.for_each(|(row, value)| {
+            starts[row as usize] -= 1;
+            sorted[starts[row as usize]] = value;
+        });
+        Self { starts, values: sorted }
+    }
+}
+
+impl<T> Ragged<T> {
+    /// Appends a row.
+    #[inline]
+    pub fn push(&mut self, row: impl IntoIterator<Item = T>) {
+        self.values.extend(row);
+        self.starts.push(self.values.len());
+    }
+
+    /// The values of one row.
+    #[inline]
+    pub fn row(&self, row: usize) -> &[T] {
+        &self.values[self.starts[row]..self.starts[row + 1]]
+    }
+}
