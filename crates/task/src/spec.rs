@@ -39,6 +39,13 @@ pub struct JobSpec {
     pub scores: Option<Scoring>,
     /// A cluster's nodes, or 1 in one process.
     pub workers: u32,
+    /// The machines that those nodes are on. The nodes of one host can lend each other their cores, and are
+    /// lost together. Zero if unknown: see [`Self::host_count`].
+    #[serde(default)]
+    pub hosts: u32,
+    /// The most nodes that one host has. Zero if unknown.
+    #[serde(default)]
+    pub host_workers_max: u32,
     /// A worker's tasks share its threads, and one task can use them all.
     pub worker_threads: u32,
     /// Shared by the tasks that a worker runs at once.
@@ -63,6 +70,11 @@ impl JobSpec {
     pub fn list_length(&self) -> usize {
         let candidates = self.points.saturating_sub(self.queries.is_none().into());
         self.k.min(usize::try_from(candidates).unwrap_or(usize::MAX))
+    }
+
+    /// How many hosts there are. If that was not recorded, each node is taken to be one.
+    pub fn host_count(&self) -> u32 {
+        if self.hosts == 0 { self.workers } else { self.hosts }
     }
 
     /// How many rows the result has.

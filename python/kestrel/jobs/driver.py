@@ -8,7 +8,8 @@ import json
 import logging
 import queue
 import time
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
@@ -34,6 +35,12 @@ class Excused(NamedTuple):
 
     tasks: set[str]
     files: set[str]
+
+
+def describe_hosts(nodes: Iterable[Member]) -> dict:
+    """The fields of a job's spec that say how its nodes are spread over hosts."""
+    counts = Counter(node.host for node in nodes)
+    return {"hosts": len(counts), "host_workers_max": max(counts.values(), default=0)}
 
 
 class Driver:

@@ -18,7 +18,7 @@ from kestrel.data.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError
 from kestrel.jobs import records
 from kestrel.jobs.commit import commit_writes
-from kestrel.jobs.driver import Driver, Excused
+from kestrel.jobs.driver import Driver, Excused, describe_hosts
 from kestrel.jobs.progress import Publisher
 from kestrel.jobs.records import Job
 from kestrel.jobs.roster import Roster
@@ -103,6 +103,7 @@ class Execution:
             "points": snapshot.points,
             "shards": len(snapshot.shards),
             "workers": len(nodes),
+            **describe_hosts(nodes),
             "worker_threads": min(node.cores for node in nodes),
             "worker_memory_bytes": int(min(node.memory for node in nodes) * TASK_MEMORY_SHARE),
             "worker_disk_bytes": disk.free // len(config.nodes_on(here.host)) if is_typical else None,

@@ -15,7 +15,7 @@ import ray
 
 from kestrel import _native
 from kestrel.errors import InputError, JobFailedError, UnavailableError
-from kestrel.jobs.driver import Driver, Excused
+from kestrel.jobs.driver import Driver, Excused, describe_hosts
 from kestrel.jobs.execution import ATTEMPTS_PER_TURN, TASK_MEMORY_SHARE, explain
 from kestrel.jobs.roster import Roster
 from kestrel.lake import store
@@ -122,6 +122,7 @@ class _Run:
         spec = dataclasses.asdict(options) | {
             **source.spec(),
             "workers": len(pool.members()) or self.shape.workers,
+            **describe_hosts(pool.members().values()),
             "worker_threads": self.shape.threads,
             "worker_memory_bytes": int(self.shape.memory * TASK_MEMORY_SHARE),
             "worker_disk_bytes": pool.disk_bytes() or None,

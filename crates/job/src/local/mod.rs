@@ -100,6 +100,8 @@ pub fn run(
         insist: options.insist,
         scores: options.scores,
         workers: 1,
+        hosts: 0,
+        host_workers_max: 0,
         worker_threads: budget.threads as u32,
         worker_memory_bytes: budget.task_bytes,
         worker_disk_bytes: options.disk_bytes,

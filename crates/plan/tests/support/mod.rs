@@ -125,6 +125,8 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         insist: false,
         scores: None,
         workers,
+        hosts: 0,
+        host_workers_max: 0,
         worker_threads: 1,
         worker_memory_bytes: 4 << 30,
         worker_disk_bytes: None,
