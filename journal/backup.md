@@ -47,8 +47,11 @@ its batch held nothing. `verify` made the same mistake.
 | Write the pin again whenever a batch is adopted. | It would then hold batches that the job never read, and lose those dropped in between. |
 | **A committed job's pin names its folders, and a node writes such a pin as it reports an orphan.** | Chosen. No order matters. |
 
-What remains: a result holds nothing until a node with its label has reported, so a drop while all of those are down can cost its
-kept columns. And if every disk of an orphan is lost, its pin stays, and keeps those batches' files after they are dropped.
+A result holds nothing until a node with its label has reported. We first overlooked that `adopt` and `discard` could then delete
+its kept columns as a mere second copy. Now neither gives up a folder with kept columns while any node is down.
+
+What remains: an operator's own drop before that report can cost a result its kept columns.
+And if every disk of an orphan is lost, its pin stays, and keeps those batches' files after they are dropped.
 
 ## Watches
 

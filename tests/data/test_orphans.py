@@ -52,6 +52,17 @@ class Story:
     def is_orphan(self, alias: str) -> bool:
         return bool(self.rig.etcd.list(keys.orphan(self.folders[alias])))
 
+    def hide(self, job: str, nodes):
+        """Kills `nodes`, and makes it as if they alone had the label of that orphan, and had never told of it."""
+        for node in nodes:
+            self.rig.cluster.kill(node)
+        self.rig.until(lambda: not membership.members(self.rig.etcd).keys() & set(nodes))
+        self.rig.etcd.delete(keys.orphan_pin(job.split("-")[0], self.folders[job]))
+
+    def bring_back(self, job: str):
+        self.rig.cluster.up()
+        self.rig.until(lambda: not self.orphans("adopt", job, check=False).returncode)
+
     def reads_as_before(self, job: str) -> bool:
         return self.rig.client.result(job).to_arrow().sort_by("id") == self.exports[job]
 
@@ -65,6 +76,11 @@ def story(rig):
         story.ingest(dataset, "old", card="c")
     for dataset in ("same", "corrected", "spare", "rerun"):
         story.run(dataset, f"{dataset}-1")
+    for dataset in ("unseen", "hidden"):
+        # A second batch keeps the dataset, so that the next is placed on other nodes.
+        story.ingest(dataset, "base", name="a", first_id=1000, card="c")
+        story.ingest(dataset, "old", card="c")
+    story.run("unseen", "unseen-1")
     rig.arm("commit.before")
     rig.kestrel("run", "rerun", "--job", "retried", "--k", 3, "--regions", 2, "--detach")
     held = rig.caught("commit.before")
@@ -74,7 +90,10 @@ def story(rig):
 
     story.run("early", "early-1")
     datasets.drop(rig.etcd, "early", ["b"])
+    story.run("hidden", "hidden-1")
     changes = {
+        "unseen": {"card": "c"},
+        "hidden": {"card": "c"},
         "again": {},
         "other": {"first_id": 1000},
         "away": {"first_id": 1000},
@@ -94,7 +113,7 @@ def story(rig):
     datasets.drop(rig.etcd, "twice", ["b"])
     story.ingest("twice", "second", card="d")
     rig.kestrel("delete", "rerun-1")
-    for job in ("same-2", "corrected-2", "late-1", "rerun-1", "taken-1"):
+    for job in ("same-2", "corrected-2", "late-1", "rerun-1", "taken-1", "unseen-2"):
         story.run(job.split("-")[0], job, k=4)
     story.run("rerun", "retried")
     story.collect()
@@ -196,3 +215,22 @@ def test_files_are_not_taken_for_gone_while_a_node_is_down(story):
     rig.until(lambda: not story.orphans("adopt", "away new", check=False).returncode)
     assert json.loads(rig.kestrel("batches", "away", "--json").stdout)[0]["name"] == "b"
     assert story.live("away") == {"b": story.folders["away new"]}
+
+
+def test_kept_columns_are_no_second_copy_while_a_node_that_is_down_may_have_their_result(story):
+    story.hide("unseen-2", ["node5"])
+    replies = [story.orphans(action, "unseen new", check=False) for action in ("adopt", "discard")]
+    story.collect()
+    story.bring_back("unseen-2")
+    assert all("node5" in reply.stderr for reply in replies), replies
+    story.rig.until(lambda: not story.orphans("adopt", "unseen new", check=False).returncode)
+    assert story.reads_as_before("unseen-2")
+
+
+def test_a_copy_does_not_displace_kept_columns_that_are_only_out_of_reach(story):
+    holders = next(iter(story.rig.listed(story.folders["hidden old"]).values()))
+    story.hide("hidden-1", holders)
+    reply = story.orphans("adopt", "hidden new", check=False)
+    story.collect()
+    story.bring_back("hidden-1")
+    assert story.reads_as_before("hidden-1") and all(node in reply.stderr for node in holders)

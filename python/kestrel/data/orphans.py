@@ -94,14 +94,18 @@ def _adopt_batch(
     if as_dropped:
         raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
     if twin:
+        if unseen := _unseen_readers(config, etcd, batch):
+            raise UnavailableError(
+                f"{folder} is the last copy of {unseen}: start every host, and adopt again"
+            )
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
     rivals = [other for other in _live(etcd, dataset) if _excludes(other, batch)]
     for rival in rivals:
-        # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared.
-        if _is_copy(etcd, rival, batch, manifest) or _is_gone(
-            config, etcd, rival.folder, _drop(dataset, rival)
-        ):
+        # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
+        # columns are read by folder, perhaps by a result that is on the very nodes that are down.
+        is_spare = not rival.kept and _is_copy(etcd, rival, batch, manifest)
+        if is_spare or _is_gone(config, etcd, rival.folder, _drop(dataset, rival)):
             continue
         keep_both = f"; `--as-dropped` keeps that one, and this one for {readers}" if readers else ""
         raise ConflictError(
@@ -174,8 +178,10 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
         return orphan.owner
     if readers := _readers(etcd, orphan.folder):
         return f"the kept columns of {readers}"
-    twin = _whole_twin(config, etcd, *_batch_in(label.value), Manifest.decode(label.value["manifest"]))
-    return None if twin else orphan.owner
+    dataset, batch = _batch_in(label.value)
+    if not _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"])):
+        return orphan.owner
+    return _unseen_readers(config, etcd, batch)
 
 
 def discard(etcd: Etcd, orphan: Orphan) -> None:
@@ -226,6 +232,18 @@ def _readers(etcd: Etcd, folder: str) -> str:
     return " and ".join(readers)
 
 
+def _unseen_readers(config: Config, etcd: Etcd, batch: Batch) -> str | None:
+    """What `_readers` may have missed, in words: an orphaned result is known only once a holder reports it."""
+    if batch.kept and (down := _down(config, membership.members(etcd))):
+        return f"the kept columns of any result that lies on {down}, now down"
+    return None
+
+
+def _down(config: Config, members: dict[str, membership.Member]) -> str:
+    """A few of the nodes that are down. Empty if all are up."""
+    return ", ".join(sorted(config.nodes.keys() - members.keys())[:5])
+
+
 def _excludes(one: Batch, other: Batch) -> bool:
     """Whether one dataset cannot have both."""
     is_alike = (one.dim, one.metric, one.kept) == (other.dim, other.metric, other.kept)
@@ -260,9 +278,9 @@ def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:
     members = membership.members(etcd)
     if _is_whole(config, members, folder, catalog.locate(etcd, folder)):
         return False
-    if down := sorted(config.nodes.keys() - members.keys()):
+    if down := _down(config, members):
         raise UnavailableError(
-            f"{folder} is in the way, and its last copy may be on {', '.join(down[:5])}, now down: start "
+            f"{folder} is in the way, and its last copy may be on {down}, now down: start "
             f"every host, or give it up with {remedy}, and adopt again"
         )
     return True
