@@ -14,7 +14,7 @@ The tests in `tests/cluster/test_replaced_catalog.py` stage this and two variant
 | **Every transaction compares the generation.** | Chosen. It is atomic with the write, and costs one comparison. A new client of a restored catalog pays one more round trip, once. |
 | That fence alone. | Not enough: the old members, their nodes and a new client have seen nothing. |
 | A restore needs a majority of the control hosts. | It would refuse the very case that it is for: three of five gone. |
-| **A cold start hears from all five, or from a person.** | Chosen. Four would do if disks never went back. |
+| **A cold start hears from all five, or from a person.** | Chosen. With four, the model fails in eleven steps and with no disk spoiled: two hosts in `--without` return early, and the silent one is restoring. |
 
 The price is that a power cut with one spare host dead now needs an operator, as one with a member dead already did.
 

@@ -112,3 +112,19 @@ def test_a_host_that_has_heard_of_a_restore_tells_the_old_members_even_after_a_r
         shutil.rmtree(restored.dir / host.replace("host", "node"))
     start_hosts(restored, *OLD, *NEW)
     wait_until_waiting(restored, OLD, "`kestrel restore` a backup")
+
+
+def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person_vouches(start_cluster):
+    cluster = start_cluster(5, lease_seconds=4)
+    ingest(cluster, "before", 0)
+    crash(cluster, *OLD, *NEW)
+    start_hosts(cluster, *OLD, "host3")
+    wait_until_waiting(cluster, OLD, "host4, where a restore")
+    said = cluster.kestrel("status", check=False).stderr
+    print(said)
+    assert "disk-is-current` on host0 and host1 and host2" in said
+    for host in OLD:
+        (cluster.dir / host / "etcd/disk-is-current").touch()
+    cluster.wait_for(lambda status: sum(bool(node["worker_pid"]) for node in status["nodes"]) == 4)
+    ingest(cluster, "after", 100)
+    assert batches(cluster) == ["after", "before"]

@@ -214,3 +214,12 @@ def test_the_model_finds_a_restored_catalog_that_starts_while_the_old_one_runs(m
 def test_the_model_finds_a_restore_that_starts_late_beside_a_newer_one(monkeypatch):
     monkeypatch.setattr(quorum, "as_reported", lambda report, _: report)
     assert explore(hosts=4, restores=2, spoiled_disks=0)[0]
+
+
+def test_the_model_finds_that_four_hosts_of_five_are_not_enough(monkeypatch):
+    """This is why one dead spare host makes a cold start wait for a person."""
+    rule = quorum._cannot_be_replaced
+    monkeypatch.setattr(
+        quorum, "_cannot_be_replaced", lambda ranked, heard: len(heard) > 3 or rule(ranked, heard)
+    )
+    assert explore(hosts=5, restores=1, spoiled_disks=0)[0]
