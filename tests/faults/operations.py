@@ -163,7 +163,8 @@ class Operations:
         """The members are off while the catalog is restored on the other two control hosts, and acknowledges a batch.
 
         Then they return with their disks, while the new members are frozen or off. Two clients try them: one
-        that has seen the restored catalog, and one that has not. Whatever either is told must stand.
+        that has seen the restored catalog, and one that has not. Whatever either is told must stand. The
+        second also runs a job, which is run again once all is well, and must not then have other rows.
         """
         cluster, workload, backup = self._cluster, self._workload, SCRATCH / f"backup-{fault.seed}"
         client = replace(self._nemesis.client, turnstile=Turnstile())
@@ -179,13 +180,18 @@ class Operations:
             with rng.choice([actions.pause_host, actions.power_loss])(cluster, Victim(new), rng):
                 cluster.start(old)
                 time.sleep(10)
-                for each in (replace(client, name="newcomer", environment=blank), client):
+                newcomer, job = replace(client, name="newcomer", environment=blank), workload.new_job(rng)
+                for each in (newcomer, client):
                     each.ingest(workload.new_batch())
                     each.batches()
+                if newcomer.run(job, workload.jobs[job]).ok:
+                    newcomer.export(job)
             cluster.start(cluster.hosts)
             self._insist("etcd", "add", rng.choice(old).name)
             self._until("whole after a restore", lambda: not ails(self._json("status")))
             client.batches()
+            if workload.run(client, job).ok:
+                client.export(job)
 
     def _destroy_catalog(self, hosts: list[Host]) -> None:
         """The data of those members. No other host is restarted."""
