@@ -6,7 +6,7 @@
 use std::iter::Sum;
 use std::ops::{Add, Mul};
 
-use kestrel_task::{Exchange, JobSpec};
+use kestrel_task::{Exchange, JobSpec, Kind};
 
 use crate::tuning::prices::*;
 use crate::tuning::{CUT_VISITS, TASK_MEMORY_SHARE};
@@ -54,15 +54,21 @@ impl Traffic {
 
     /// The bytes that the exchange sends for it. `packed` is the bytes of one packed vector.
     pub fn bytes(&self, spec: &JobSpec, exchange: Exchange, packed: f64) -> f64 {
+        self.kind_bytes(spec, exchange, packed).iter().map(|kind| kind.1).sum()
+    }
+
+    /// The same for each kind of file. Those of the middle pass count with the first.
+    pub fn kind_bytes(&self, spec: &JobSpec, exchange: Exchange, packed: f64) -> Vec<(Kind, f64)> {
         match exchange {
-            Exchange::Sketch => {
-                SKETCH_BYTES_PER_VISIT * self.visits * sketch_width(spec)
-                    + SKETCH_VECTORS_PER_HOLDER * self.holders * packed
-                    + SKETCH_BYTES_PER_CROSSING * self.crossings
-            }
-            Exchange::Direct => {
-                DIRECT_VECTORS_PER_VISIT * self.visits * packed + DIRECT_BYTES_PER_CROSSING * self.crossings
-            }
+            Exchange::Sketch => vec![
+                (Kind::Support, SKETCH_BYTES_PER_VISIT * self.visits * sketch_width(spec)),
+                (Kind::Details, SKETCH_VECTORS_PER_HOLDER * self.holders * packed),
+                (Kind::Answers, SKETCH_BYTES_PER_CROSSING * self.crossings),
+            ],
+            Exchange::Direct => vec![
+                (Kind::Support, DIRECT_VECTORS_PER_VISIT * self.visits * packed),
+                (Kind::Answers, DIRECT_BYTES_PER_CROSSING * self.crossings),
+            ],
         }
     }
 

@@ -5,7 +5,7 @@ use kestrel_task::JobSpec;
 use crate::costs::{self, task_memory};
 use crate::tuning::*;
 
-/// The most points that fit in one region, if it is searched in as many parts as may be.
+/// The most points that fit in one segment, if it is searched in as many parts as may be.
 pub fn capacity(spec: &JobSpec) -> f64 {
     (task_memory(spec) / costs::memory_per_point(spec, spec.parts.unwrap_or(PARTS_MAX))).max(1.0)
 }
@@ -22,9 +22,21 @@ pub fn regions_for(points: f64, capacity: f64) -> u32 {
     if points <= capacity { 1 } else { (points / (FILL_MAX * capacity)).ceil() as u32 }
 }
 
-/// The fewest regions that fit memory, if no points are repeats.
-pub fn regions_min(spec: &JobSpec) -> u32 {
-    regions_for(spec.points as f64, capacity(spec))
+/// The most segments that a region may have.
+pub fn segments_max(spec: &JobSpec) -> u32 {
+    spec.segments.unwrap_or(SEGMENTS_MAX)
+}
+
+/// The segments that a region of so many points is likely to need.
+pub fn segments_for(spec: &JobSpec, points: f64) -> u32 {
+    spec.segments.unwrap_or(regions_for(points, capacity(spec))).min(segments_max(spec))
+}
+
+/// The fewest segments, of all regions together, that the job can have if no points are repeats.
+pub fn segments_min(spec: &JobSpec) -> u32 {
+    let regions = spec.regions.unwrap_or(1).max(1);
+    let fitting = regions_for(spec.points as f64, capacity(spec));
+    fitting.max(regions * segments_for(spec, spec.points as f64 / f64::from(regions)))
 }
 
 /// One worker needs only one region. But small ones reuse memory, and overlap each other's serial

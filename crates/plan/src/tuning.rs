@@ -74,6 +74,8 @@ pub const PART_POINTS: f64 = 200_000.0;
 pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 /// The most parts in a region. Each is a task for the coordinator to schedule.
 pub const PARTS_MAX: u32 = 16;
+/// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
+pub const SEGMENTS_MAX: u32 = 64;
 /// Plans aim at this share of the limit on replication, which leaves room for the forecast's error and for a retry.
 pub const LIMIT_SHARE: f64 = 0.95;
 /// With few regions they aim lower, to cover the loss of one, but never below this share.
@@ -186,6 +188,8 @@ pub mod prices {
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.
     pub const DIRECT_TIME_SHARE: f64 = 0.67;
+    /// The share by which each doubling of a region's segments lengthens its searches (`journal/forecast.md`).
+    pub const SEGMENT_DOUBLING_TIME_SHARE: f64 = 0.1;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;
     /// Seconds for one block from a shard to a region, whatever it holds.

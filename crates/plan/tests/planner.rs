@@ -268,7 +268,8 @@ fn a_long_job_moves_its_walls_to_where_fewer_balls_cross() {
 #[test]
 fn a_plan_that_cannot_fit_is_refused_with_what_it_needs_unless_the_user_insists() {
     let points = points(100_000, |_, dice| cloud(4, dice));
-    let cramped = JobSpec { regions: Some(2), worker_memory_bytes: 8 << 20, ..job(&points, 2) };
+    let cramped =
+        JobSpec { regions: Some(2), segments: Some(1), worker_memory_bytes: 8 << 20, ..job(&points, 2) };
     let full = JobSpec { worker_disk_bytes: Some(1 << 20), ..job(&points, 2) };
     for (spec, need) in [(cramped, "MiB of memory"), (full, "MiB of disk")] {
         let Err(TaskError::BadInput(reason)) = support::try_plan_job(&spec, &points) else {
@@ -316,7 +317,7 @@ fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
 }
 
 #[test]
-fn memory_and_the_deadline_outrank_the_limit_and_bring_a_warning() {
+fn the_deadline_outranks_the_limit_and_memory_does_not() {
     let points = points(400_000, |_, dice| cloud(9, dice));
     let strict = JobSpec { max_replication: Some(0.7), ..job(&points, 32) };
     let lean = plan_job(&strict, &points).summary;
@@ -324,7 +325,7 @@ fn memory_and_the_deadline_outrank_the_limit_and_bring_a_warning() {
 
     let cramped = plan_job(&JobSpec { worker_memory_bytes: 40 << 20, ..strict.clone() }, &points).summary;
     assert!(cramped.chosen.task_memory_bytes < 40 << 20);
-    assert!(cramped.warning.unwrap().contains("replication of 0.7"));
+    assert!(cramped.chosen.segments > 1 && cramped.warning.is_none(), "{cramped:?}");
 
     let fastest = plan_job(&JobSpec { max_replication: None, ..strict.clone() }, &points).summary.chosen;
     let deadline = fastest.seconds.midpoint(lean.chosen.seconds);
@@ -334,13 +335,22 @@ fn memory_and_the_deadline_outrank_the_limit_and_bring_a_warning() {
 }
 
 #[test]
-fn one_process_uses_as_few_regions_as_fit() {
+fn regions_larger_than_memory_get_few_segments_that_fit() {
     let points = points(200_000, |_, dice| cloud(4, dice));
-    assert_eq!(plan_job(&job(&points, 1), &points).plan.regions(), 1);
-    let planned = plan_job(&JobSpec { worker_memory_bytes: 16 << 20, ..job(&points, 1) }, &points);
-    let fullest = members(&planned.plan, &points).iter().map(Vec::len).max().unwrap();
-    assert!(fullest * 3 * (8 + 4 * DIM) < 16 << 20 && planned.plan.regions() < 24);
-    assert_eq!(planned.summary.warning, None);
+    assert_eq!(plan_job(&job(&points, 1), &points).summary.chosen.layout().segments, 1);
+    for regions in [None, Some(1), Some(3)] {
+        let spec = JobSpec { regions, worker_memory_bytes: 16 << 20, ..job(&points, 1) };
+        let Planned { plan, summary, .. } = plan_job(&spec, &points);
+        let mut sizes = vec![0; (plan.regions() * summary.chosen.segments) as usize];
+        for (row, cell) in plan.assign(&points).into_iter().enumerate() {
+            sizes[plan.segment_of(cell, points.vector(row)) as usize] += 1;
+        }
+        assert!(
+            sizes.iter().all(|size| size * 2 * (8 + 4 * DIM) < 16 << 20) && sizes.len() < 10,
+            "{sizes:?}"
+        );
+        assert_eq!((plan.regions(), summary.warning), (regions.unwrap_or(1), None));
+    }
 }
 
 #[test]

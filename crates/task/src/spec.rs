@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DuplicatePart, Metric, Scoring};
+use crate::{DuplicatePart, Kind, Metric, Scoring};
 
 /// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -149,6 +149,12 @@ pub struct PlanSummary {
     /// The same for all its later tasks together, which are tied to the node that ran its `home`.
     #[serde(default)]
     pub region_later_seconds: Vec<f32>,
+    /// The forecast bytes of each kind of exchange file. They add up to the chosen plan's replication.
+    #[serde(default)]
+    pub kind_bytes: BTreeMap<Kind, f64>,
+    /// How many points the forecast sends across borders in the first pass. [`Revision::sketches`] corrects it.
+    #[serde(default)]
+    pub sketches: f64,
     pub intrinsic_dimension: f64,
     pub repeat_share: f64,
     /// The totals that the chosen forecast multiplied by its prices, from which `bench/fit_costs.py` fits those prices.

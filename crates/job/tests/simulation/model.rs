@@ -334,6 +334,8 @@ impl Model {
             region_later_seconds: seconds(later),
             intrinsic_dimension: 5.0,
             repeat_share: 0.0,
+            kind_bytes: Default::default(),
+            sketches: 0.0,
             quantities: Default::default(),
             warning: None,
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Exchange, Forecast, JobSpec};
+use kestrel_task::{Exchange, Forecast, JobSpec, Kind};
 
 use super::simulate::simulate;
 use crate::build::bundles::deal_longest_first;
@@ -10,6 +10,7 @@ use crate::build::draft::Draft;
 use crate::costs::{self, Traffic};
 use crate::estimate::terrain::{Site, Terrain};
 use crate::partition::plan::{Plan, grouped};
+use crate::sizes::{capacity, segments_max};
 use crate::tuning::prices::*;
 use crate::tuning::*;
 
@@ -19,6 +20,10 @@ pub struct Outlook {
     /// For each region.
     pub home_seconds: Vec<f64>,
     pub later_seconds: Vec<f64>,
+    /// The bytes of each kind of exchange file.
+    pub kind_bytes: BTreeMap<Kind, f64>,
+    /// The points that cross borders in the first pass.
+    pub sketches: f64,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
     /// The part of replication that exists only because there are several regions.
@@ -86,7 +91,7 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2
 impl Totals<'_> {
     fn outlook(&self, exchange: Exchange) -> Outlook {
         let Self { spec, loads, traffic, .. } = self;
-        let (count, input_bytes) = (spec.points as f64, spec.input_bytes().max(1) as f64);
+        let input_bytes = spec.input_bytes().max(1) as f64;
         let scored = SCORING_BYTES_PER_CROSSING * traffic.crossings + SCORING_BYTES_PER_BORDER * self.borders;
         let crossing = traffic.bytes(spec, exchange, self.packed)
             + BYTES_PER_BORDER * self.borders
@@ -96,15 +101,22 @@ impl Totals<'_> {
             + ID_CHECK_BYTES_SHARE * self.id_bytes()
             + crossing;
 
-        let largest = |load: &Load| {
-            let error = ((1.0 - 1.0 / loads.len() as f64) / load.sites.max(1.0)).sqrt();
-            (load.points * (1.0 + SIZE_STANDARD_ERRORS * error)).min(count)
-        };
-        let peak_points = loads.iter().map(largest).fold(0.0, f64::max);
-        let segments = spec.segments.unwrap_or(1);
-        let parts = self.parts(peak_points / f64::from(segments));
-        let home_seconds = Vec::from_iter(loads.iter().map(|load| load.home_seconds));
-        let later_seconds = Vec::from_iter(loads.iter().map(|load| load.traffic.seconds(spec, exchange)));
+        let mut kind_bytes = BTreeMap::from_iter(traffic.kind_bytes(spec, exchange, self.packed));
+        kind_bytes.extend([
+            (Kind::Points, MOVED_BYTES_SHARE * self.moved_bytes() + BYTES_PER_BLOCK * self.blocks),
+            (Kind::Ids, ID_CHECK_BYTES_SHARE * self.id_bytes()),
+            (Kind::Profiles, BYTES_PER_BORDER * self.borders),
+            (Kind::KDistances, if spec.scores.is_some() { scored } else { 0.0 }),
+        ]);
+
+        let fitting = (1..segments_max(spec)).find(|&segments| self.peak_points(segments) <= capacity(spec));
+        let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
+        let peak_points = self.peak_points(segments) * f64::from(segments);
+        let parts = self.parts(peak_points / f64::from(segments), segments);
+        let slowdown = 1.0 + SEGMENT_DOUBLING_TIME_SHARE * libm::log2(segments.into());
+        let home_seconds = Vec::from_iter(loads.iter().map(|load| slowdown * load.home_seconds));
+        let later_seconds =
+            Vec::from_iter(loads.iter().map(|load| slowdown * load.traffic.seconds(spec, exchange)));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         Outlook {
             forecast: Forecast {
@@ -116,8 +128,10 @@ impl Totals<'_> {
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
                 task_memory_bytes: (peak_points / f64::from(segments) * costs::memory_per_point(spec, parts))
                     as u64,
-                disk_bytes: (written + self.kept_bytes(parts)) as u64,
+                disk_bytes: (written + self.kept_bytes(parts * segments)) as u64,
             },
+            kind_bytes,
+            sketches: DIRECT_VECTORS_PER_VISIT * traffic.visits,
             peak_points,
             boundary_replication: crossing / input_bytes,
             boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
@@ -125,6 +139,16 @@ impl Totals<'_> {
             home_seconds,
             later_seconds,
         }
+    }
+
+    /// The points of the largest segment, if each region has so many, with a margin for the sample's error.
+    fn peak_points(&self, segments: u32) -> f64 {
+        let (segments, regions) = (f64::from(segments), self.loads.len() as f64);
+        let largest = |load: &Load| {
+            let error = ((segments - 1.0 / regions) / load.sites.max(1.0)).sqrt();
+            load.points / segments * (1.0 + SIZE_STANDARD_ERRORS * error)
+        };
+        self.loads.iter().map(largest).fold(0.0, f64::max).min(self.spec.points as f64)
     }
 
     /// The points' vectors and ids on their way home.
@@ -143,11 +167,14 @@ impl Totals<'_> {
 
     /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even
     /// a job out by themselves, and store their settled rows early if they are searched whole. Parts also save memory.
-    fn parts(&self, peak_points: f64) -> u32 {
+    fn parts(&self, peak_points: f64, segments: u32) -> u32 {
         let (spec, regions) = (self.spec, self.loads.len() as u32);
         let is_shared = spec.workers > 1 && regions <= PARTED_REGIONS_PER_WORKER_MAX * spec.workers;
-        let wanted =
-            if is_shared { (self.moved / f64::from(regions) / PART_POINTS).round() as u32 } else { 1 };
+        let wanted = if is_shared {
+            (self.moved / f64::from(regions * segments) / PART_POINTS).round() as u32
+        } else {
+            1
+        };
         let fits =
             |&parts: &u32| peak_points * costs::memory_per_point(spec, parts) <= costs::task_memory(spec);
         spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)

@@ -16,7 +16,7 @@ use crate::build::segments::cut_regions;
 use crate::costs::task_memory;
 use crate::estimate::terrain::Terrain;
 use crate::partition::plan::Plan;
-use crate::sizes::{capacity, easy_capacity, regions_for, regions_max};
+use crate::sizes::{capacity, easy_capacity, regions_for, regions_max, segments_for, segments_max};
 use crate::tuning::*;
 
 struct Candidate {
@@ -66,6 +66,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
         alternatives,
         region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
         region_later_seconds: outlook.later_seconds.iter().map(|&seconds| seconds as f32).collect(),
+        kind_bytes: outlook.kind_bytes,
+        sketches: outlook.sketches,
         intrinsic_dimension: terrain.dimension,
         repeat_share: terrain.repeat_share,
         quantities: outlook.quantities,
@@ -76,7 +78,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
 impl Planner<'_> {
     fn search(&mut self) {
         let spec = self.spec;
-        let (fewest, most) = (regions_for(self.terrain.points(), capacity(spec)), regions_max(spec));
+        let (points, most) = (self.terrain.points(), regions_max(spec));
+        let fewest = regions_for(points, capacity(spec) * f64::from(segments_max(spec)));
         let outline = Outline::new(spec, self.terrain, &self.request(most, true), &mut self.seams);
         let boundary_share_max =
             if spec.workers == 1 { SMALL_REGIONS_BOUNDARY_SHARE_MAX } else { CLUSTERED_BOUNDARY_SHARE_MAX };
@@ -181,10 +184,11 @@ impl Planner<'_> {
         let spec = self.spec;
         let is_tapered = is_clustered && spec.workers > 1 && regions > spec.workers;
         let mean = self.terrain.points() / f64::from(regions);
-        let easy = if is_clustered { easy_capacity(spec) } else { capacity(spec) };
+        let full = capacity(spec) * f64::from(segments_for(spec, mean));
+        let easy = if is_clustered { easy_capacity(spec) } else { full };
         Request {
             regions,
-            region_points: (mean / FILL).clamp(FILL * easy, FILL * capacity(spec)),
+            region_points: (mean / FILL).clamp(FILL * easy, FILL * full),
             taper_for: is_tapered.then_some(spec.workers),
             small_pieces: is_tapered,
             cores: spec.workers * spec.worker_threads.max(1),
@@ -234,8 +238,9 @@ impl Planner<'_> {
             (request, made) = coarser;
         }
         // Regions of more equal size may fit where regions of equal work do not.
-        let overflow = made.outlook.forecast.task_memory_bytes as f64 / task_memory(self.spec);
         let mean = self.terrain.points() / f64::from(request.regions);
+        let overflow =
+            made.outlook.peak_points / capacity(self.spec) / f64::from(segments_for(self.spec, mean));
         if overflow > 1.0 && mean < made.outlook.peak_points / overflow && mean < request.region_points {
             request.region_points = request.region_points.min(FILL * made.outlook.peak_points / overflow);
             made = Candidate { asked: regions, ..self.make(request) };
@@ -337,7 +342,8 @@ fn verdict(spec: &JobSpec, chosen: &Forecast, alternatives: &[Forecast]) -> Resu
         spec.max_replication.filter(|&limit| spec.regions.is_none() && chosen.replication > limit)
         && chosen.replication * spec.input_bytes() as f64 > 1e6
     {
-        let fitting = if spec.deadline_seconds.is_some() { "memory and the deadline" } else { "memory" };
+        let fitting =
+            if spec.deadline_seconds.is_some() { "meets the deadline" } else { "fits the machines" };
         let mut leaner =
             alternatives.iter().rev().filter(|other| other.replication < 0.95 * chosen.replication);
         let hint = leaner.find(|other| !fits_memory(spec, other)).map_or(String::new(), |other| {
@@ -345,7 +351,7 @@ fn verdict(spec: &JobSpec, chosen: &Forecast, alternatives: &[Forecast]) -> Resu
             format!(" ({:.2} with {memory:.2} times the memory)", other.replication)
         });
         problems.push(format!(
-            "no plan that fits {fitting} stays under a replication of {limit}; the least is about {:.2}{hint}",
+            "no plan that {fitting} stays under a replication of {limit}; the least is about {:.2}{hint}",
             chosen.replication
         ));
     }

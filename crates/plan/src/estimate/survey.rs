@@ -10,7 +10,7 @@ use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
 
 use super::scan::nearest;
 use crate::partition::frame::Frame;
-use crate::sizes::{regions_max, regions_min};
+use crate::sizes::{regions_max, segments_min};
 use crate::stats::{frame_around, uniform};
 use crate::tuning::{SAMPLED_ROWS_PER_LARGE_REGION, SAMPLED_ROWS_PER_SMALL_REGION};
 
@@ -25,8 +25,8 @@ const GLANCED_SHARDS: u32 = 2;
 
 /// How many points to sample, all shards together.
 fn sample_size(spec: &JobSpec) -> f64 {
-    let (regions, points) = (f64::from(regions_max(spec)), spec.points as f64);
-    let large = f64::from(spec.regions.unwrap_or(spec.workers.max(regions_min(spec)))).min(regions);
+    let (regions, points) = (f64::from(regions_max(spec).max(segments_min(spec))), spec.points as f64);
+    let large = f64::from(spec.regions.unwrap_or(spec.workers).max(segments_min(spec))).min(regions);
     let wanted = (SAMPLED_ROWS_PER_SMALL_REGION * regions).max(SAMPLED_ROWS_PER_LARGE_REGION * large);
     let ample = if regions == 1.0 { 4096.0 } else { 16384.0 + wanted };
     let affordable = (ample * 32.0 / spec.dim as f64).min(points / 32.0);
@@ -49,7 +49,8 @@ fn draw(rows: usize, stride: f64, stream: u64) -> Vec<u32> {
 
 /// The `Sample` stage.
 pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let skip = if regions_max(spec) == 1 { spec.shards.div_ceil(GLANCED_SHARDS) } else { 1 };
+    let is_whole = regions_max(spec).max(segments_min(spec)) == 1;
+    let skip = if is_whole { spec.shards.div_ceil(GLANCED_SHARDS) } else { 1 };
     if shard % skip != skip / 2 {
         return Ok(());
     }
