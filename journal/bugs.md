@@ -28,7 +28,7 @@ cluster's plan that changes an answer (`crates/rounds/tests/protocol`).
 ## In the scheduler
 
 These cost time, never an answer. [scheduling.md](scheduling.md) and [recovery.md](recovery.md) have the figures. The
-tests are in `crates/job/tests/simulation`.
+tests are in `crates/scheduler/tests/simulation`.
 
 | Bug | Found by | Cause | The test that holds it |
 |---|---|---|---|

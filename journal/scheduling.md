@@ -3,7 +3,7 @@
 **The problem.** Nodes die, pause, return and lose files in any order, and the job must redo exactly what is still
 needed. A scheduler that reacts to each kind of event needs a rule for every pair of them.
 
-**The choice.** `crates/job/src/schedule` remembers only facts: which tasks have run, which files they wrote, who holds
+**The choice.** `crates/scheduler` remembers only facts: which tasks have run, which files they wrote, who holds
 them, and who answers. At every step it walks the stage table backwards from the results, and a task is needed if it
 has never run, or if a needed task reads a file of its that nobody readable holds. Recovery has no code of its own. A
 paused node that returns makes its files readable again, and the redos are cancelled because the next survey does not
@@ -19,7 +19,7 @@ attempt's fails the job. So does mail addressed to a task that was told not to w
 
 ## The simulation
 
-`crates/job/tests/simulation` drives that same code in simulated time, on 3 to 1,000 nodes, with 15 kinds of fault. A
+`crates/scheduler/tests/simulation` drives that same code in simulated time, on 3 to 1,000 nodes, with 15 kinds of fault. A
 file's content is a hash of all that its task read, so one missing input changes the result. A commit is checked
 against the true result, and against the simulated disks for two synced copies on two hosts.
 

@@ -1,8 +1,5 @@
-//! Scheduling a job's tasks, and running one.
+//! Running tasks: one on a cluster's node, or a whole job in one process.
 
 mod cache;
 pub mod local;
-pub mod protocol;
-pub mod schedule;
-pub mod tally;
 pub mod worker;

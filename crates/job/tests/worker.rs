@@ -10,8 +10,8 @@ use std::time::{Duration, Instant};
 use arrow_array::cast::AsArray;
 use arrow_array::types::UInt32Type;
 use arrow_array::{ArrayRef, RecordBatch, UInt32Array};
-use kestrel_job::protocol::{Assignment, NodeId, Receipt, Shard, Source, receipt_path};
 use kestrel_job::worker::{Program, Worker};
+use kestrel_scheduler::protocol::{Assignment, NodeId, Receipt, Shard, Source, receipt_path};
 use kestrel_search::Points;
 use kestrel_store::{Client, Credentials, Durability, Folder, Name, Peer, Server, ServerConfig};
 use kestrel_task::{

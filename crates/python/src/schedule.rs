@@ -3,8 +3,8 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use kestrel_job::protocol::AttemptId;
-use kestrel_job::schedule::{self, Action, Event};
+use kestrel_scheduler::protocol::AttemptId;
+use kestrel_scheduler::{self as schedule, Action, Event};
 use pyo3::prelude::*;
 use serde::Serialize;
 

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use kestrel_job::protocol::{Assignment, AttemptId};
 use kestrel_job::worker::ShardLoader;
+use kestrel_scheduler::protocol::{Assignment, AttemptId};
 use kestrel_store::Folder;
 use kestrel_task::TaskError;
 use pyo3::exceptions::PyValueError;

@@ -1,5 +1,5 @@
 """Connects a job's schedule to the world: its actions become calls to Ray and to the stores, and their
-answers become its events. Every decision is the schedule's (`crates/job/src/schedule`)."""
+answers become its events. Every decision is the schedule's (`crates/scheduler/src`)."""
 
 from __future__ import annotations
 

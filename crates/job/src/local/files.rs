@@ -14,7 +14,7 @@ use kestrel_task::{
 };
 
 use super::{Event, Job, last_inputs};
-use crate::protocol::{Read, Written};
+use kestrel_scheduler::protocol::{Read, Written};
 
 pub(super) struct TaskFiles<'a, 'm> {
     job: &'a Job<'a, 'm>,

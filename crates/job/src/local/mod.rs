@@ -23,10 +23,10 @@ use kestrel_task::{
 use serde::{Deserialize, Serialize};
 
 use crate::cache::Cache;
-use crate::protocol::Receipt;
-use crate::tally::{Report, Tally};
 use budget::Budget;
 use files::TaskFiles;
+use kestrel_scheduler::metrics::{Metrics, Report};
+use kestrel_scheduler::protocol::Receipt;
 pub use matrices::Matrices;
 use shelf::Shelf;
 
@@ -128,26 +128,26 @@ pub fn run(
         failed,
     };
 
-    let mut tally = Tally::new(job.spec.clone());
+    let mut metrics = Metrics::new(job.spec.clone());
     let (mut graph, mut stages_run) = (Graph::new(&job.spec, None), 0);
     while let Some(stage) = graph.stages().get(stages_run).map(|spec| spec.stage) {
         stages_run += 1;
-        for receipt in job.run_stage(&graph, stage, tally.plan())? {
-            tally.add(&receipt);
+        for receipt in job.run_stage(&graph, stage, metrics.plan())? {
+            metrics.add(&receipt);
             if let Some(plan) = receipt.outcome.iter().find_map(|facts| facts.plan.as_ref()) {
                 observe(Event::Planned(plan));
                 graph = Graph::new(&job.spec, Some(plan));
             }
         }
     }
-    if tally.rows() != job.spec.result_rows() {
+    if metrics.rows() != job.spec.result_rows() {
         return Err(TaskError::Malformed(format!(
             "result: {} rows of {}",
-            tally.rows(),
+            metrics.rows(),
             job.spec.result_rows()
         )));
     }
-    Ok(tally.report(&graph, started.elapsed().as_secs_f64(), 1))
+    Ok(metrics.report(&graph, started.elapsed().as_secs_f64(), 1))
 }
 
 /// A thread that waits for its task's subtasks may start another task on the same stack.

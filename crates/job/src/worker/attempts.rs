@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use crate::protocol::AttemptId;
+use kestrel_scheduler::protocol::AttemptId;
 
 /// A cancel can overtake its attempt only by the few calls that are queued at this worker.
 const CANCELS_KEPT: usize = 1024;

@@ -10,7 +10,7 @@ use kestrel_store::{Checksum, Durability, ErrorKind, Held, Name, Sections, Store
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, glimpse_rows};
 
 use super::{Attempt, ShardLoader, malformed_assignment};
-use crate::protocol::{NodeId, Read, Source};
+use kestrel_scheduler::protocol::{NodeId, Read, Source};
 
 /// A few for each of a few jobs.
 const PLANS_KEPT: usize = 8;

@@ -29,7 +29,7 @@ use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
 use self::turn::{Core, Turn};
 use crate::cache::Cache;
-use crate::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
+use kestrel_scheduler::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
 
 /// Short, because another mirror will do as well.
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);

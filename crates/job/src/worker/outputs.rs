@@ -10,7 +10,7 @@ use kestrel_store::{BlobWriter, Durability, ErrorKind, Name, Sealed, failpoint};
 use kestrel_task::{FileId, Kind, Result, TaskError};
 
 use super::{Attempt, MIRROR_SILENCE, MIRROR_TIMEOUT};
-use crate::protocol::Written;
+use kestrel_scheduler::protocol::Written;
 
 /// A mirror with a failing disk still answers pings, and would slow every task that chose it.
 const MIRROR_BYTES_PER_SECOND_MIN: u64 = 4 << 20;

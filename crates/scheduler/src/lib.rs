@@ -16,11 +16,13 @@ mod custody;
 mod estimate;
 mod lineage;
 mod messages;
+pub mod metrics;
 mod nodes;
 mod pace;
 mod placement;
 mod policy;
 mod progress;
+pub mod protocol;
 mod scratch;
 mod stealing;
 mod survey;
@@ -40,8 +42,8 @@ use self::pace::Pace;
 use self::policy::{AFTER_SHUNNING_SECONDS, BALANCE_INTERVAL_SECONDS, OWN_PAUSE_SECONDS};
 pub use self::progress::Progress;
 use self::survey::Survey;
-use crate::protocol::{self, AttemptId, NodeId, Receipt};
-use crate::tally::{Fault, Tally};
+use crate::metrics::{Fault, Metrics};
+use crate::protocol::{AttemptId, NodeId, Receipt};
 
 pub struct Schedule {
     setup: Setup,
@@ -53,7 +55,7 @@ pub struct Schedule {
     pace: Pace,
     estimates: Estimates,
     custody: Custody,
-    tally: Tally,
+    metrics: Metrics,
     attempts: BTreeMap<AttemptId, Attempt>,
     /// Attempts that were given up for lost, and when.
     unreported: BTreeMap<AttemptId, (Attempt, f64)>,
@@ -98,7 +100,7 @@ impl Schedule {
             pace: Pace::new(Arc::clone(&graph), setup.shards.iter().map(|shard| shard.rows).collect()),
             estimates: Estimates::new(Arc::clone(&graph)),
             custody: Custody::default(),
-            tally: Tally::new(setup.spec.clone()),
+            metrics: Metrics::new(setup.spec.clone()),
             attempts: BTreeMap::new(),
             unreported: BTreeMap::new(),
             next_attempt: setup.first_attempt,
@@ -122,7 +124,7 @@ impl Schedule {
     }
 
     pub fn plan(&self) -> Option<&PlanSummary> {
-        self.tally.plan()
+        self.metrics.plan()
     }
 
     /// Takes in all that has happened by `now`, and says what to do. Call it whenever there are
@@ -167,7 +169,7 @@ impl Schedule {
             Event::ChoreFailed { chore, unreachable, reason } => self.fail_chore(chore, unreachable, &reason),
             Event::ShardsLocated(holders) => self.locate_shards(holders),
             Event::Inherited { receipts, files } => self.inherit(receipts, files),
-            Event::Fault(fault) => self.tally.add_fault(fault),
+            Event::Fault(fault) => self.metrics.add_fault(fault),
         }
     }
 
@@ -235,7 +237,7 @@ impl Schedule {
                 file.add_holder(node);
                 // A thief's copy leaves no receipt, and counts as replication all the same.
                 if id.kind.class() == Class::State && !receipted.contains(&(*id, &name)) {
-                    self.tally.add_move(id.kind, file.bytes);
+                    self.metrics.add_move(id.kind, file.bytes);
                 }
             }
         }
@@ -298,7 +300,7 @@ impl Schedule {
     }
 
     fn note_fault(&mut self, node: NodeId, what: String) {
-        self.tally.add_fault(Fault { time: self.now, node: Some(self.nodes[node].name.clone()), what });
+        self.metrics.add_fault(Fault { time: self.now, node: Some(self.nodes[node].name.clone()), what });
     }
 
     fn fail(&mut self, failure: Failure) {

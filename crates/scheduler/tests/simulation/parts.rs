@@ -1,6 +1,6 @@
 //! Jobs whose regions are cut into parts: stealing, rebuilding and moving, and faults during them.
 
-use kestrel_job::tally::{Ending, Report};
+use kestrel_scheduler::metrics::{Ending, Report};
 use kestrel_task::{Class, Width};
 use rayon::prelude::*;
 

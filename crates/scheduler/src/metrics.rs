@@ -122,7 +122,7 @@ struct Cost {
 }
 
 /// The running account of one job.
-pub struct Tally {
+pub struct Metrics {
     spec: JobSpec,
     plan: Option<PlanSummary>,
     kinds: BTreeMap<Kind, Traffic>,
@@ -143,9 +143,9 @@ pub struct Tally {
     faults: Vec<Fault>,
 }
 
-impl Tally {
-    pub fn new(spec: JobSpec) -> Tally {
-        Tally {
+impl Metrics {
+    pub fn new(spec: JobSpec) -> Metrics {
+        Metrics {
             spec,
             plan: None,
             kinds: BTreeMap::new(),

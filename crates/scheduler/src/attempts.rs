@@ -145,7 +145,7 @@ impl Schedule {
 
     /// Counts a receipt, and learns which files exist.
     pub(super) fn learn_files(&mut self, receipt: &Receipt) {
-        self.tally.add(receipt);
+        self.metrics.add(receipt);
         if let Err(contradiction) = self.lineage.record(receipt) {
             let (task, node) = (receipt.task, &receipt.node);
             self.fail(Failure::Stuck(match contradiction {
@@ -167,7 +167,7 @@ impl Schedule {
                 self.estimates.size_by_mail(spec.stage, self.lineage.inbox_bytes(kind));
             }
         }
-        if let Some(plan) = self.tally.plan().filter(|_| self.graph.regions() == 0) {
+        if let Some(plan) = self.metrics.plan().filter(|_| self.graph.regions() == 0) {
             self.graph = Arc::new(Graph::new(&self.setup.spec, Some(plan)));
             self.lineage.extend(Arc::clone(&self.graph));
             self.estimates.set_forecast(Arc::clone(&self.graph), plan);

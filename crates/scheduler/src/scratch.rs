@@ -65,7 +65,7 @@ impl Schedule {
     fn filling_disks(&self) -> Vec<bool> {
         let spec = &self.setup.spec;
         let forecast = self.plan().map_or(0, |plan| plan.chosen.disk_bytes);
-        let to_write = forecast.saturating_sub(self.tally.written_bytes());
+        let to_write = forecast.saturating_sub(self.metrics.written_bytes());
         let per_node = to_write.max(FREE_PER_INPUT_MIN * spec.input_bytes()) / u64::from(spec.workers.max(1));
         let is_filling = |node| {
             let free = self.nodes[node].disk_free_bytes;

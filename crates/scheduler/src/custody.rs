@@ -71,7 +71,7 @@ impl Schedule {
         // Fixed regions leave no limit to measure the slack by, and must count what one process counts.
         let has_slack = spec.regions.is_none()
             && spec.max_replication.is_none_or(|limit| forecast.replication + SPARE_SLACK < limit)
-            && (self.tally.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
+            && (self.metrics.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
         // A region in parts is rebuilt by thieves, whose copies make better use of the room.
         if !has_slack
             || self.graph.parts() > 1
@@ -119,7 +119,7 @@ impl Schedule {
             } else if let Some(file) = self.lineage.file_mut(id) {
                 file.add_holder(chore.node);
                 match chore.source {
-                    Some(_) if id.kind.is_durable() => self.tally.add_copy(id.kind, file.bytes),
+                    Some(_) if id.kind.is_durable() => self.metrics.add_copy(id.kind, file.bytes),
                     Some(source) if !self.nodes.is_slow(source) => {
                         self.estimates.learn_copy(file.bytes, self.now - chore.start)
                     }
@@ -212,7 +212,7 @@ impl Schedule {
         let (checksum, is_durable) = (file.checksum.clone(), id.kind.is_durable());
         if !is_durable {
             // It counts from now, so that the limit on replication allows for it, and even if it fails halfway.
-            self.tally.add_move(id.kind, file.bytes);
+            self.metrics.add_move(id.kind, file.bytes);
         }
         self.actions.push(Action::Copy { chore, node, source, path: self.path(id), checksum, is_durable });
     }
@@ -278,7 +278,7 @@ impl Schedule {
         };
         let files: Vec<_> = self.results().map(stored).collect();
         let (rows, points) = (files.iter().map(|file| file.rows).sum::<u64>(), self.setup.spec.result_rows());
-        if (rows, self.tally.rows()) == (points, points) {
+        if (rows, self.metrics.rows()) == (points, points) {
             self.end(Action::Commit { files });
         } else {
             self.fail(Failure::Stuck(format!(

@@ -9,7 +9,7 @@ use super::Schedule;
 use super::estimate::Estimates;
 use super::policy::{OVERRUN_SHARE, RESERVED_COPIES_PER_REGION};
 use super::survey::{LAST_ROUND, Survey};
-use crate::tally::Report;
+use crate::metrics::Report;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Progress {
@@ -43,7 +43,7 @@ impl Schedule {
             round: self.round,
             rounds,
             seconds_left: self.seconds_left(&self.survey),
-            replication: self.tally.replication(),
+            replication: self.metrics.replication(),
             slowest_nodes: self.slowest_nodes(),
             stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
         }
@@ -109,8 +109,8 @@ impl Schedule {
     pub fn report(&mut self, seconds: f64) -> Report {
         let running = std::mem::take(&mut self.attempts).into_values().map(|attempt| (attempt, seconds));
         for (attempt, end) in std::mem::take(&mut self.unreported).into_values().chain(running) {
-            self.tally.add_lost(attempt.task, self.nodes[attempt.node].name.clone(), attempt.start, end);
+            self.metrics.add_lost(attempt.task, self.nodes[attempt.node].name.clone(), attempt.start, end);
         }
-        self.tally.report(&self.graph, seconds, 2)
+        self.metrics.report(&self.graph, seconds, 2)
     }
 }

@@ -10,8 +10,8 @@ mod world;
 
 use std::panic::catch_unwind;
 
-use kestrel_job::schedule::Failure;
-use kestrel_job::tally::{Ending, Report};
+use kestrel_scheduler::Failure;
+use kestrel_scheduler::metrics::{Ending, Report};
 use kestrel_task::{Class, Kind, Stage};
 use rayon::prelude::*;
 

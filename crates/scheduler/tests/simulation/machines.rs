@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_job::protocol::{Assignment, NodeId, Read, Receipt, Waits, Written};
+use kestrel_scheduler::protocol::{Assignment, NodeId, Read, Receipt, Waits, Written};
 use kestrel_task::{FileId, Input, Kind, TaskError};
 
 use crate::model::Model;

@@ -3,8 +3,8 @@
 use kestrel_task::{JobSpec, TaskError};
 use serde::{Deserialize, Serialize};
 
+use crate::metrics::Fault;
 use crate::protocol::{Assignment, AttemptId, Receipt};
-use crate::tally::Fault;
 
 /// Numbers a copy or a confirmation, so that its answer can be matched to it.
 pub type ChoreId = u64;

@@ -239,7 +239,7 @@ impl Schedule {
         let forecast = plan.chosen.replication;
         let host_share = self.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
         let reserve = (host_share * (forecast + RESERVED_COPIES_PER_REGION)).min(RESERVE_REPLICATION_MAX);
-        let exchanged = self.tally.first_exchange_bytes() as f64 / input_bytes;
+        let exchanged = self.metrics.first_exchange_bytes() as f64 / input_bytes;
         let unproven = if is_troubled { 0.0 } else { UNPROVEN_FORECAST_MARGIN * (forecast - exchanged) };
         let margin = unproven.max(FORECAST_MARGIN * forecast);
         let ordinary = (forecast + margin).max(exchanged);
@@ -247,8 +247,8 @@ impl Schedule {
         let limit = if forecast > limit { ordinary + reserve } else { limit };
         let redos = survey.needs.iter().filter(|need| need.is_redo);
         let to_redo: u64 =
-            redos.map(|need| self.tally.exchange_bytes_of(need.task, &need.wanted(&self.graph))).sum();
-        let extra = self.tally.replication() - exchanged;
+            redos.map(|need| self.metrics.exchange_bytes_of(need.task, &need.wanted(&self.graph))).sum();
+        let extra = self.metrics.replication() - exchanged;
         (limit - ordinary - extra - if is_troubled { 0.0 } else { reserve }) * input_bytes - to_redo as f64
     }
 
@@ -467,7 +467,7 @@ impl Schedule {
     /// The bytes of state that a task of this stage usually writes, which a thief must hand back.
     fn state_written(&self, task: TaskId) -> f64 {
         let kinds = self.graph.spec(task.stage).outputs.iter().filter(|kind| kind.class() == Class::State);
-        kinds.map(|kind| self.tally.mean_bytes(*kind)).sum()
+        kinds.map(|kind| self.metrics.mean_bytes(*kind)).sum()
     }
 
     /// Sends a part's state to its region's keeper, if two stages have yet to read it and neither has begun.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use kestrel_job::protocol::path;
-use kestrel_job::schedule::{Action, Event, Failure, Member, Schedule, Setup, StoredFile};
-use kestrel_job::tally::Report;
+use kestrel_scheduler::metrics::Report;
+use kestrel_scheduler::protocol::path;
+use kestrel_scheduler::{Action, Event, Failure, Member, Schedule, Setup, StoredFile};
 use kestrel_task::{FileId, Kind};
 
 use crate::faults::Fault;
