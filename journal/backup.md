@@ -50,8 +50,10 @@ its batch held nothing. `verify` made the same mistake.
 A result holds nothing until a node with its label has reported. We first overlooked that `adopt` and `discard` could then delete
 its kept columns as a mere second copy. Now neither gives up a folder with kept columns while any node is down.
 
-What remains: an operator's own drop before that report can cost a result its kept columns.
-And if every disk of an orphan is lost, its pin stays, and keeps those batches' files after they are dropped.
+So could an operator's own drop. Now a node reports before it joins, a restore lists every node as *unheard* until then, and kept columns
+are not purged while two hosts are unheard. `run` refuses an orphan's id, but only warns of unheard hosts: a restore without three dead hosts must be able to run jobs.
+
+What remains: if every disk of an orphan is lost, its pin stays, and keeps those batches' files after they are dropped.
 
 ## Watches
 

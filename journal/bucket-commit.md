@@ -34,3 +34,6 @@ The thresholds, 5 s and three times the median, are judgement, and were not tune
 ## Why the promise check missed both
 
 It never deleted anything, and it ended every hold within seconds. `OutputRun` in `tests/lake/faults.py` does the first and omits the second.
+
+A sweeper that was paused could delete the files of a run that had meanwhile mended the result. It now deletes that run's probe first, and checks the manifest again.
+What remains needs two pauses, and someone who removes the report alone: a run that is held just before it creates the manifest can still lose its files. Readers then fail, and the next run mends it.

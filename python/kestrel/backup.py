@@ -76,6 +76,8 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
+        for node in config.nodes.values():
+            catalog.put(keys.unheard(node.name), node.host)
     if not {*reports} - {*without} <= {*survey(config)}:
         return False
     deadline = time.monotonic() + 60

@@ -11,12 +11,13 @@ from kestrel.cluster import etcd_members, web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config, allow_many_connections, write_durably
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import Absent, Get, Put, Session, connect
+from kestrel.cluster.etcd import Absent, Delete, Get, Put, Session, connect
 from kestrel.cluster.fence import Fence
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import Site, confine, log_to_stderr
 from kestrel.cluster.services import keep_running, stop_on_signals
 from kestrel.cluster.watchman import Watchman
+from kestrel.data import keys
 from kestrel.data import services as data
 from kestrel.errors import ConflictError, UnavailableError
 
@@ -103,7 +104,9 @@ class NodeProcess:
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
-            etcd.put(NODES + node.name, record, context.session.id)
+            # The lease shows that this is still the catalog to which the node has reported its orphans.
+            joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
+            etcd.txn(then=joins, idempotent=True)
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("watchman", Watchman(context).watch, context.stop)
             keep_running("upkeep", lambda: data.maintain(context), context.stop)

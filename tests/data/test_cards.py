@@ -104,3 +104,14 @@ def test_a_batch_with_other_columns_is_refused_whole(rig, tmp_path, table, keep,
     (line,) = refused.stderr.splitlines()
     assert refused.returncode == errors.InputError.exit_code and message in line
     assert len(rig.client.batches("typed")) == 1
+
+
+def test_corrected_kept_values_are_no_repeat_but_the_same_ones_in_other_files_are(rig, tmp_path):
+    table = night(0).append_column("amount", pa.array([np.nan, None, 1.0, 2.0] * (NIGHT_ROWS // 4)))
+    rig.client.ingest("mended", table, keep=["card", "amount"])
+    for start in (0, 700, 1400):
+        pq.write_table(table[start : start + 700], tmp_path / f"{start:04}.parquet")
+    assert "already has" in rig.kestrel("ingest", "mended", tmp_path, "--keep=card,amount").stdout
+    corrected = table.set_column(2, "card", pa.array(["other", *table["card"].to_pylist()[1:]]))
+    with pytest.raises(errors.ConflictError, match="other values of card.*kestrel drop mended"):
+        rig.client.ingest("mended", corrected, keep=["card", "amount"])

@@ -70,7 +70,7 @@ class Story:
 @pytest.fixture(scope="module")
 def story(rig):
     story, backup = Story(rig), rig.folder / "backup"
-    for dataset in ("again", "other", "renamed", "reshaped", "away", "rerun", "taken"):
+    for dataset in ("again", "other", "renamed", "reshaped", "away", "rerun", "taken", "reused"):
         story.ingest(dataset, "old")
     for dataset in ("same", "corrected", "spare", "early"):
         story.ingest(dataset, "old", card="c")
@@ -81,6 +81,8 @@ def story(rig):
         story.ingest(dataset, "base", name="a", first_id=1000, card="c")
         story.ingest(dataset, "old", card="c")
     story.run("unseen", "unseen-1")
+    story.ingest("hasty", "old", card="c")
+    story.ingest("maimed", "old", card="c")
     rig.arm("commit.before")
     rig.kestrel("run", "rerun", "--job", "retried", "--k", 3, "--regions", 2, "--detach")
     held = rig.caught("commit.before")
@@ -91,7 +93,12 @@ def story(rig):
     story.run("early", "early-1")
     datasets.drop(rig.etcd, "early", ["b"])
     story.run("hidden", "hidden-1")
+    story.run("hasty", "hasty-1")
+    story.run("reused", "reused-1")
+    # This one has two files, and the result keeps them on the disks after its drop.
+    story.run("maimed", "maimed-1")
     changes = {
+        "maimed": {"first_id": 1000, "card": "c"},
         "unseen": {"card": "c"},
         "hidden": {"card": "c"},
         "again": {},
@@ -201,9 +208,29 @@ def test_only_a_proven_second_copy_is_discarded_without_a_word(story):
 
 def test_a_result_does_not_displace_one_that_can_be_read(story):
     orphan = story.folders["taken-1"]
+    # As if its holders had been down when the id was used again.
+    label = story.rig.etcd.get(keys.label(orphan))
+    story.rig.etcd.delete(label.key)
     story.run("taken", "taken-1", k=2)
+    story.rig.etcd.put(label.key, label.value)
     reply = story.orphans("adopt", orphan, check=False)
     assert reply.returncode == 4 and "last copy" in reply.stderr and story.reads_as_before("taken-1")
+
+
+def test_the_id_of_an_orphaned_result_is_not_run_again(story):
+    reply = story.kestrel("run", "reused", "--job", "reused-1", "--k", 2, check=False)
+    assert reply.returncode == 4 and f"orphans adopt {story.folders['reused-1']}" in reply.stderr
+    story.orphans("discard", "reused-1", "--last-copy")
+    story.run("reused", "reused-1", k=2)
+
+
+def test_another_batch_is_not_dropped_for_having_lost_one_file(story):
+    rig, old = story.rig, story.folders["maimed old"]
+    for path, nodes in rig.listed(old).items():
+        for node in nodes if "kept-" in path else ():
+            rig.path(node, path).unlink()
+    reply = story.orphans("adopt", "maimed new", check=False)
+    assert reply.returncode == 4 and story.live("maimed") == {"b": old}
 
 
 def test_files_are_not_taken_for_gone_while_a_node_is_down(story):
@@ -234,3 +261,18 @@ def test_a_copy_does_not_displace_kept_columns_that_are_only_out_of_reach(story)
     story.collect()
     story.bring_back("hidden-1")
     assert story.reads_as_before("hidden-1") and all(node in reply.stderr for node in holders)
+
+
+def test_a_drop_spares_kept_columns_until_the_nodes_have_told_of_their_orphans(story):
+    rig, folder = story.rig, story.folders["hasty-1"]
+    holders = [path.parts[-3] for path in rig.cluster.dir.glob(f"node*/labels/{folder}.json")]
+    story.hide("hasty-1", holders)
+    rig.etcd.delete(keys.label(folder))
+    rig.kestrel("backup", backup := rig.folder / "second-backup")
+    rig.kestrel("restore", backup, "--overwrite")
+    rig.until(lambda: membership.members(rig.etcd).keys() == rig.config.nodes.keys() - set(holders))
+    story.drop("hasty")
+    said = rig.kestrel("run", "taken", "--job", "blind", "--detach").stderr
+    story.bring_back("hasty-1")
+    assert story.reads_as_before("hasty-1") and min(holders) in said
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD))

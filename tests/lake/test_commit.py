@@ -1,5 +1,7 @@
 """The commit to a bucket or a shared disk, when someone removes files under it. Ray plays no part here."""
 
+import contextlib
+import itertools
 import json
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -124,3 +126,26 @@ def test_a_commit_says_so_if_it_must_leave_another_runs_rows_in_view(out, monkey
     _, left = upload(f"{out}/mixed")
     commit(f"{out}/mixed", "ours")
     assert min(left) in caplog.text and "could not be deleted" in caplog.text
+
+
+@pytest.mark.parametrize("deletions_before_the_pause", [0, 1])
+def test_a_paused_sweeper_spares_a_run_that_has_since_mended_the_result(
+    out, monkeypatch, deletions_before_the_pause
+):
+    late, sizes = upload(out)
+    with monkeypatch.context() as patch:
+        patch.setattr(store, "delete", lambda url: None)
+        first = commit(out, "same")
+    delete, calls, reported = Output._delete, itertools.count(), []
+
+    def pause_and_delete(self, doomed):
+        doomed = list(doomed)
+        if next(calls) == deletions_before_the_pause:
+            store.delete(f"{out}/{min(first['files'])}")
+            with contextlib.suppress(errors.UnavailableError):
+                reported.append(late.commit({"job_key": "same"}, sizes))
+        delete(self, doomed)
+
+    monkeypatch.setattr(Output, "_delete", pause_and_delete)
+    Output(out).committed("same")
+    assert all(report["files"].keys() <= names(out) for report in reported)

@@ -152,6 +152,15 @@ def draining(etcd: Etcd) -> set[str]:
     return {entry.key.removeprefix(keys.DRAINING) for entry in etcd.list(keys.DRAINING, fast=True)}
 
 
+def unheard(entries: list[Entry]) -> list[str]:
+    """The nodes that may have orphans of which nothing is known, from the entries under `keys.UNHEARD`.
+
+    A label is on two hosts, so one silent host hides nothing.
+    """
+    hosts = {entry.value for entry in entries}
+    return [entry.key.removeprefix(keys.UNHEARD) for entry in entries] if len(hosts) > 1 else []
+
+
 def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:
     """Entries under `keys.COPIES`, by folder and then by file."""
     moved: dict[str, dict[str, Copies]] = defaultdict(dict)

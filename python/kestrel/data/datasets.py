@@ -182,14 +182,17 @@ def purge_dropped(etcd: Etcd) -> None:
     """Gives up the folders of dropped batches that no job pins.
 
     Anyone may do this at any time. A job's later pin is later than the drop, and cannot want the batch.
-    An orphan's can, so a new pin puts the purge off until the next call.
+    An orphan's can, so a new pin puts the purge off until the next call. And after a restore, kept columns
+    stay until the nodes have reported the orphans that may read them.
     """
     if not etcd.list(keys.DROPPED, fast=True):
         return
-    outcome = catalog.read(etcd, [Get(keys.DROPPED, prefix=True), Get(keys.PINS, prefix=True)])
-    dropped, pins = outcome.reads
+    outcome = catalog.read(etcd, [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.UNHEARD)])
+    dropped, pins, unheard = outcome.reads
     for entry in dropped:
         batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
+        if batch.kept and catalog.unheard(unheard):
+            continue
         if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
             etcd.txn([Unchanged(of_dataset, outcome.revision)], writes, idempotent=True)

@@ -11,8 +11,9 @@ from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
 from kestrel.data import catalog, datasets, kept_files, keys
 from kestrel.data.manifest import Batch, Manifest, is_shard
+from kestrel.data.reading import SealedFolder
 from kestrel.data.upload import FolderLost, Upload, takers
-from kestrel.errors import DataLostError, InputError, UnavailableError
+from kestrel.errors import ConflictError, DataLostError, InputError, UnavailableError
 from kestrel.source import Source
 
 #: An ingest that is silent for this long loses its folder, and starts again if it wakes.
@@ -62,7 +63,7 @@ def ingest(
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
                     offer = offer or _validated(dataset, name, source, stack)
-                    return _add(etcd, offer, upload, progress)
+                    return _add(config, etcd, offer, upload, progress)
                 except FolderLost:
                     continue
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
@@ -77,7 +78,9 @@ def _validated(dataset: str, name: str | None, source: Source, stack: contextlib
     return _Offer(dataset, name, digest, source.points, kept, id_offset)
 
 
-def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]) -> Acknowledgement:
+def _add(
+    config: Config, etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]
+) -> Acknowledgement:
     dataset, points, name = offer.dataset, offer.points, offer.name or datasets.default_name(offer.digest)
     is_open, unanswered = True, None
     while not isinstance(
@@ -120,9 +123,17 @@ def _add(etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], No
             unanswered = error
         # Read before `admit` does, so that a record that lands between the two is found.
         is_open = etcd.get(keys.writing(upload.folder)) is not None
+    remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
     if not all(file.nodes for file in catalog.locate(etcd, room.folder)):
         raise DataLostError(
-            f"these points are batch {room.name}, but every copy of a part of it is gone; "
-            f"`kestrel drop {dataset} {room.name}`, and ingest them again"
+            f"these points are batch {room.name}, but every copy of a part of it is gone; {remedy}"
         )
+    # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.
+    if offer.kept.files and room.folder != upload.folder:
+        folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)
+        stored = (folder.fetch(file) for file in folder.files if not is_shard(file))
+        if column := kept_files.changed_column(offer.kept, stored):
+            raise ConflictError(
+                f"these points are batch {room.name}, which has other values of {column}; to correct them, {remedy}"
+            )
     return Acknowledgement(room, is_new=room.folder == upload.folder)

@@ -3,7 +3,7 @@
 import contextlib
 import hashlib
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -71,3 +71,26 @@ def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles
 
     with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
         yield KeptFiles(types_of(columns.schema), list(in_parallel(write, enumerate(columns.pieces()), 4)))
+
+
+def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
+    """A column in which a batch's `stored` files have other values than `kept`, however either is cut into files."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    stored = list(stored)
+    if len(stored) == len(kept.files) and all(
+        data == path.read_bytes() for data, (path, _) in zip(stored, kept.files, strict=True)
+    ):
+        return None
+
+    def encoded(files: Iterable, name: str) -> pa.Buffer:
+        """Equal values give equal bytes, even where they are NaN."""
+        column = pa.concat_tables(pq.ParquetFile(file).read(["id", name]) for file in files)
+        pq.write_table(column.sort_by("id").combine_chunks(), sink := pa.BufferOutputStream())
+        return sink.getvalue()
+
+    for name in kept.types:
+        if encoded(map(pa.BufferReader, stored), name) != encoded((path for path, _ in kept.files), name):
+            return name
+    return None

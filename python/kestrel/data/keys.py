@@ -23,6 +23,7 @@ A folder that the catalog has never heard of is not dead but an *orphan*: see `o
     draining/NODE               the node is to hand over its files
     orphans/FOLDER/NODE         how much of an orphan that node holds
     labels/FOLDER               the records that an orphan had, as a node saved them
+    unheard/NODE                its host; the node has not reported its orphans since the catalog was restored
 """
 
 KNOWN = "known/"
@@ -39,6 +40,7 @@ REPORTS = "reports/"
 DRAINING = "draining/"
 ORPHANS = "orphans/"
 LABELS = "labels/"
+UNHEARD = "unheard/"
 #: `kestrel.jobs.records` describes these.
 JOBS = "jobs/"
 
@@ -53,6 +55,10 @@ def orphan(folder: str, node: str = "") -> str:
 
 def label(folder: str) -> str:
     return LABELS + folder
+
+
+def unheard(node: str) -> str:
+    return UNHEARD + node
 
 
 def writing(folder: str) -> str:

@@ -104,7 +104,8 @@ def _adopt_batch(
     for rival in rivals:
         # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
         # columns are read by folder, perhaps by a result that is on the very nodes that are down.
-        is_spare = not rival.kept and _is_copy(etcd, rival, batch, manifest)
+        is_in_sight = not _unseen_readers(config, etcd, rival)
+        is_spare = is_in_sight and _is_copy(etcd, rival, batch, manifest)
         if is_spare or _is_gone(config, etcd, rival.folder, _drop(dataset, rival)):
             continue
         keep_both = f"; `--as-dropped` keeps that one, and this one for {readers}" if readers else ""
@@ -274,16 +275,18 @@ def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest
 
 
 def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:
-    """Whether some file of a sealed folder is on no disk. Raises if a node that is down may have it."""
+    """Whether no disk has any file of a sealed folder. Raises if a node that is down may have one."""
     members = membership.members(etcd)
-    if _is_whole(config, members, folder, catalog.locate(etcd, folder)):
+    held = _holders(config, members, folder, members)
+    is_held = [(file.path(folder), file.checksum) in held for file in catalog.locate(etcd, folder)]
+    if all(is_held):
         return False
     if down := _down(config, members):
         raise UnavailableError(
             f"{folder} is in the way, and its last copy may be on {down}, now down: start "
             f"every host, or give it up with {remedy}, and adopt again"
         )
-    return True
+    return not any(is_held)
 
 
 def _is_whole(

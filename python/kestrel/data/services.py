@@ -32,7 +32,7 @@ _SCRUB_SHARE_WHEN_BUSY = 1 / 16
 
 
 def reconcile(context: Context) -> None:
-    """Before the node serves: owns up to each copy that its disk has lost, and deletes what is dead."""
+    """Before the node serves: owns up to each copy that its disk has lost, deletes what is dead, and reports its orphans."""
     etcd, node, disk = context.etcd, context.node.name, Disk(context.node.dir)
     holdings = Holdings(node)
     manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
@@ -51,7 +51,7 @@ def reconcile(context: Context) -> None:
         log.warning(
             "this disk lacks %d files that it once held; their other holders will send them", len(lost)
         )
-    collect(etcd, disk, listing, holdings)
+    Labels(etcd, context.node, disk).report(collect(etcd, disk, listing, holdings), context.session.id)
 
 
 def maintain(context: Context) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import threading
 import time
 from collections.abc import Callable
@@ -16,6 +17,8 @@ from kestrel.errors import ConflictError, JobFailedError, NotFoundError, Unavail
 from kestrel.jobs import records
 from kestrel.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.options import JobOptions
+
+log = logging.getLogger(__name__)
 
 #: A client that hears nothing for this long checks that etcd and a coordinator are still there.
 _QUIET_SECONDS = 2.0
@@ -37,6 +40,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
                 return old
         elif not batches:
             raise _empty(dataset)
+        _check_no_orphan(etcd, job_id)
         # No request is sent twice: the first may have landed, and its folder have died since.
         folder, revision = catalog.new_folder("job"), old.revision if old else 0
         offered.add(folder)
@@ -55,6 +59,25 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         found, batches = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
+
+
+def _check_no_orphan(etcd: Etcd, job_id: str) -> None:
+    """After a restore, the id may belong to a committed result that the catalog has forgotten."""
+    labels, unheard = catalog.read(etcd, [Get(keys.label("job-"), True), Get(keys.UNHEARD, True)]).reads
+    for label in labels:
+        if keys.result(job_id) in label.value["records"]:
+            folder = label.key.removeprefix(keys.LABELS)
+            raise ConflictError(
+                f"job {job_id} committed before the catalog was restored, and might now have other rows: "
+                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
+            )
+    if nodes := catalog.unheard(unheard):
+        log.error(
+            "%s have not been up since the catalog was restored: if they hold a result of job %s, "
+            "this run may commit other rows under its id",
+            ", ".join(nodes[:5]),
+            job_id,
+        )
 
 
 def _empty(dataset: str) -> NotFoundError:

@@ -7,6 +7,9 @@ have lost, so anyone may delete them; before there is a manifest, a run deletes 
 No store can make that write depend on the files still being there, and someone may remove them at any time. So a
 manifest counts only while all its files are there. A run checks that after its write, and replaces a manifest that
 fails the check by compare-and-swap, so that of several runs that mend a result only one commits.
+
+A sweeper may be paused for any time, while the result breaks and a run whose files it has listed mends it. So it first
+deletes that run's probe, without which no run writes a manifest, and only then makes sure that the result is still whole.
 """
 
 from __future__ import annotations
@@ -167,7 +170,7 @@ class Output:
         data = json.dumps(manifest).encode() + b"\n"
         for tries in range(_COMMIT_TRIES_MAX + 1):
             # Listed first: if a winner has swept this run's files away, its manifest is then sure to be seen.
-            lost = _lost(sizes, _listing(self.url))
+            lost = _lost(sizes | {self._probe_name(self.run): 0}, _listing(self.url))
             try:
                 standing = self._inspect(report["job_key"])
             except ConflictError:
@@ -177,6 +180,9 @@ class Output:
                 return standing.report
             if lost or tries == _COMMIT_TRIES_MAX:
                 break
+            # Asked after the manifest was seen broken: a sweeper that saw it whole had deleted the probe by then.
+            if not store.head(self.probe_url("driver")):
+                continue
             _native.failpoint("commit.before")
             # The answer is not trusted, since a repeated request is refused because of the first.
             if standing:
@@ -205,12 +211,17 @@ class Output:
         Raises `ConflictError` if it is another job's, unless none of its files is left to lose.
         """
         # Listed first: a file that is written later may belong to a run that began after the folder was cleared.
-        names = [file[0] for file in self._run_files()]
-        if not (standing := _standing(self.url)):
+        listed, standing = self._run_files(), _standing(self.url)
+        if standing and not standing.lost:
+            losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
+            if losers:
+                self._delete({self._probe_name(file[1]) for file in losers})
+                standing = _standing(self.url)
+            if standing and not standing.lost:
+                self._delete(file[0] for file in losers if file[0] not in standing.report.get("files", {}))
+        if not standing:
             return None
         files = standing.report.get("files", {})
-        if not standing.lost:
-            self._delete(name for name in names if name not in files)
         is_void = bool(files) and len(standing.lost) == len(files)
         if standing.report.get("job_key") != job_key and not is_void:
             raise ConflictError(
@@ -218,6 +229,10 @@ class Output:
                 "remove it, or choose another name"
             )
         return standing
+
+    @staticmethod
+    def _probe_name(run: str) -> str:
+        return f"_run-{run}-driver"
 
     def _run_files(self) -> list[re.Match]:
         return list(filter(None, map(_RUN_FILE.fullmatch, _listing(self.url))))
