@@ -51,8 +51,8 @@ mod twins;
 
 pub use cells::{read_cells, write_cells};
 pub use numbers::{
-    read_flags, read_ids, read_numbers, read_wide_numbers, write_flags, write_ids, write_numbers,
-    write_wide_numbers,
+    read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
+    write_steps, write_wide_numbers,
 };
 pub use packing::{pack, unpack};
 pub use sketch::{Grid, complete, read_sketches, refine, write_details, write_refinements, write_sketches};

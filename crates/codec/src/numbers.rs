@@ -134,6 +134,23 @@ pub fn read_wide_numbers(bytes: &[u8], count: usize) -> Option<Vec<u64>> {
     lengths.into_iter().map(number).collect()
 }
 
+/// Encodes numbers that tend to lie near the one before, as wide numbers of their signed differences.
+pub fn write_steps(numbers: impl IntoIterator<Item = u32>) -> Vec<u8> {
+    let step = |last: &mut u32, number| {
+        Some(fold_sign(i64::from(number) - i64::from(std::mem::replace(last, number))))
+    };
+    write_wide_numbers(&Vec::from_iter(numbers.into_iter().scan(0, step)))
+}
+
+/// Undoes [`write_steps`]. `None` if the bytes run out.
+pub fn read_steps(bytes: &[u8], count: usize) -> Option<impl Iterator<Item = u32> + use<>> {
+    let add = |last: &mut u32, step| {
+        *last = last.wrapping_add(unfold_sign(step) as u32);
+        Some(*last)
+    };
+    Some(read_wide_numbers(bytes, count)?.into_iter().scan(0, add))
+}
+
 /// The widths of two fields that hold the bits below a number's leading one.
 #[inline(always)]
 fn halves(length: u32) -> [u32; 2] {
@@ -157,6 +174,12 @@ mod tests {
         fn ids_come_back(ids in prop::collection::vec(any::<u64>(), 0..40), shift in 0..65u32) {
             let ids = Vec::from_iter(ids.iter().map(|id| id.checked_shr(shift).unwrap_or(0)));
             prop_assert_eq!(read_ids(&write_ids(&ids), ids.len()), Some(ids));
+        }
+
+        #[test]
+        fn steps_come_back(numbers in prop::collection::vec(prop_oneof![0..9u32, any::<u32>(), Just(u32::MAX)], 0..99)) {
+            let bytes = write_steps(numbers.iter().copied());
+            prop_assert_eq!(read_steps(&bytes, numbers.len()).map(Vec::from_iter), Some(numbers));
         }
 
         #[test]

@@ -11,13 +11,13 @@ use crate::cells::{read_cells, write_cells};
 use crate::floats::{exponent_of, float, floor, power_of_two, rank};
 
 /// The bits that a refinement adds to each coordinate.
-const REFINEMENT_BITS: u32 = 3;
+const REFINEMENT_BITS: u32 = 4;
 /// No coordinate lies more steps than this from zero, so that the centres of refined cells are exactly floats.
 const STEPS_MAX: f64 = (1 << (22 - REFINEMENT_BITS)) as f64;
 /// Beyond these exponents, a centre or an edge could underflow or overflow a float32.
 const EXPONENTS: std::ops::RangeInclusive<i32> = -120..=100;
-/// Errors are told in this share of a cell's diagonal. A typical error is 18.5 such units.
-const ERROR_UNIT: f64 = 1.0 / 64.0;
+/// Errors are told in this share of a cell's diagonal. A typical error is about 9 such units.
+const ERROR_UNIT: f64 = 1.0 / 32.0;
 
 /// A grid of cubic cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -182,7 +182,7 @@ mod tests {
                 grid.round(&vector, &mut centre);
                 assert_eq!(centre, known);
                 let units = grid.error_units(&vector, known);
-                assert!(units <= 33 && squared_distance(&vector, known).sqrt() <= grid.error(units, dim));
+                assert!(units <= 17 && squared_distance(&vector, known).sqrt() <= grid.error(units, dim));
             };
             let mut known = vec![0.0; dim];
             read_sketches(&write_sketches(dim, grid, &vector), dim, grid, &mut known).unwrap();

@@ -36,6 +36,11 @@ impl<T> Ragged<T> {
         self.starts.push(self.values.len());
     }
 
+    /// All the rows, end to end.
+    pub fn values(&self) -> &[T] {
+        &self.values
+    }
+
     /// The values of one row.
     #[inline]
     pub fn row(&self, row: usize) -> &[T] {

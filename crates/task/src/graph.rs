@@ -139,7 +139,9 @@ pub enum Kind {
     Shrunk,
     Details,
     Completed,
+    SentIds,
     Answers,
+    ReceivedIds,
     Told,
     ReverseMatches,
     Gathered,
@@ -375,9 +377,9 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
             stage(S::Shrink,    3, Segments, &[Own(K::Index), Own(K::HomeRadii), Parts(K::HomeLists), Parts(K::SegmentMatches), Own(K::Refined), Region(K::ReverseBounds), Mail(K::Estimates)],
                   &[K::FinalRadii, K::Requests, K::Shrunk]).idle_without(K::Index),
             stage(S::Complete,  3, Segments, &[Own(K::Index), Own(K::Shrunk), Mail(K::Requests)],
-                  &[K::Details, K::Completed]).idle_without(K::Shrunk),
-            receive(S::Answer,  3, Segments, K::Details, &[Region(K::FinalRadii), Own(K::Measured)], &[K::Answers, K::Told, K::ReverseMatches]),
-            stage(S::Merge,     4, Segments, &[Own(K::Index), Parts(K::HomeLists), Parts(K::SegmentMatches), Own(K::Completed), Region(K::ReverseMatches), Mail(K::Answers)],
+                  &[K::Details, K::Completed, K::SentIds]).idle_without(K::Shrunk),
+            receive(S::Answer,  3, Segments, K::Details, &[Region(K::FinalRadii), Own(K::Measured), Own(K::SentIds)], &[K::Answers, K::Told, K::ReceivedIds, K::ReverseMatches]),
+            stage(S::Merge,     4, Segments, &[Own(K::Index), Parts(K::HomeLists), Parts(K::SegmentMatches), Own(K::Completed), Own(K::ReceivedIds), Region(K::ReverseMatches), Mail(K::Answers)],
                   &[K::Gathered, K::Ties]).idle_without(K::HomeLists),
             StageSpec::new(S::Resolve, 4, Segments, &[Own(K::Told), Mail(K::Ties)], &[K::TieBreaks]).idle_without(K::Ties),
             finish(&[Own(K::Gathered), Mail(K::TieBreaks)]),
@@ -643,6 +645,8 @@ impl Kind {
             | K::FinalRadii
             | K::Shrunk
             | K::Completed
+            | K::SentIds
+            | K::ReceivedIds
             | K::ReverseMatches
             | K::Told
             | K::Gathered => Class::State,

@@ -1,7 +1,7 @@
 //! The protocol: everything that one task writes for another, in the order in which a job writes it.
 //!
 //! Each constant names a kind of file and says what its keys mean; its type says what a block holds. A field
-//! described as *flags*, *numbers*, *wide numbers* or *sorted numbers* is a list in that encoding of `kestrel_codec`.
+//! described as *flags*, *numbers*, *wide numbers*, *steps* or *sorted numbers* is a list in that encoding of `kestrel_codec`.
 
 use serde::{Deserialize, Serialize};
 
@@ -463,7 +463,7 @@ pub struct CandidateLists {
     /// Numbers: one more than each point's count, or zero if there were too many to keep and it must be searched for again.
     #[serde(with = "raw")]
     pub counts: Vec<u8>,
-    /// Wide numbers: the candidates' positions, each as a signed step from the one before.
+    /// Steps: the candidates' positions.
     #[serde(with = "raw")]
     pub steps: Vec<u8>,
 }
@@ -582,6 +582,15 @@ pub struct Details {
     pub identities: Identities,
 }
 
+/// The ids in each of a segment's [`Details`], from `complete` to its own `answer`, under the same keys.
+pub const SENT_IDS: Channel<Ids> = Channel::new(Kind::SentIds);
+/// The same ids as their receiver got them, from `answer` to its own `merge`, keyed by sender.
+pub const RECEIVED_IDS: Channel<Ids> = Channel::new(Kind::ReceivedIds);
+
+/// Ids that two segments both know, and so can name by their places here.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Ids(#[serde(with = "raw")] pub Vec<u64>);
+
 /// From `answer` or `join` back to `merge` or `finish`, keyed by the segment that sent the points.
 pub const ANSWERS: Channel<Answers> = Channel::new(Kind::Answers);
 
@@ -591,7 +600,13 @@ pub struct Answers {
     /// Numbers: how many each point found.
     #[serde(with = "raw")]
     pub counts: Vec<u8>,
-    /// The neighbours' ids, each once, in the order of first use, from `kestrel_codec::write_ids`.
+    /// Flags: for each distinct neighbour in the order of first use, whether its id is new to the reader.
+    #[serde(with = "raw")]
+    pub are_new: Vec<u8>,
+    /// Steps: for each of the others, its place among the ids that the reader was sent with [`Details`].
+    #[serde(with = "raw")]
+    pub known: Vec<u8>,
+    /// The new ids, from `kestrel_codec::write_ids`.
     #[serde(with = "raw")]
     pub ids: Vec<u8>,
     /// Numbers: the lane of each id's segment.

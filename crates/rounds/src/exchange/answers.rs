@@ -1,10 +1,11 @@
 //! The reply to whole points: ids and distances. Both its writing and its reading are here.
 
 use kestrel_codec::{
-    read_ids, read_numbers, read_wide_numbers, write_ids, write_numbers, write_wide_numbers,
+    read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
+    write_steps, write_wide_numbers,
 };
 use kestrel_task::messages::{
-    ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, REVERSE_MATCHES, RemoteNeighbours,
+    ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, RECEIVED_IDS, REVERSE_MATCHES, RemoteNeighbours,
     SEGMENT_MATCHES, SENT, lane_key,
 };
 use kestrel_task::{Exchange, Metric, Result};
@@ -99,10 +100,12 @@ impl Collector for Ranked {
 }
 
 /// The reply to a block's sender with the exact distances behind it, unless it is empty; and each segment's reverse matches.
+/// The sender already has the `known` ids.
 pub fn reply(
     k: usize,
     precision: Precision,
     block: &Block,
+    known: &[u64],
     lanes: Vec<Ranked>,
 ) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
     let (mut counts, mut references, mut steps, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -129,9 +132,14 @@ pub fn reply(
             exact.push(squared);
         }
     }
+    let known = FxHashMap::from_iter(known.iter().zip(0u32..));
+    let known = Vec::from_iter(ids.iter().map(|id| known.get(id).copied()));
+    let new = Vec::from_iter(ids.iter().zip(&known).filter(|(_, place)| place.is_none()).map(|(&id, _)| id));
     let answers = (!ids.is_empty()).then(|| Answers {
         counts: write_numbers(&counts),
-        ids: write_ids(&ids),
+        are_new: write_flags(&Vec::from_iter(known.iter().map(Option::is_none))),
+        known: write_steps(known.iter().flatten().copied()),
+        ids: write_ids(&new),
         lanes: write_numbers(&id_lanes),
         references: write_wide_numbers(&references),
         steps: write_wide_numbers(&steps),
@@ -163,7 +171,8 @@ pub fn gather(segment: Segment) -> Result<[Vec<RemoteNeighbours>; 2]> {
         if precision == Precision::Exact { (SENT, segment.layout.parts) } else { (COMPLETED, 1) };
     let decode = |(task, answers): (u32, Answers)| {
         let sent = last_pass.read_one(files, task)?;
-        sent.and_then(|sent| read_answers(segment, task / parts, &sent, answers))
+        let known = RECEIVED_IDS.read_one(files, task)?.unwrap_or_default();
+        sent.and_then(|sent| read_answers(segment, task / parts, &sent, &known.0, answers))
             .ok_or_else(|| ANSWERS.malformed())
     };
     let told = ANSWERS.read(files, segment.number())?.into_par_iter().map(decode).collect::<Result<_>>()?;
@@ -176,6 +185,7 @@ fn read_answers(
     segment: Segment,
     sender: u32,
     sent: &Outgoing,
+    known: &[u64],
     answers: Answers,
 ) -> Option<RemoteNeighbours> {
     let precision = Precision::of(segment);
@@ -194,8 +204,13 @@ fn read_answers(
             used += u64::from(reference == 0);
         }
     }
+    let are_new = read_flags(&answers.are_new, used as usize);
+    let count = are_new.iter().filter(|&&is_new| is_new).count();
+    let (mut new, mut places) =
+        (read_ids(&answers.ids, count)?.into_iter(), read_steps(&answers.known, are_new.len() - count)?);
+    let id = |&is_new: &bool| if is_new { new.next() } else { known.get(places.next()? as usize).copied() };
     let (ids, mut owners) =
-        read_ids(&answers.ids, used as usize).zip(read_numbers(&answers.lanes, used as usize))?;
+        (are_new.iter().map(id).collect::<Option<_>>()?, read_numbers(&answers.lanes, are_new.len())?);
     owners.iter_mut().for_each(|lane| *lane += sender - segment.lane);
     Some(RemoteNeighbours { sender, ids, owners, pairs, squared, tied: Vec::new() })
 }

@@ -3,8 +3,8 @@
 //! They are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
 
 use kestrel_codec::{
-    Grid, pack, read_ids, read_numbers, read_sketches, read_wide_numbers, unpack, write_ids, write_numbers,
-    write_sketches, write_wide_numbers,
+    Grid, pack, read_ids, read_numbers, read_sketches, read_steps, unpack, write_ids, write_numbers,
+    write_sketches, write_steps,
 };
 use kestrel_search::Points;
 use kestrel_task::messages::{CandidateLists, Candidates, Identities, RemotePoint};
@@ -49,22 +49,16 @@ impl Shortlists {
     fn store(&self) -> CandidateLists {
         let lists = || (0..self.are_known.len()).map(|at| self.of(at));
         let counts = Vec::from_iter(lists().map(|list| list.map_or(0, |list| list.len() as u32 + 1)));
-        let step = |last: &mut u32, &position: &u32| {
-            let step = position.wrapping_sub(std::mem::replace(last, position)) as i32;
-            Some(u64::from((step << 1 ^ step >> 31) as u32))
-        };
-        let steps = Vec::from_iter(lists().flatten().flatten().scan(0, step));
-        CandidateLists { counts: write_numbers(&counts), steps: write_wide_numbers(&steps) }
+        CandidateLists {
+            counts: write_numbers(&counts),
+            steps: write_steps(lists().flatten().flatten().copied()),
+        }
     }
 
     fn load(&mut self, stored: &CandidateLists, count: usize) -> Option<()> {
         let counts = read_numbers(&stored.counts, count)?;
         let total = counts.iter().map(|count| count.saturating_sub(1) as usize).sum();
-        let mut positions =
-            read_wide_numbers(&stored.steps, total)?.into_iter().scan(0u32, |position, step| {
-                *position = position.wrapping_add((step >> 1) as u32 ^ (step as u32 & 1).wrapping_neg());
-                Some(*position)
-            });
+        let mut positions = read_steps(&stored.steps, total)?;
         for count in counts {
             self.push(count.checked_sub(1).map(|count| positions.by_ref().take(count as usize)));
         }
@@ -139,15 +133,19 @@ impl Incoming {
     }
 }
 
-/// The ids of the vectors at these positions. Ties go to the lower id, so only a vector's first `k` copies can be
+/// The ids of the vectors at these positions, as a message and as they are. Ties go to the lower id, so only a vector's first `k` copies can be
 /// a stranger's neighbours.
-pub fn write_identities(points: &Points, k: usize, positions: impl Iterator<Item = u32>) -> Identities {
+pub fn write_identities(
+    points: &Points,
+    k: usize,
+    positions: impl Iterator<Item = u32>,
+) -> (Identities, Vec<u64>) {
     let (mut repeats, mut ids) = (Vec::new(), Vec::new());
     for copies in positions.map(|position| points.copies(position as usize, k)) {
         repeats.push(copies.len() as u32 - 1);
         ids.extend_from_slice(&points.ids[copies]);
     }
-    Identities { repeats: write_numbers(&repeats), ids: write_ids(&ids) }
+    (Identities { repeats: write_numbers(&repeats), ids: write_ids(&ids) }, ids)
 }
 
 /// Encodes vectors as sketches on the grid of this exponent, or whole if there is none.

@@ -4,9 +4,9 @@ use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flag
 use kestrel_plan::Plan;
 use kestrel_search::ROUND_UP;
 use kestrel_task::messages::{
-    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, MATCHED, MEASURED, OWN_RULES, REFINEMENTS,
-    REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SUPPORT, SURVIVORS, Support, Survivors,
-    TOLD, lane_key,
+    ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
+    REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SENT_IDS, SUPPORT, SURVIVORS,
+    Support, Survivors, TOLD, lane_key,
 };
 use kestrel_task::{Channel, Facts, Result};
 use rayon::prelude::*;
@@ -302,14 +302,18 @@ fn answer_whole<M: Sync>(
 ) -> Result<Facts> {
     let (context, precision) = (segment.context, Precision::of(segment));
     let close = |block: Block, lanes: Vec<Ranked>| {
-        let (told, reverse) = reply(context.spec.list_length(), precision, &block, lanes);
-        (told.map(|(answers, exact)| ((block.sender, answers), (block.sender, exact))), reverse)
+        let (sender, known) =
+            (block.sender, SENT_IDS.read_one(context.files, block.sender)?.unwrap_or_default());
+        let (told, reverse) = reply(context.spec.list_length(), precision, &block, &known.0, lanes);
+        let told = told.map(|(answers, exact)| ((sender, answers), (sender, exact)));
+        Ok((told, reverse, (sender, Ids(block.incoming.ids.values().to_vec()))))
     };
-    let (told, reverse): (Vec<_>, Vec<_>) =
-        receive(segment, pass, messages, open, close)?.into_iter().unzip();
+    let (told, reverse, ids): (Vec<_>, Vec<_>, Vec<_>) =
+        receive(segment, pass, messages, open, close)?.into_iter().collect::<Result<_>>()?;
     let (replies, exact): (Vec<_>, Vec<_>) = told.into_iter().flatten().unzip();
     if precision != Precision::Exact {
         TOLD.write(context.files, exact)?;
+        RECEIVED_IDS.write(context.files, ids)?;
     }
     ANSWERS.write(context.files, replies)?;
     write_by_lane(segment, REVERSE_MATCHES, reverse, |matches| !matches.pairs.is_empty())?;

@@ -6,9 +6,9 @@ use kestrel_codec::{
 };
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
-    COMPLETED, DETAILS, Details, ESTIMATES, Estimates, FINAL_RADII, HOME_RADII, Outgoing, REFINED,
+    COMPLETED, DETAILS, Details, ESTIMATES, Estimates, FINAL_RADII, HOME_RADII, Ids, Outgoing, REFINED,
     REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SEGMENT_MATCHES,
-    SENT, SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
+    SENT, SENT_IDS, SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
@@ -101,6 +101,7 @@ pub fn complete(context: Context) -> Result<Facts> {
         let wanted = chosen().filter(|&at| are_wanted[at]).map(|at| shrunk.sent.positions[at]);
         let sent =
             Outgoing { radii: chosen().map(|at| shrunk.radii[at]).collect(), ..select(&shrunk.sent, &flags) };
+        let (identities, ids) = write_identities(points, k, wanted);
         let details = Details {
             are_completed: write_flags(&flags),
             bits: write_details(sketches(points, &sent)),
@@ -108,15 +109,16 @@ pub fn complete(context: Context) -> Result<Facts> {
                 chosen().map(|at| shrunk.sent.radii[at] - shrunk.radii[at]),
             )),
             are_wanted: write_flags(&Vec::from_iter(chosen().map(|at| are_wanted[at]))),
-            identities: write_identities(points, k, wanted),
+            identities,
         };
-        Ok(flags.contains(&true).then_some(((receiver, details), (receiver, sent))))
+        Ok(flags.contains(&true).then_some(((receiver, details), (receiver, sent), (receiver, Ids(ids)))))
     };
     let completed: Vec<_> =
         (0..segment.layout.regions).into_par_iter().map(complete).collect::<Result<_>>()?;
-    let (messages, sent): (Vec<_>, Vec<_>) = completed.into_iter().flatten().unzip();
+    let (messages, sent, ids): (Vec<_>, Vec<_>, Vec<_>) = completed.into_iter().flatten().collect();
     DETAILS.write(files, messages)?;
     COMPLETED.write(files, sent)?;
+    SENT_IDS.write(files, ids)?;
     Ok(Facts::default())
 }
 

@@ -134,7 +134,7 @@ fn write_support(
     let (runs, sent) = write_runs(layout.exchange, points, crossings, border, ranks);
     let needs_ids = layout.exchange == Exchange::Direct && border.rule.has_support();
     let wanted = sent.positions.iter().copied().filter(|_| needs_ids);
-    (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted) }, sent)
+    (Support { runs, identities: write_identities(points, context.spec.list_length(), wanted).0 }, sent)
 }
 
 /// The same without ids.
