@@ -74,9 +74,9 @@ impl BitWriter {
         self.bytes.extend_from_slice(&other.bytes[..other.position.div_ceil(8)]);
     }
 
-    /// Ends with padding, so that a reader may always load eight bytes.
+    /// The bytes so far, with no padding but that of the last.
     pub fn finish(mut self) -> Vec<u8> {
-        self.bytes.resize(self.position.div_ceil(8) + 8, 0);
+        self.bytes.truncate(self.position.div_ceil(8));
         self.bytes
     }
 }
@@ -84,18 +84,27 @@ impl BitWriter {
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     position: usize,
+    /// The last 64 bits, which are read from here since a load of eight bytes would pass the end.
+    tail: u64,
 }
 
 impl<'a> BitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, position: 0 }
+        let tail = bytes[bytes.len().saturating_sub(8)..]
+            .iter()
+            .fold(0, |tail, &byte| tail >> 8 | u64::from(byte) << 56);
+        Self { bytes, position: 0, tail }
     }
 
-    /// At least the next [`FIELD_BITS_MAX`] bits, or `None` past the end.
+    /// At least the next [`FIELD_BITS_MAX`] bits, with zeros for those beyond the end. `None` once it has been passed.
     #[inline(always)]
     pub fn peek(&self) -> Option<u64> {
-        let word = self.bytes.get(self.position / 8..)?.first_chunk()?;
-        Some(u64::from_le_bytes(*word) >> (self.position % 8))
+        if let Some(word) = self.bytes.get(self.position / 8..self.position / 8 + 8) {
+            return Some(u64::from_le_bytes(word.try_into().ok()?) >> (self.position % 8));
+        }
+        std::hint::cold_path();
+        let left = (8 * self.bytes.len()).checked_sub(self.position)?;
+        Some(self.tail >> 1 >> (63 - left))
     }
 
     #[inline(always)]
