@@ -30,7 +30,9 @@ SCORING_STAGES = {f"score-{step}" for step in ("ask", "scale", "answer", "measur
     "scores"
 }
 HOME_STAGES = {"home", "index", "search"}
-OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", "check-ids"} | SCORING_STAGES
+ID_STAGES = {"check-ids", "resend-ids", "recheck-ids"}
+ID_KINDS = {"ids", "id-collisions", "whole-ids"}
+OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", *ID_STAGES} | SCORING_STAGES
 
 
 def run(source: Path, regions: int, options: tuple[str, ...], arguments: argparse.Namespace) -> dict:
@@ -64,7 +66,7 @@ def sent(report: dict, kinds: set[str]) -> float:
 
 
 def exchanged(report: dict) -> float:
-    return sent(report, set(report["kinds"]) - SCORING_KINDS - {"points", "ids"})
+    return sent(report, set(report["kinds"]) - SCORING_KINDS - {"points", *ID_KINDS})
 
 
 def spent(report: dict, stages: set[str]) -> float:
@@ -90,7 +92,7 @@ BYTES = [
         lambda report: sent(report, {"points"}),
         {"MOVED_BYTES_SHARE": "moved_bytes", "BYTES_PER_BLOCK": "blocks"},
     ),
-    (always, lambda report: sent(report, {"ids"}), {"ID_CHECK_BYTES_SHARE": "id_bytes"}),
+    (always, lambda report: sent(report, ID_KINDS), {"ID_CHECK_BYTES_SHARE": "id_bytes"}),
     (
         is_sketch,
         exchanged,
@@ -113,7 +115,7 @@ BYTES = [
     ),
 ]
 SECONDS = [
-    (always, lambda report: spent(report, {"route", "check-ids"}), {"ROUTE_SECONDS_PER_POINT": "routed"}),
+    (always, lambda report: spent(report, {"route", *ID_STAGES}), {"ROUTE_SECONDS_PER_POINT": "routed"}),
     (
         always,
         lambda report: spent(report, HOME_STAGES),

@@ -47,16 +47,43 @@ No library's entropy coder was timed. The distribution changes with every symbol
 
 ## The id check
 
-Ids are sent as sorted quotients (`rounds/src/ids.rs`): 5.8 bytes for a random id in a shard of 500,000, and two bits for a consecutive one. Hashing them first would cost the same for random
-ids and lose the saving on small ones.
+Ids went as sorted quotients (`rounds/src/ids.rs`): 5.8 bytes for a random id in a shard of 500,000, and two bits for a consecutive one. Now each block takes
+the shorter of that form and *fingerprints*, 48 for each id of the bucket. The bucket tells each shard which of its fingerprints collide, and only those ids travel whole.
+On `encoder` 2M in 32 shards that took the check from 6.2 bytes a point to 1.7, and 0.07 µs a point as before. With 2,400 shards it would be 2.5, and 0.15 for
+the blocks' headers (an estimate), for which buckets grow to 8M ids.
 
-Short fingerprints were built too: a bucket tells each shard which of its fingerprints collide, and only those ids travel whole. On a cluster with 12 shards that took 1.5 bytes
-an id, and would take about 2.5 with 2,400 (an estimate). It is not used yet. Its two further stages, one of them tied to the node that routed the shard, run just when the regions' long tasks are
-placed, and with them four simulations of regions in parts missed their limits. The cause was not found.
+| Option | Verdict |
+|---|---|
+| The second pass reads state that `route` left. | It ties a task to one node, and a lost node repeats its `route`. |
+| **It reads the shard again.** | Chosen. Either holder can. One process reads only the id column; a worker decodes the whole shard. |
+| Fingerprints for every block. | Consecutive ids would cost 2.5 bytes, and a second pass. A bucket can hash the exact ids itself, so the forms can mix. |
+| Collisions named by their place in the block. | About 0.2 bits an id less, for a second sort in the shard. |
+
+An earlier attempt made four simulations miss their limits, and we found two causes. The simulation's model gave the second pass the size of the routed points.
+And checks that filled both of a node's slots at a barrier held up its `match`, so a check now starts only on an idle node.
 
 ## The cost of a block
 
-A block is now one flat column of bytes, with an Arrow header of about 136 bytes; three list columns took about 300. With 160,000 pairs of regions and seven messages each, what is left is 0.13 bytes a point at 1.2 billion.
+A block is one flat column of bytes; three list columns took a header of about 300. On `encoder` 2M in 128 regions, with scores:
+
+| Kind | Blocks | Mean bytes | Bit streams in each |
+|---|---|---|---|
+| profiles | 12,175 | 563 | 0 |
+| support | 14,550 | 10,418 | 3 for each grid |
+| survivors | 11,449 | 276 | 0 |
+| refinements | 11,449 | 3,691 | 2 |
+| estimates | 10,780 | 1,207 | 2 |
+| requests | 8,199 | 215 | 1 |
+| details | 9,159 | 16,378 | up to 3 |
+| answers | 8,936 | 6,432 | 5 or 6 |
+| the three of the scores | 9,016 each | 620, 453, 200 | |
+
+Every stream ended in 8 bytes of padding, so that a reader could always load a word. Now the reader keeps the last word apart, which it uses where its
+test of the bounds used to fail. By the count of streams, that saves about 170 bytes for each pair of regions. A stream's parameters take 2 to 4 bytes, and the states of the
+entropy code 20, and were left.
+
+Most of the fixed cost is not the codec's. Arrow's header and alignment take 139 bytes of every block: 7.9 bytes a point in that job, and about 0.2 at 1.2 billion (an estimate).
+It follows from the block's length alone, but without it a file would no longer be Arrow's.
 
 ## Wrong guesses
 

@@ -113,6 +113,11 @@ pub fn sorted_id_bytes(count: f64) -> f64 {
     (65.6 - libm::log2(count.max(1.0))).min(64.0) / 8.0
 }
 
+/// The check of one random id: 7.2 bits and one for each doubling of the shards, and 1.4 more for its share of the collisions.
+pub fn fingerprint_bytes(shards: f64) -> f64 {
+    (8.6 + libm::log2(shards)) / 8.0
+}
+
 /// The cost of handling a vector, against one of 24 dimensions.
 pub fn width(spec: &JobSpec) -> f64 {
     (spec.dim + 16) as f64 / 40.0

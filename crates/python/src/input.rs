@@ -145,7 +145,7 @@ impl Input {
 
     /// Every row's id, as little-endian uint64.
     fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
-        let ids = interruptible(py, |_| Ok(self.0.ids()?))?;
+        let ids = interruptible(py, |_| Ok(self.0.ids(0..self.0.rows())?))?;
         Ok(PyByteArray::new(py, bytemuck::cast_slice(&ids)))
     }
 

@@ -38,6 +38,8 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::QueryMerge => queries::merge(context),
         Stage::Route => route::route(context),
         Stage::CheckIds => ids::check(context),
+        Stage::ResendIds => ids::resend(context),
+        Stage::RecheckIds => ids::recheck(context),
         Stage::Home => home::home(context),
         Stage::Repeats => repeats::answer(context),
         Stage::Index | Stage::QueryIndex => home::index(context),

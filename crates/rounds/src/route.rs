@@ -17,7 +17,8 @@ pub fn route(context: Context) -> Result<Facts> {
     let Context { spec, files, .. } = context;
     let plan = Plan::read(files)?;
     let points = files.shard()?;
-    ids::send(context, &points.ids)?;
+    let is_packed = !spec.stays_in_place(plan.regions());
+    ids::send(context, &points.ids, is_packed)?;
 
     let cells = plan.assign(&points);
     let segment_of = |row: u32| plan.segment_of(cells[row as usize], points.vector(row as usize)) as usize;
@@ -40,7 +41,6 @@ pub fn route(context: Context) -> Result<Facts> {
         rows[segment_of(row)].push(row);
     }
 
-    let is_packed = !spec.stays_in_place(plan.regions());
     let blocks: Vec<_> = (0..segments)
         .into_par_iter()
         .zip(rows.par_iter().zip(representatives))

@@ -251,7 +251,9 @@ impl Schedule {
         };
         let holds_out =
             is_redo && self.redo_waits_since.is_some_and(|since| self.now < since + REDO_PATIENCE_SECONDS);
-        for level in 0..if holds_out { 1 } else { SLOTS } {
+        // A check waits for an idle node, so that checks never fill one just before its region's tasks become ready.
+        let is_check = !is_redo && self.graph.is_check(largest.stage);
+        for level in 0..if holds_out || is_check { 1 } else { SLOTS } {
             // Recovery holds up everything, so it takes any second slot, but only one on each node.
             let is_open = |this: &Self, room: &Room, node: NodeId| {
                 let load = room.loads[node as usize];

@@ -43,6 +43,11 @@ pub trait Files: Sync {
     /// The validated points of this task's shard, always in the same order.
     fn shard(&self) -> Result<Points>;
 
+    /// The ids of those points.
+    fn shard_ids(&self) -> Result<Vec<u64>> {
+        Ok(self.shard()?.ids)
+    }
+
     /// One in [`crate::GLIMPSE_STRIDE`] of the shard's points, each as likely as any other, and always the same ones.
     fn glimpse(&self) -> Result<Points> {
         self.shard().map(crate::glimpse_of)

@@ -23,8 +23,12 @@ pub enum Stage {
     Plan,
     /// Sends each point of a shard to its region, and each id to its bucket.
     Route,
-    /// Fails the job if an id appears twice.
+    /// Fails the job if an id appears twice, or finds the ids' fingerprints that collide.
     CheckIds,
+    /// Sends whole those of a shard's ids whose fingerprints collide.
+    ResendIds,
+    /// Fails the job if one of those appears twice.
+    RecheckIds,
     /// With queries only: fails the job if one of their ids appears twice.
     CheckQueryIds,
     /// Indexes a region for them.
@@ -103,6 +107,8 @@ pub enum Kind {
     Plan,
     Points,
     Ids,
+    IdCollisions,
+    WholeIds,
     Surplus,
     Queries,
     QueryIds,
@@ -299,8 +305,10 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
     ];
     let Some(layout) = layout else { return stages };
     stages.extend([
-        stage(S::Route,    1, Shards,    &[Own(K::Shard), Every(K::Plan)], &[K::Points, K::Ids, K::Surplus]),
-        stage(S::CheckIds, 1, IdBuckets, &[Every(K::Ids)],                 &[]),
+        stage(S::Route,      1, Shards,    &[Own(K::Shard), Every(K::Plan)],        &[K::Points, K::Ids, K::Surplus]),
+        stage(S::CheckIds,   1, IdBuckets, &[Every(K::Ids)],                        &[K::IdCollisions]),
+        stage(S::ResendIds,  1, Shards,    &[Own(K::Shard), Mail(K::IdCollisions)], &[K::WholeIds]).idle_without(K::IdCollisions),
+        stage(S::RecheckIds, 1, IdBuckets, &[Mail(K::WholeIds)],                    &[]).idle_without(K::WholeIds),
     ]);
     if spec.queries.is_some() {
         let route = stages.iter_mut().find(|spec| spec.stage == S::Route).expect("it was just added");
@@ -554,9 +562,15 @@ impl Graph {
         self.stages.iter().filter(move |spec| spec.input(kind).is_some())
     }
 
-    /// Whether no task ever waits for this stage.
+    /// Whether no task that leads to a result ever waits for this stage.
     pub fn is_leaf(&self, stage: Stage) -> bool {
-        self.spec(stage).outputs.iter().all(|kind| self.readers(*kind).next().is_none())
+        let mut readers = self.spec(stage).outputs.iter().flat_map(|kind| self.readers(*kind));
+        readers.all(|reader| reader.stage > stage && self.is_check(reader.stage))
+    }
+
+    /// Whether no result depends on this stage, which can only fail the job.
+    pub fn is_check(&self, stage: Stage) -> bool {
+        self.spec(stage).outputs.iter().all(|kind| kind.class() == Class::Exchange) && self.is_leaf(stage)
     }
 
     /// The indexes of the files that the task may read for this input. Of mail, it reads only those that hold its key.
@@ -610,6 +624,8 @@ impl Kind {
             K::Prices | K::Rules => Class::Control,
             K::Points
             | K::Ids
+            | K::IdCollisions
+            | K::WholeIds
             | K::Piles
             | K::Profiles
             | K::Support

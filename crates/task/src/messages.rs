@@ -195,15 +195,25 @@ impl PointRun {
 }
 
 /// From `route` to `check-ids`, keyed by bucket.
-pub const IDS: Channel<IdQuotients> = Channel::new(Kind::Ids);
+pub const IDS: Channel<BucketIds> = Channel::new(Kind::Ids);
+/// From `resend-ids` to `recheck-ids`, keyed by bucket: the quotients of the ids whose fingerprints collided.
+pub const WHOLE_IDS: Channel<BucketIds> = Channel::new(Kind::WholeIds);
 
 /// The ids of one shard that belong to one bucket.
 #[derive(Serialize, Deserialize)]
-pub struct IdQuotients {
-    /// Each id divided by the number of buckets, from `kestrel_codec::write_sorted`. The bucket implies the remainder.
-    #[serde(with = "raw")]
-    pub sorted: Vec<u8>,
+pub enum BucketIds {
+    /// Sorted numbers: each id divided by the number of buckets. The bucket implies the remainder.
+    Quotients(#[serde(with = "raw")] Vec<u8>),
+    /// Sorted numbers: a short hash of each id.
+    Fingerprints(#[serde(with = "raw")] Vec<u8>),
 }
+
+/// From `check-ids` to `resend-ids`, keyed by shard.
+pub const ID_COLLISIONS: Channel<IdCollisions> = Channel::new(Kind::IdCollisions);
+
+/// Sorted numbers: the fingerprint of each of a shard's ids that shares it with another id of the bucket.
+#[derive(Serialize, Deserialize)]
+pub struct IdCollisions(#[serde(with = "raw")] pub Vec<u8>);
 
 /// From `route` to the same shard's `repeats`, under key 0.
 pub const SURPLUS: Channel<Vec<Excess>> = Channel::new(Kind::Surplus);

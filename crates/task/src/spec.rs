@@ -102,9 +102,10 @@ impl JobSpec {
         self.workers == 1 && regions == 1
     }
 
-    /// Ids are checked for repeats in buckets of about two million.
+    /// Ids are checked for repeats in buckets of two million, or up to four times that where there are so many shards that
+    /// the headers of their blocks would count.
     pub fn id_buckets(&self) -> u32 {
-        self.points.div_ceil(2 << 20).max(1) as u32
+        self.points.div_ceil((u64::from(self.shards) << 12).clamp(2 << 20, 8 << 20)).max(1) as u32
     }
 }
 

@@ -90,6 +90,12 @@ impl Files for TaskFiles<'_, '_> {
         Ok(points)
     }
 
+    fn shard_ids(&self) -> Result<Vec<u64>> {
+        let (input, rows) = &self.job.shards[self.task.index as usize];
+        self.read.add(Kind::Shard, 8 * (rows.end - rows.start));
+        Ok(input.ids(rows.clone())?)
+    }
+
     fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
         let mut sections = Vec::new();
         for file in self.job.shelf.inputs(self.graph, self.task, kind) {

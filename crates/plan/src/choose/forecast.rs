@@ -162,7 +162,12 @@ impl Totals<'_> {
     /// The ids on their way to be checked.
     fn id_bytes(&self) -> f64 {
         let count = self.spec.points as f64;
-        count * costs::sorted_id_bytes(count / f64::from(self.spec.shards.max(1)))
+        let shards = f64::from(self.spec.shards.max(1));
+        if self.spec.stays_in_place(self.loads.len() as u32) {
+            return count * costs::sorted_id_bytes(count / shards);
+        }
+        let blocks = 3.0 * shards * f64::from(self.spec.id_buckets());
+        count * costs::fingerprint_bytes(shards) + BYTES_PER_BLOCK * blocks
     }
 
     /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even

@@ -199,14 +199,16 @@ impl Model {
     fn parted_size(&self, kind: Kind) -> f64 {
         let producer = self.graph.producer(kind).unwrap();
         let is_first = producer.outputs.iter().find(|other| other.class() == kind.class()) == Some(&kind);
+        let is_about_collisions = |kind| matches!(kind, Kind::IdCollisions | Kind::WholeIds);
         let mail = self
             .graph
             .kinds()
             .filter(|&kind| kind.class() == Class::Exchange && !self.is_for_scores_only(kind))
-            .filter(|kind| !kind.is_durable())
+            .filter(|kind| !kind.is_durable() && !is_about_collisions(*kind))
             .count()
             - 1;
         match (kind.class(), producer.round, producer.width) {
+            _ if is_about_collisions(kind) => 0.001,
             (Class::Exchange, 1, Width::Shards) if is_first => 0.85,
             // Mail that is stored twice is a bit for each sketch.
             (Class::Exchange, ..) if kind.is_durable() => 0.002,

@@ -249,14 +249,17 @@ impl Input {
         Ok(points)
     }
 
-    /// Every row's id, without reading any vector.
-    pub fn ids(&self) -> Result<Vec<u64>, TableError> {
-        let mut ids = Vec::with_capacity(self.rows() as usize);
-        for part in &self.parts {
+    /// The ids of some rows, without reading any vector.
+    pub fn ids(&self, rows: Range<u64>) -> Result<Vec<u64>, TableError> {
+        let mut ids = Vec::with_capacity((rows.end - rows.start) as usize);
+        for part in
+            self.parts[self.part_of(rows.start)..].iter().take_while(|part| part.rows.start < rows.end)
+        {
+            let wanted = overlap(&rows, part.rows.start, part.source.rows());
             let first_id = self.options.first_id.wrapping_add(part.rows.start);
             match &part.source {
-                Source::Table(table) => part.parse(|_| table.all_ids(first_id, &mut ids))?,
-                Source::Array(array) => array.read_ids(0..array.rows, first_id, &mut ids),
+                Source::Table(table) => part.parse(|_| table.ids(wanted, first_id, &mut ids))?,
+                Source::Array(array) => array.read_ids(wanted, first_id, &mut ids),
             }
         }
         Ok(ids)

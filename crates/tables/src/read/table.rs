@@ -198,11 +198,17 @@ impl Table {
         Ok(())
     }
 
-    /// Appends every row's id.
-    pub fn all_ids(&self, first_id: u64, ids: &mut Vec<u64>) -> Result<(), Problem> {
-        self.groups
-            .iter()
-            .try_for_each(|group| self.read_ids(group, 0..group.rows.end - group.rows.start, first_id, ids))
+    /// Appends the ids of some rows.
+    pub fn ids(&self, rows: Range<u64>, first_id: u64, ids: &mut Vec<u64>) -> Result<(), Problem> {
+        let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
+        self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end).try_for_each(|group| {
+            self.read_ids(
+                group,
+                overlap(&rows, group.rows.start, group.rows.end - group.rows.start),
+                first_id,
+                ids,
+            )
+        })
     }
 
     fn read_ids(
