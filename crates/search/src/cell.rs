@@ -42,6 +42,8 @@ pub(crate) struct Tiles {
     entries: Vec<u32>,
     /// For each group of an oblique cell, the words of its leaves' means, a leaf in each lane.
     means: Vec<Ints>,
+    /// And the words of its own mean.
+    group_means: Vec<i32>,
     /// Each [`Tile`] in turn, padded to whole leaves.
     lines: Vec<Ints>,
     /// For each leaf, its vectors in its group's frame, as the kernel's sieve reads them.
@@ -148,6 +150,7 @@ impl Tiles {
             is_oblique: cell.is_oblique,
             entries: Vec::new(),
             means: Vec::new(),
+            group_means: Vec::new(),
             lines: Vec::with_capacity(leaves * LEAF_TILES * (Tile::HEADER + width)),
             bytes: Vec::with_capacity(leaves * Self::byte_lines::<S>(width)),
             byte_frames: Vec::new(),
@@ -172,7 +175,7 @@ impl Tiles {
             }
             tiles.push_boxes(simd, group, images);
             if cell.is_oblique {
-                tiles.push_means(images);
+                tiles.push_means(simd, images);
             }
             tiles.push_bytes(simd, group, images);
         }
@@ -228,13 +231,15 @@ impl Tiles {
     }
 
     #[inline(always)]
-    fn push_means(&mut self, images: &[Ints]) {
-        for at in 0..self.width {
+    fn push_means<S: Simd>(&mut self, simd: S, images: &[Ints]) {
+        let (width, leaves) = (self.width, images.chunks_exact(LEAF_TILES * self.width));
+        for at in 0..width {
             let mut means = Ints::default();
-            for (mean, words) in means.0.iter_mut().zip(images.chunks_exact(LEAF_TILES * self.width)) {
-                *mean = mean_word(std::array::from_fn(|part| words[part * self.width + at]));
+            for (mean, words) in means.0.iter_mut().zip(leaves.clone()) {
+                *mean = mean_word(simd, (0..LEAF_TILES).map(|part| (words[part * width + at], u16::MAX)));
             }
             self.means.push(means);
+            self.group_means.push(mean_word(simd, [(means, first_lanes(leaves.len()))].into_iter()));
         }
     }
 
@@ -314,6 +319,16 @@ impl Tiles {
     #[inline(always)]
     pub fn means(&self, group: usize) -> &[Ints] {
         &self.means[group * self.width..][..self.width]
+    }
+
+    #[inline(always)]
+    pub fn mean(&self, group: usize) -> &[i32] {
+        &self.group_means[group * self.width..][..self.width]
+    }
+
+    #[inline(always)]
+    pub fn leaves_in(&self, group: usize) -> usize {
+        (self.leaf_count() - group * LANES).min(LANES)
     }
 
     #[inline(always)]

@@ -20,7 +20,7 @@
 //! `E` is well under 2¹⁶ a value that should pass cannot have wrapped. A greater `E` passes everything.
 
 use super::LEAF_TILES;
-use crate::simd::{Floats, Ints, Simd, each_byte, each_half, halves, pair};
+use crate::simd::{Floats, Ints, LANES, Simd, each_byte, each_half, halves, pair};
 
 /// `f` is a whole number of these parts.
 const FACTOR_UNITS: f32 = 32768.0;
@@ -28,7 +28,8 @@ const FACTOR_UNITS: f32 = 32768.0;
 /// The squares of 4,096 errors of half a unit then fit an `i32`.
 const ERROR_UNITS: f32 = 1024.0;
 /// Bytes span this many times a group's own width, so that few of the queries around it are clamped.
-const SPAN: f32 = 1.15;
+/// At 1.15, four times as many tiles passed the sieve of compact groups on AVX2.
+const SPAN: f32 = 1.45;
 /// The longest `p` on a narrow kernel, before rounding adds up to 32. It leaves room for longer queries.
 const NARROW_NORM: f32 = 180.0;
 
@@ -122,10 +123,10 @@ impl ByteFrame {
         simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin)
     }
 
-    /// The right side of the test, given the limits in squared steps, and `|q|²`.
+    /// The right side of the test, given the reaches in steps, and `|q|²`.
     #[inline(always)]
-    pub fn limits<S: Simd>(&self, simd: S, limits: Ints, margins: Floats, norms: Ints) -> Ints {
-        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, limits, margins), norms));
+    pub fn limits<S: Simd>(&self, simd: S, reaches: Floats, margins: Floats, norms: Ints) -> Ints {
+        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, reaches, margins), norms));
         let wraps = if S::NARROW_SUMS { simd.above(simd.to_floats(norms), simd.splat(65535.0)) } else { 0 };
         spread_limits(simd, limits, wraps)
     }
@@ -136,7 +137,7 @@ impl ByteFrame {
     pub fn limits_both_ways<S: Simd>(
         &self,
         simd: S,
-        limits: Ints,
+        reaches: Floats,
         margins: Floats,
         norms: Ints,
         (errors, longest): (Floats, f32),
@@ -148,7 +149,7 @@ impl ByteFrame {
         let extra = simd.if_above(simd.splat(0.0), errors, cancelling, extra);
         let most = simd.splat(if S::NARROW_SUMS { 65_000.0 } else { 1e9 });
         let (wraps, extra) = (simd.above(extra, most), simd.truncate(simd.min(extra, most)));
-        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, limits, margins), extra));
+        let limits = simd.halve_ints(simd.sub_ints(self.squared_reaches(simd, reaches, margins), extra));
         let norms = simd.halve_ints(simd.sub_ints(norms, extra));
         [
             if S::NARROW_SUMS { simd.make_pairs(norms, norms) } else { norms },
@@ -165,35 +166,63 @@ impl ByteFrame {
             *limits =
                 simd.min_ints(simd.halve_ints(simd.truncate(simd.mul(radii, radii))), passing_all(simd));
         }
-        if S::NARROW_SUMS {
-            let [a, b, c, d] = limits;
-            [limits[0], limits[1]] = [narrow([a, b], |word| word), narrow([c, d], |word| word)];
-        }
-        limits
+        in_order_of_sums::<S>(limits)
     }
 
-    /// Lower bounds on `u · p` in steps, for the `u` in each lane, given the greatest `−u · p` in bytes. The
-    /// group's own points are never clamped, so each is within its rounding error of its bytes.
+    /// `bound × ρ` for a leaf's points, in the order of their sums, given their radii in steps. It is rounded up, but capped.
     #[inline(always)]
-    pub fn least_products<S: Simd>(
+    pub fn products_of_radii<S: Simd>(&self, simd: S, radii: &[Floats]) -> [Ints; LEAF_TILES] {
+        let (mut products, factor) = ([Ints::default(); LEAF_TILES], self.scale() * f32::from(bound::<S>()));
+        for (products, &radii) in products.iter_mut().zip(&radii[..LEAF_TILES]) {
+            let above = simd.mul_add(radii, simd.splat(factor), simd.splat(1.0));
+            *products = simd.truncate(simd.min(above, simd.splat(self.radius_product_max::<S>())));
+        }
+        in_order_of_sums::<S>(products)
+    }
+
+    /// The most that a radius may add to a point's product with a direction, so that a narrow sum cannot wrap.
+    /// Rounding lengthens each of the two vectors by at most half the root of the dimension.
+    #[inline(always)]
+    fn radius_product_max<S: Simd>(&self) -> f32 {
+        let rounding = (self.centre.len() as f32 / 2.0).sqrt() + 1.0;
+        let product = (f32::from(bound::<S>()) + rounding) * (NARROW_NORM + rounding);
+        if S::NARROW_SUMS { f32::from(i16::MAX - product as i16) } else { 1e7 }
+    }
+
+    /// Strict lower bounds in steps on `u · p` and on `u · p − |u| × ρ`, for the `u` in each lane. It is given the
+    /// greatest `−u · p` in bytes, without and with [`ByteFrame::products_of_radii`], and the longest radius in steps.
+    ///
+    /// The group's own points are never clamped, so each is within its rounding error of its bytes. What those
+    /// products leave out of `|u| × ρ` is convex in `ρ` and 0 at 0, so it is at most 0 or its value at the longest.
+    #[inline(always)]
+    pub fn fronts<S: Simd>(
         &self,
         simd: S,
         directions: &[Ints],
         lengths: Floats,
-        most: Floats,
-    ) -> Floats {
-        let mut centres = simd.splat_int(0);
+        [most, most_with_radii]: [Floats; 2],
+        longest: f32,
+    ) -> [Floats; 2] {
+        let mut centres = simd.splat_int(-1);
         for (&words, &centre) in directions.iter().zip(&self.centre) {
             centres = simd.dot_pairs(centres, words, simd.splat_int(centre));
         }
-        let most = simd.mul_add(self.margins(simd, simd.splat_int(0), directions.len()), lengths, most);
-        simd.sub(simd.to_floats(centres), simd.mul(most, simd.splat(self.scale().recip())))
+        let longest = longest * self.scale();
+        let counted = (longest * f32::from(bound::<S>())).min(self.radius_product_max::<S>());
+        let left_out =
+            simd.max(simd.mul_add(lengths, simd.splat(longest), simd.splat(-counted)), simd.splat(0.0));
+        let margins = simd.mul(self.margins(simd, simd.splat_int(0), directions.len()), lengths);
+        let (centres, step) = (simd.to_floats(centres), simd.splat(-self.scale().recip()));
+        [
+            simd.mul_add(simd.add(most, margins), step, centres),
+            simd.mul_add(simd.add(simd.add(most_with_radii, left_out), margins), step, centres),
+        ]
     }
 
     /// `L`.
     #[inline(always)]
-    fn squared_reaches<S: Simd>(&self, simd: S, limits: Ints, margins: Floats) -> Ints {
-        let reaches = simd.mul_add(simd.root(simd.to_floats(limits)), simd.splat(self.scale()), margins);
+    fn squared_reaches<S: Simd>(&self, simd: S, reaches: Floats, margins: Floats) -> Ints {
+        let reaches = simd.mul_add(reaches, simd.splat(self.scale()), margins);
         simd.truncate(simd.mul(reaches, reaches))
     }
 
@@ -201,6 +230,16 @@ impl ByteFrame {
     #[inline(always)]
     pub fn scale(&self) -> f32 {
         f32::from(self.factor) / FACTOR_UNITS
+    }
+}
+
+/// A value for each point of a leaf, where the kernel has its sum.
+#[inline(always)]
+fn in_order_of_sums<S: Simd>([a, b, c, d]: [Ints; LEAF_TILES]) -> [Ints; LEAF_TILES] {
+    if S::NARROW_SUMS {
+        [narrow([a, b], |word| word), narrow([c, d], |word| word), c, d]
+    } else {
+        [a, b, c, d]
     }
 }
 
@@ -244,17 +283,30 @@ fn narrow(tiles: [Ints; 2], bits: impl Fn(i32) -> i32) -> Ints {
     bytemuck::cast(packed)
 }
 
-/// The inverse of [`narrow`], for a whole leaf's signed sums.
+/// Adds sums of [`Simd::dot_bytes`].
 #[inline(always)]
-pub(crate) fn widen(sums: [Ints; 2]) -> [Ints; LEAF_TILES] {
-    let packed: [[[[i16; 8]; 2]; 2]; 2] = bytemuck::cast(sums);
-    let mut tiles = [Ints::default(); LEAF_TILES];
-    for (number, tile) in tiles.iter_mut().enumerate() {
-        for (lane, word) in tile.0.iter_mut().enumerate() {
-            *word = packed[number / 2][lane / 8][number % 2][lane % 8].into();
-        }
+pub(crate) fn add_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
+    if S::NARROW_SUMS { each_half(a, b, i16::wrapping_add) } else { simd.add_ints(a, b) }
+}
+
+/// The greater of each two such sums.
+#[inline(always)]
+pub(crate) fn max_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
+    if S::NARROW_SUMS { each_half(a, b, i16::max) } else { simd.max_ints(a, b) }
+}
+
+/// The greatest sum in each of 16 vectors, whose bits are given.
+#[inline(always)]
+pub(crate) fn greatest_sums<S: Simd>(simd: S, sums: &[Floats; LANES]) -> Floats {
+    let columns = simd.transpose(sums);
+    let mut most = columns[0].as_ints();
+    for column in &columns[1..] {
+        most = max_sums(simd, most, column.as_ints());
     }
-    tiles
+    if S::NARROW_SUMS {
+        most.0.iter_mut().for_each(|word| *word = halves(*word)[0].max(halves(*word)[1]));
+    }
+    simd.to_floats(most)
 }
 
 /// A query's bytes, `bound − q` since one side of a product must be unsigned, from its coarsened words.

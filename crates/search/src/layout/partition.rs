@@ -14,7 +14,7 @@ use crate::simd::{
 use crate::squared_distance;
 
 /// Below this many vectors, cutting along gaps costs more than it saves.
-const WHOLE_MAX: usize = 16_384;
+pub(super) const WHOLE_MAX: usize = 16_384;
 /// The mean size of the cells cut from one cloud, which leaves room for them to be uneven.
 const CELL_TARGET: usize = 52_000;
 /// How close to the plane between two centres counts as on their border.

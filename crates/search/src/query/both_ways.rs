@@ -140,7 +140,7 @@ impl<'a> Worker<'a> {
     fn compare_group<S: Simd>(&mut self, simd: S, entries: &[u32], tiles: &Tiles, group: usize) {
         let (probes, frame) = (&mut self.probes, tiles.byte_frame(group));
         for (tile, entries) in entries.chunks(LANES).enumerate() {
-            probes.limits.set_tile(tile, probes.ruler.limits(simd, self.rows.reaches_of(entries)));
+            probes.set_reaches(simd, tile, self.rows.reaches_of(entries));
         }
         let (mut radii, mut longest) = ([Floats::default(); GROUP / LANES], simd.splat(0.0));
         for (radii, entries) in radii.iter_mut().zip(tiles.entries()[group * GROUP..].chunks(LANES)) {
@@ -155,7 +155,7 @@ impl<'a> Worker<'a> {
             simd,
             frame,
             &probes.words[..width],
-            &probes.limits,
+            &probes.reaches,
             reverse,
             entries.len(),
         );

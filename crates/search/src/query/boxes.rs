@@ -8,27 +8,19 @@ use super::column::Column;
 use super::probes::Probes;
 use crate::cell::{BoxRow, Level, Tiles, box_around, empty_box, widened};
 use crate::layout::GROUP;
-use crate::simd::{Ints, LANES, Simd, each_half, first_lanes, set_bits};
+use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, each_half, first_lanes, set_bits, specialised};
 
 /// Boxes tested side by side, so that no sum waits for its own last term.
 const TOGETHER: usize = 4;
 
-/// Names a query and a leaf of the group in hand: the query's number among the [`Visitors`] in the
-/// low bits, then the leaf's, and the query's number in its batch in the high half.
+/// Names a query: its number among the [`Visitors`] in the low half, and its number in its batch in the high half.
 #[derive(Clone, Copy)]
 pub(super) struct Tag(pub i32);
 
 impl Tag {
-    const LEAF_SHIFT: usize = 12;
-
     #[inline(always)]
     pub fn query(self) -> usize {
         self.0 as u32 as usize >> 16
-    }
-
-    #[inline(always)]
-    pub fn leaf(self) -> usize {
-        (self.0 as usize >> Self::LEAF_SHIFT) % LANES
     }
 
     /// For [`Column::get`], which ignores the higher bits.
@@ -38,14 +30,30 @@ impl Tag {
     }
 }
 
+/// Gives the limits of a tile of probes for the group in hand.
+pub(super) trait Limits: Copy {
+    fn of<S: Simd>(self, simd: S, probes: &Probes, tile: usize) -> Ints;
+}
+
+/// The limits that the probes have for the whole cell.
+#[derive(Clone, Copy)]
+pub(super) struct CellLimits;
+
+impl Limits for CellLimits {
+    #[inline(always)]
+    fn of<S: Simd>(self, _: S, probes: &Probes, tile: usize) -> Ints {
+        probes.limits.tile(tile)
+    }
+}
+
 /// The queries that may reach one group, packed together.
 pub(super) struct Visitors {
     pub count: usize,
     /// The batch's tiles that they came from, and their lanes there.
     pub tiles: Vec<(usize, u16)>,
-    /// These four are as in [`Probes`].
+    /// These four are as in [`Probes`]. Planes have no use for the limits.
     pub limits: Column,
-    pub forward: Column,
+    pub reaches: Column,
     pub errors: Column,
     pub words: Vec<Column>,
     queries: Column,
@@ -58,62 +66,93 @@ impl Visitors {
             count: 0,
             tiles: Vec::new(),
             limits: column(),
-            forward: column(),
+            reaches: column(),
             errors: column(),
             words,
             queries: column(),
         }
     }
 
-    /// The [`Tag`]s of a tile of visitors for a leaf.
+    /// The [`Tag`]s of a tile of visitors.
     #[inline(always)]
-    pub fn tags<S: Simd>(&self, simd: S, tile: usize, leaf: usize) -> Ints {
-        let numbers =
-            simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES + (leaf << Tag::LEAF_SHIFT)) as i32));
-        simd.make_pairs(numbers, self.queries.tile(tile))
+    pub fn tags<S: Simd>(&self, simd: S, tile: usize) -> Ints {
+        simd.make_pairs(
+            simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32)),
+            self.queries.tile(tile),
+        )
     }
 
-    /// What moves tags on by some leaves when added to them.
+    /// Lists in `tiles` the near queries within their `limits` of box `lane`. Once `enough` of a run are, the rest
+    /// of it is listed untested. Returns a mask of those runs.
     #[inline(always)]
-    pub fn leaf_tag<S: Simd>(simd: S, leaves: usize) -> Ints {
-        simd.splat_int((leaves << Tag::LEAF_SHIFT) as i32)
+    pub fn choose<S: Simd>(
+        &mut self,
+        simd: S,
+        (probes, limits): (&Probes, impl Limits),
+        (boxes, lane): (&[BoxRow], usize),
+        enough: u32,
+    ) -> u16 {
+        self.tiles.resize(probes.near.len(), (0, 0));
+        let (mut reached, mut runs, mut start) = (0, 0, 0);
+        for (run, &end) in probes.run_ends.iter().enumerate() {
+            let (mut rest, mut count) = (&probes.near[start..end], 0);
+            while let Some(&(tile, near)) = rest.split_off_first() {
+                let [gaps] = squared_gaps(simd, &probes.words, tile, boxes, lane);
+                let mask = near & simd.at_most(gaps, limits.of(simd, probes, tile));
+                self.tiles[reached] = (tile, mask);
+                reached += usize::from(mask != 0);
+                count += mask.count_ones();
+                if count >= enough {
+                    self.tiles[reached..][..rest.len()].copy_from_slice(rest);
+                    (reached, runs) = (reached + rest.len(), runs | 1 << run);
+                    break;
+                }
+            }
+            start = end;
+        }
+        self.tiles.truncate(reached);
+        runs
     }
 
-    /// Becomes the near queries within their limits of box `lane`, with their first `width` words.
+    /// Becomes the queries in `tiles`, with their first `width` words, and with their limits if those are given.
     #[inline(always)]
     pub fn gather<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
         probes: &Probes,
-        boxes: &[BoxRow],
-        lane: usize,
+        limits: Option<impl Limits>,
         width: usize,
     ) {
-        self.tiles.resize(probes.near.len(), (0, 0));
-        let mut reached = 0;
-        for &(tile, near) in &probes.near {
-            let [gaps] = squared_gaps(simd, &probes.words, tile, boxes, lane);
-            let mask = near & simd.at_most(gaps, probes.limits.tile(tile));
-            self.tiles[reached] = (tile, mask);
-            reached += usize::from(mask != 0);
-        }
-        self.tiles.truncate(reached);
-
         let mut count = 0;
         for &(tile, mask) in &self.tiles {
             let queries = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
             self.queries.append(simd, count, mask, queries);
-            self.limits.append(simd, count, mask, probes.limits.tile(tile));
-            if BOTH_WAYS {
-                self.forward.append(simd, count, mask, probes.forward.tile(tile));
-                self.errors.append(simd, count, mask, probes.errors.tile(tile));
+            self.reaches.append(simd, count, mask, probes.reaches.tile(tile));
+            if let Some(limits) = limits {
+                self.limits.append(simd, count, mask, limits.of(simd, probes, tile));
             }
-            for (to, from) in self.words[..width].iter_mut().zip(&probes.words) {
-                to.append(simd, count, mask, from.tile(tile));
+            if BOTH_WAYS {
+                self.errors.append(simd, count, mask, probes.errors.tile(tile));
             }
             count += mask.count_ones() as usize;
         }
         self.count = count;
+        // Spare lanes name the first query, whose row exists.
+        self.queries.append(simd, count, u16::MAX, simd.splat_int(self.queries.get(0)));
+        let all = self.words.len();
+        specialised!(all in [TUNED_DIM / 2], for tile in 0..count.div_ceil(LANES) {
+            for (line, columns) in self.words[..width].chunks_mut(LANES).enumerate() {
+                let mut rows = [Floats::default(); LANES];
+                for (row, &query) in rows.iter_mut().zip(&self.queries.values()[tile * LANES..][..LANES]) {
+                    *row = probes.row(query as usize, all)[line].as_floats();
+                }
+                for (at, words) in simd.transpose(&rows).iter().enumerate().take(all) {
+                    if let Some(column) = columns.get_mut(at) {
+                        column.set_tile(tile, words.as_ints());
+                    }
+                }
+            }
+        });
     }
 
     /// Writes, for each of 16 leaves, a [`Tag`] for each visitor within its limit of the leaf's box.
@@ -126,12 +165,11 @@ impl Visitors {
             for tile in 0..self.count.div_ceil(LANES) {
                 let gaps: [_; TOGETHER] = squared_gaps(simd, &self.words, tile, boxes, first);
                 let (limits, present) = (self.limits.tile(tile), first_lanes(self.count - tile * LANES));
-                let mut tag = self.tags(simd, tile, first);
+                let tag = self.tags(simd, tile);
                 for leaf in 0..TOGETHER {
                     let mask = present & simd.at_most(gaps[leaf], limits);
                     tags[leaf].append(simd, lens[leaf], mask, tag);
                     lens[leaf] += mask.count_ones() as usize;
-                    tag = simd.add_ints(tag, Self::leaf_tag(simd, 1));
                 }
             }
             counts[block] = lens;

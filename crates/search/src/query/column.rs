@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use crate::simd::{Ints, LANES, Lanes, Simd};
 
 /// The most queries in a batch. A power of two, so that a remainder stands in for a bounds check.
-pub(super) const BATCH_MAX: usize = 4096;
+pub(super) const BATCH_MAX: usize = 8192;
 const TILES_MAX: usize = BATCH_MAX / LANES;
 
 /// The spare tile takes what [`Column::append`] writes past the end, and keeps the same place of
@@ -33,12 +33,6 @@ impl Column {
     #[inline(always)]
     pub fn tiles<const N: usize>(&self, first: usize) -> &[Ints; N] {
         &self.0.as_chunks().0[first % TILES_MAX / N]
-    }
-
-    /// The 16 values from `index` on.
-    #[inline(always)]
-    pub fn window(&self, index: usize) -> Ints {
-        Lanes(*self.values()[index % BATCH_MAX..].first_chunk().expect("there is a spare tile"))
     }
 
     #[inline(always)]

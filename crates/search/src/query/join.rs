@@ -10,14 +10,15 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
+use super::boxes::Limits;
 use super::far::{self, Seeker};
-use super::probes::{ONE_WAY, Probes, limits_for};
+use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
 use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{GROUP, Matrix};
-use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
+use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
@@ -237,16 +238,14 @@ impl<'a> Worker<'a> {
         let tiles = cell.tiles(simd, points);
         let radii = join.radii_of(number, tiles);
         vectorised!(simd, {
-            let Probes { near, ruler, forward, errors, .. } = &mut self.probes;
+            let Probes { near, ruler, reaches, errors, .. } = &mut self.probes;
             for &(tile, _) in &*near {
                 let added = simd.add(ruler.bare_steps(simd, self.balls[tile][1]), simd.splat(ruler.margin()));
                 // A query whose own radius is the longer has no use for the points'.
                 let [radius, _, reverse] = self.balls[tile];
                 errors.set_tile(tile, simd.if_above(reverse, radius, added, simd.splat(ONE_WAY)).as_ints());
-                forward.set_tile(
-                    tile,
-                    limits_for(simd, simd.add(ruler.bare_steps(simd, self.balls[tile][0]), added)),
-                );
+                let steps = simd.add(ruler.bare_steps(simd, radius), added);
+                reaches.set_tile(tile, simd.min(steps, simd.splat(DISTANCE_MAX)).as_ints());
             }
         });
         self.scanner.enter(simd, tiles, &self.probes);
@@ -258,11 +257,8 @@ impl<'a> Worker<'a> {
     #[inline(always)]
     fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &CellRadii, group: usize) {
         let Self { join, probes, scanner, rows, balls, found, .. } = self;
-        for &(tile, _) in &probes.near {
-            let reaches = reaches(simd, balls[tile], simd.splat(radii.groups[group]));
-            probes.limits.set_tile(tile, probes.ruler.limits(simd, reaches));
-        }
-        if !scanner.gather::<S, true>(simd, tiles, probes, group) {
+        let limits = GroupLimits { balls, longest: radii.groups[group] };
+        if !scanner.approach(simd, tiles, (probes, limits), group) {
             return;
         }
         let (mut steps, mut longest) = ([simd.splat(0.0); GROUP / LANES], simd.splat(0.0));
@@ -272,7 +268,7 @@ impl<'a> Worker<'a> {
             longest = simd.max(longest, *steps);
         }
         let longest = longest.0.into_iter().fold(0.0, f32::max);
-        vectorised!(simd, scanner.sieve::<S, true>(simd, tiles, group, (&steps, longest)));
+        vectorised!(simd, scanner.sieve::<S, true>(simd, tiles, (probes, limits), group, (&steps, longest)));
 
         let mut abandoned = Vec::new();
         for first in (0..scanner.hit_count).step_by(HITS_AT_ONCE) {
@@ -309,8 +305,8 @@ fn measure<S: Simd>(
     specialised!(width in [TUNED_DIM / 2], for hit in hits {
         let (query, number) = scanner.hit(hit);
         let (tile, added) = (group.tile(number, width), simd.splat_int(probes.errors.get(query)).as_floats());
-        let reverse = limits_for(simd, simd.max(simd.add(radii[number], added), simd.splat(0.0)));
-        let limits = simd.max_ints(reverse, simd.splat_int(probes.forward.get(query)));
+        let own = simd.splat_int(probes.reaches.get(query)).as_floats();
+        let limits = limits_for(simd, simd.max(simd.add(radii[number], added), own));
         let limits = simd.min_ints(limits, simd.splat_int(probes.limits.get(query)));
         let within = simd.at_most(squared_steps(simd, tile, probes, query), limits);
         queries[count..][..LANES].fill(query as i32);
@@ -326,6 +322,20 @@ fn measure<S: Simd>(
 fn reaches<S: Simd>(simd: S, [radius, error, reverse]: [Floats; 3], point_radii: Floats) -> Floats {
     let longer = simd.max(radius, simd.min(reverse, point_radii));
     simd.mul(simd.add(longer, error), simd.splat(1.0 + 2.0 * f32::EPSILON))
+}
+
+/// The limits of a batch's queries for a group, given the longest radius in it.
+#[derive(Clone, Copy)]
+struct GroupLimits<'a> {
+    balls: &'a [[Floats; 3]],
+    longest: f32,
+}
+
+impl Limits for GroupLimits<'_> {
+    #[inline(always)]
+    fn of<S: Simd>(self, simd: S, probes: &Probes, tile: usize) -> Ints {
+        probes.ruler.limits(simd, reaches(simd, self.balls[tile], simd.splat(self.longest)))
+    }
 }
 
 /// A query on its way through a cell that is too far off for its frame.

@@ -5,8 +5,8 @@
 //! through the cells from nearest to farthest:
 //!
 //! 1. [`probes`] puts the queries that may reach a cell into the cell's frame, as 16-bit integers.
-//! 2. [`scan`] narrows them down by the [`boxes`] of the cell's groups, then by its leaves' boxes or
-//!    [`planes`], and runs each leaf through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
+//! 2. [`scan`] narrows them down by the cell's groups and then by its leaves, with [`boxes`] or [`planes`],
+//!    and runs each leaf through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
 //! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
 //!    index's own points starts from a [`seed`]. Queries too [`far`] for the frame take another way here.
 //! 4. [`settle`] ranks the few that are still within it at the end, by the contract's arithmetic.

@@ -1,4 +1,4 @@
-//! Ruling a leaf out by a plane between it and a query, for cells in which boxes are too loose.
+//! Ruling a group or a leaf out by a plane between it and a query, for cells in which boxes are too loose.
 //!
 //! In many dimensions a box's corners reach far beyond its points, and a few units of distance in each
 //! coordinate leave no gap in any. A plane across the line between a query and a leaf loses much less. For any
@@ -12,123 +12,224 @@
 //! visitors shares it: `u` runs from the block's mean to the leaf's. The points' own radii are taken off each
 //! `u · p` before the least is found, so one long radius does not widen the whole leaf.
 //!
+//! A whole group is tested in the same way first. Its front costs 16 times a leaf's, so a *run* of 512 queries of the
+//! batch shares it.
+//!
 //! Any `u` is right, and a poor one costs only time. So it is shortened and rounded to bytes, and the points' side
 //! is computed on the bytes that the sieve reads, less their rounding error. That halves its instructions, and
 //! spares fetching the group's tiles. All the dot products are exact. The few roundings that follow are among those
 //! that the frame's margin pays for.
 
+use std::ops::Range;
+
 use super::boxes::Visitors;
 use super::column::Column;
+use super::probes::{Probes, RUN_TILES};
 use crate::cell::Tiles;
 use crate::layout::LEAF_TILES;
-use crate::layout::bytes::{bound, excess, query_bytes, widen, words_in_row};
-use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair};
+use crate::layout::bytes::{add_sums, bound, excess, greatest_sums, max_sums, query_bytes, words_in_row};
+use crate::simd::{
+    Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair, set_bits, specialised, vectorised,
+};
 
 /// Tiles of visitors in a block.
 const BLOCK_TILES: usize = 4;
 
-/// The planes between one block of visitors and each leaf of a group, a leaf in each lane.
+/// Sixteen planes at a time, one in each lane: between each run and a group, or between a block and each leaf.
+#[derive(Default)]
 pub(super) struct Planes {
+    /// The words of the means of the near queries in each run.
+    run_means: Vec<Ints>,
     /// The words of `u`.
     directions: Vec<Ints>,
     /// Its rows of bytes, as a query's.
     bytes: Vec<Ints>,
-    /// For each leaf, what a sum with such bytes has beside the product.
-    excesses: [[Ints; LEAF_TILES]; LANES],
-    /// `|u|`.
+    /// `|u|` and `−|u|`.
     lengths: Floats,
-    /// The least `u · p`, and the least `u · p − |u| × radius`.
+    backwards: Floats,
+    /// Less than the least `u · p`, and than the least `u · p − |u| × radius`.
     fronts: [Floats; 2],
+    /// For each leaf, what cancels the excess of a sum with such bytes.
+    starts: [[Ints; LEAF_TILES]; LANES],
+    /// What each point's radius adds to its sum, and the longest radius in steps.
+    radii: [[Ints; LEAF_TILES]; LANES],
+    longest: f32,
 }
 
 impl Planes {
-    pub fn new(width: usize) -> Self {
-        Self {
-            directions: Vec::with_capacity(width),
-            bytes: Vec::with_capacity(width),
-            excesses: Default::default(),
-            lengths: Floats::default(),
-            fronts: Default::default(),
+    /// Starts on a cell, where planes will read `width` words.
+    #[inline(always)]
+    pub fn enter<S: Simd>(&mut self, simd: S, probes: &Probes, width: usize) {
+        self.directions.resize(width, Ints::default());
+        self.run_means.clear();
+        self.run_means.resize(width, Ints::default());
+        self.bytes.resize(width.div_ceil(words_in_row::<S>()), Ints::default());
+        for run in probes.near.chunk_by(|a, b| a.0 / RUN_TILES == b.0 / RUN_TILES) {
+            for (means, column) in self.run_means.iter_mut().zip(&probes.words) {
+                means.0[run[0].0 / RUN_TILES] =
+                    mean_word(simd, run.iter().map(|&(tile, near)| (column.tile(tile), near)));
+            }
         }
     }
 
-    /// As [`Visitors::deal`], for at least 16 visitors, on their first `width` words. If `BOTH_WAYS`, `radii` has
-    /// those of the group's points, in steps.
+    /// Starts on a group. If `BOTH_WAYS`, it is given the radii of its points in steps, and the longest of them.
+    #[inline(always)]
+    pub fn load<S: Simd, const BOTH_WAYS: bool>(
+        &mut self,
+        simd: S,
+        tiles: &Tiles,
+        group: usize,
+        (radii, longest): (&[Floats], f32),
+    ) {
+        self.longest = longest;
+        for leaf in 0..tiles.leaves_in(group) {
+            let (bytes, starts) =
+                (tiles.bytes::<S>(group * LANES + leaf, self.directions.len()), &mut self.starts[leaf]);
+            if S::NARROW_SUMS {
+                [starts[0], starts[1]] = excess(simd, bytes.as_chunks().0);
+            } else {
+                *starts = excess(simd, bytes.as_chunks().0);
+            }
+            for start in starts {
+                *start = match S::NARROW_SUMS {
+                    true => each_half(*start, *start, |sum, _| sum.wrapping_neg()),
+                    false => simd.sub_ints(simd.splat_int(0), *start),
+                };
+            }
+            if BOTH_WAYS {
+                self.radii[leaf] =
+                    tiles.byte_frame(group).products_of_radii(simd, &radii[leaf * LEAF_TILES..]);
+            }
+        }
+    }
+
+    /// Takes out of `reached`, which lists tiles of probes and their lanes, those that fall short of the plane
+    /// between their run and the group. Only the given `runs` are tested.
+    #[inline(always)]
+    pub fn thin<S: Simd, const BOTH_WAYS: bool>(
+        &mut self,
+        simd: S,
+        (tiles, group): (&Tiles, usize),
+        probes: &Probes,
+        runs: u16,
+        reached: &mut Vec<(usize, u16)>,
+    ) {
+        for ((direction, &mean), &runs) in
+            self.directions.iter_mut().zip(tiles.mean(group)).zip(&self.run_means)
+        {
+            *direction = each_half(simd.splat_int(mean), runs, i16::wrapping_sub);
+        }
+        vectorised!(simd, self.shorten(simd));
+        vectorised!(
+            simd,
+            self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, runs, |_| 0..tiles.leaves_in(group))
+        );
+        let (mut kept, width) = (0, self.directions.len());
+        specialised!(width in [8, 9, 10, 11, 12], {
+            let (directions, words) = (&self.directions[..width], &probes.words[..width]);
+            for at in 0..reached.len() {
+                let (tile, mut lanes) = reached[at];
+                let run = tile / RUN_TILES % LANES;
+                if runs >> run & 1 == 1 {
+                    let mut sums = [simd.splat_int(0); 2];
+                    for (directions, column) in directions.iter().zip(words) {
+                        let direction = simd.splat_int(directions.0[run]);
+                        sums = [sums[1], simd.dot_pairs(sums[0], column.tile(tile), direction)];
+                    }
+                    let reaches = [probes.reaches.tile(tile).as_floats(), probes.errors.tile(tile).as_floats()];
+                    lanes &= self.reaching::<S, BOTH_WAYS>(simd, run, simd.add_ints(sums[0], sums[1]), reaches);
+                }
+                reached[kept] = (tile, lanes);
+                kept += usize::from(lanes != 0);
+            }
+        });
+        reached.truncate(kept);
+    }
+
+    /// As [`Visitors::deal`], by a plane between each block and each leaf.
     #[inline(always)]
     pub fn deal<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
         visitors: &Visitors,
-        (tiles, group, radii): (&Tiles, usize, &[Floats]),
-        width: usize,
+        (tiles, group): (&Tiles, usize),
         tags: &mut [Column; LANES],
     ) -> [usize; LANES] {
-        let (mut counts, leaves) = ([0; LANES], (tiles.leaf_count() - group * LANES).min(LANES));
-        for (leaf, sums) in self.excesses.iter_mut().enumerate().take(leaves) {
-            let bytes = tiles.bytes::<S>(group * LANES + leaf, width);
-            if S::NARROW_SUMS {
-                [sums[0], sums[1]] = excess(simd, bytes.as_chunks().0);
-            } else {
-                *sums = excess(simd, bytes.as_chunks().0);
-            }
-        }
+        let (mut counts, leaves, width) = ([0; LANES], tiles.leaves_in(group), self.directions.len());
         for first in (0..visitors.count.div_ceil(LANES)).step_by(BLOCK_TILES) {
-            self.aim(simd, visitors, first, &tiles.means(group)[..width]);
-            self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, leaves, radii);
             let (mut present, mut block_tags) = ([0; BLOCK_TILES], [Ints::default(); BLOCK_TILES]);
             let mut reaches = [[Floats::default(); 2]; BLOCK_TILES];
             for part in 0..BLOCK_TILES {
                 let tile = first + part;
                 present[part] = first_lanes(visitors.count.saturating_sub(tile * LANES));
-                block_tags[part] = visitors.tags(simd, tile, 0);
-                let limits = if BOTH_WAYS { &visitors.forward } else { &visitors.limits };
+                block_tags[part] = visitors.tags(simd, tile);
                 reaches[part] =
-                    [simd.root(simd.to_floats(limits.tile(tile))), visitors.errors.tile(tile).as_floats()];
+                    [visitors.reaches.tile(tile).as_floats(), visitors.errors.tile(tile).as_floats()];
             }
-            for (leaf, (tags, count)) in tags.iter_mut().zip(&mut counts).enumerate().take(leaves) {
-                let mut sums = [simd.splat_int(0); BLOCK_TILES];
-                for (directions, column) in self.directions.iter().zip(&visitors.words) {
-                    let direction = simd.splat_int(directions.0[leaf]);
-                    for (sum, &words) in sums.iter_mut().zip(column.tiles::<BLOCK_TILES>(first)) {
-                        *sum = simd.dot_pairs(*sum, words, direction);
+            for ((direction, &means), column) in
+                self.directions.iter_mut().zip(tiles.means(group)).zip(&visitors.words)
+            {
+                let block =
+                    mean_word(simd, (0..BLOCK_TILES).map(|part| (column.tile(first + part), present[part])));
+                *direction = each_half(means, simd.splat_int(block), i16::wrapping_sub);
+            }
+            vectorised!(simd, self.shorten(simd));
+            vectorised!(
+                simd,
+                self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, first_lanes(leaves), |leaf| leaf..leaf
+                    + 1)
+            );
+            let mut masks = [[0; BLOCK_TILES]; LANES];
+            specialised!(width in [8, 9, 10, 11, 12], {
+                let (directions, words) = (&self.directions[..width], &visitors.words[..width]);
+                for (leaf, masks) in masks.iter_mut().enumerate().take(leaves) {
+                    let mut sums = [simd.splat_int(0); BLOCK_TILES];
+                    for (directions, column) in directions.iter().zip(words) {
+                        let direction = simd.splat_int(directions.0[leaf]);
+                        for (sum, &words) in sums.iter_mut().zip(column.tiles::<BLOCK_TILES>(first)) {
+                            *sum = simd.dot_pairs(*sum, words, direction);
+                        }
+                    }
+                    for part in 0..BLOCK_TILES {
+                        masks[part] = self.reaching::<S, BOTH_WAYS>(simd, leaf, sums[part], reaches[part]);
                     }
                 }
-                let (length, mut len) = (simd.splat(self.lengths.0[leaf]), *count);
-                let number = Visitors::leaf_tag(simd, leaf);
+            });
+            for ((tags, count), masks) in tags.iter_mut().zip(&mut counts).zip(&masks) {
                 for part in 0..BLOCK_TILES {
-                    let along = simd.to_floats(sums[part]);
-                    let mut gaps = simd.sub(
-                        simd.splat(self.fronts[0].0[leaf]),
-                        simd.mul_add(reaches[part][0], length, along),
-                    );
-                    if BOTH_WAYS {
-                        let ends = simd.mul_add(reaches[part][1], length, along);
-                        gaps = simd.min(gaps, simd.sub(simd.splat(self.fronts[1].0[leaf]), ends));
-                    }
-                    let mask = present[part] & !simd.above(gaps, simd.splat(0.0));
-                    tags.append(simd, len, mask, simd.add_ints(block_tags[part], number));
-                    len += mask.count_ones() as usize;
+                    let mask = masks[part] & present[part];
+                    tags.append(simd, *count, mask, block_tags[part]);
+                    *count += mask.count_ones() as usize;
                 }
-                *count = len;
             }
         }
         counts
     }
 
-    /// Points the directions from the block that starts at tile `first` to the leaves' `means`.
+    /// Which of a tile of queries reach a plane, given each one's `u · q`, and its reach and what it
+    /// adds to a point's radius, in steps.
     #[inline(always)]
-    fn aim<S: Simd>(&mut self, simd: S, visitors: &Visitors, first: usize, means: &[Ints]) {
+    fn reaching<S: Simd, const BOTH_WAYS: bool>(
+        &self,
+        simd: S,
+        plane: usize,
+        products: Ints,
+        reaches: [Floats; 2],
+    ) -> u16 {
+        let backwards = simd.splat(self.backwards.0[plane]);
+        let mut least = simd.mul_add(reaches[0], backwards, simd.splat(self.fronts[0].0[plane]));
+        if BOTH_WAYS {
+            least = simd.min(least, simd.mul_add(reaches[1], backwards, simd.splat(self.fronts[1].0[plane])));
+        }
+        simd.above(simd.to_floats(products), least)
+    }
+
+    /// Shortens the directions to bytes.
+    #[inline(always)]
+    fn shorten<S: Simd>(&mut self, simd: S) {
         let mut norms = simd.splat_int(0);
-        self.directions.clear();
-        for (column, &means) in visitors.words.iter().zip(means) {
-            let mut block = [Ints::default(); BLOCK_TILES];
-            for (part, words) in block.iter_mut().enumerate() {
-                // The last 16 visitors stand in for those that a short block lacks.
-                *words = column.window(((first + part) * LANES).min(visitors.count - LANES));
-            }
-            let direction = each_half(means, simd.splat_int(mean_word(block)), i16::wrapping_sub);
+        for &direction in &self.directions {
             norms = simd.dot_pairs(norms, direction, direction);
-            self.directions.push(direction);
         }
         // No coordinate then exceeds the bound, and no product with a point exceeds 2¹⁵ on a narrow kernel.
         let scale = simd.div(
@@ -146,68 +247,50 @@ impl Planes {
             norms = simd.dot_pairs(norms, *direction, *direction);
         }
         self.lengths = simd.root(simd.to_floats(norms));
-        self.bytes.clear();
-        for words in self.directions.chunks(words_in_row::<S>()) {
-            self.bytes.push(query_bytes(simd, [words[0], words.get(1).copied().unwrap_or_default()]));
+        self.backwards = simd.sub(simd.splat(0.0), self.lengths);
+        for (bytes, words) in self.bytes.iter_mut().zip(self.directions.chunks(words_in_row::<S>())) {
+            *bytes = query_bytes(simd, [words[0], words.get(1).copied().unwrap_or_default()]);
         }
     }
 
+    /// Finds the fronts of some planes, each over some of the group's leaves.
     #[inline(always)]
     fn find_fronts<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
         tiles: &Tiles,
         group: usize,
-        leaves: usize,
-        radii: &[Floats],
+        planes: u16,
+        leaves: impl Fn(usize) -> Range<usize>,
     ) {
-        // The greatest `−u · p` in bytes: a leaf to each vector, and once transposed a leaf to each lane.
+        // The greatest `−u · p` in bytes: a plane to each vector, and once transposed a plane to each lane.
         let mut greatest = [[Floats::default(); LANES]; 2];
-        let (width, frame) = (self.directions.len(), tiles.byte_frame(group));
-        for leaf in 0..leaves {
-            let bytes = tiles.bytes::<S>(group * LANES + leaf, width);
-            let sums = if S::NARROW_SUMS {
-                widen(self.products(simd, leaf, bytes.as_chunks().0))
-            } else {
-                self.products(simd, leaf, bytes.as_chunks().0)
-            };
-            let (mut most, length) =
-                ([simd.splat(f32::MIN); 2], simd.splat(frame.scale() * self.lengths.0[leaf]));
-            for (part, &sum) in sums.iter().enumerate() {
-                let along = simd.to_floats(sum);
-                most[0] = simd.max(most[0], along);
-                if BOTH_WAYS {
-                    most[1] = simd.max(most[1], simd.mul_add(radii[leaf * LEAF_TILES + part], length, along));
+        let (rows, vectors) = (self.bytes.len(), if S::NARROW_SUMS { 2 } else { LEAF_TILES });
+        specialised!(rows in [4, 5, 6, 8, 9, 10, 11, 12], for plane in set_bits(planes) {
+            let mut most = [simd.splat_int(if S::NARROW_SUMS { pair(-32768, -32768) } else { i32::MIN }); 2];
+            for leaf in leaves(plane) {
+                let bytes = &tiles.bytes::<S>(group * LANES + leaf, self.directions.len())[..rows * vectors];
+                let mut sums = self.starts[leaf % LANES];
+                for (row, directions) in bytes.chunks_exact(vectors).zip(&self.bytes[..rows]) {
+                    let direction = simd.splat_int(directions.0[plane % LANES]);
+                    for (sum, &points) in sums.iter_mut().zip(row) {
+                        *sum = simd.dot_bytes(*sum, direction, points);
+                    }
+                }
+                for (&sum, &radii) in sums[..vectors].iter().zip(&self.radii[leaf % LANES]) {
+                    most[0] = max_sums(simd, most[0], sum);
+                    if BOTH_WAYS {
+                        most[1] = max_sums(simd, most[1], add_sums(simd, sum, radii));
+                    }
                 }
             }
-            [greatest[0][leaf], greatest[1][leaf]] = most;
-        }
-        for (fronts, greatest) in self.fronts.iter_mut().zip(&greatest).take(1 + usize::from(BOTH_WAYS)) {
-            let mut most = simd.splat(f32::MIN);
-            for &lanes in &simd.transpose(greatest) {
-                most = simd.max(most, lanes);
-            }
-            *fronts = frame.least_products(simd, &self.directions, self.lengths, most);
-        }
-    }
-
-    /// `−u · p` for the points of a leaf, given its rows of bytes.
-    #[inline(always)]
-    fn products<S: Simd, const N: usize>(&self, simd: S, leaf: usize, rows: &[[Ints; N]]) -> [Ints; N] {
-        let mut sums = [simd.splat_int(0); N];
-        for (row, directions) in rows.iter().zip(&self.bytes) {
-            let direction = simd.splat_int(directions.0[leaf % LANES]);
-            for (sum, &points) in sums.iter_mut().zip(row) {
-                *sum = simd.dot_bytes(*sum, direction, points);
-            }
-        }
-        for (sum, &excess) in sums.iter_mut().zip(&self.excesses[leaf % LANES]) {
-            *sum = if S::NARROW_SUMS {
-                each_half(*sum, excess, i16::wrapping_sub)
-            } else {
-                simd.sub_ints(*sum, excess)
-            };
-        }
-        sums
+            [greatest[0][plane % LANES], greatest[1][plane % LANES]] = [most[0].as_floats(), most[1].as_floats()];
+        });
+        let most = [
+            greatest_sums(simd, &greatest[0]),
+            if BOTH_WAYS { greatest_sums(simd, &greatest[1]) } else { Floats::default() },
+        ];
+        self.fronts =
+            tiles.byte_frame(group).fronts(simd, &self.directions, self.lengths, most, self.longest);
     }
 }

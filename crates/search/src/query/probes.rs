@@ -2,21 +2,23 @@
 
 use bytemuck::Zeroable;
 
-use super::column::Column;
+use super::column::{BATCH_MAX, Column};
 use super::queries::{Balls, Queries};
 use crate::layout::{AXES_BLOCK, Frame, NEAR_STEPS, RADIUS_STEPS};
 use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, set_bits, specialised, vectorised};
 
 /// No image of a near query is farther than this from that of a point, in steps. At 4,096 dimensions the
 /// margin takes 66 of the last 100, and the rounding of the test for nearness 3.
-const DISTANCE_MAX: f32 = NEAR_STEPS + RADIUS_STEPS + 100.0;
+pub(super) const DISTANCE_MAX: f32 = NEAR_STEPS + RADIUS_STEPS + 100.0;
 /// Added to a point's radius by a query for which such radii do not count.
 pub(super) const ONE_WAY: f32 = -DISTANCE_MAX;
 /// Makes up for rounding in an f32 sum of up to 4,096 squares (2⁻¹²), with plenty to spare.
 const SLACK: f32 = 1.001;
 
-/// From this many words on, each query's are also kept side by side. Read from the columns, every word
-/// costs a line of the cache and a page of its own.
+/// Tiles of a batch in a *run*, which shares one plane against a whole group. A batch has a run for each lane.
+pub(super) const RUN_TILES: usize = BATCH_MAX / LANES / LANES;
+
+/// From this many words on, a tile of points is *wide*: it is measured in more chains, and for several queries at once.
 pub(super) const WIDE_WORDS: usize = 32;
 
 /// Converts between lengths and a frame's steps, always erring on the safe side.
@@ -81,20 +83,22 @@ pub(super) fn limits_for<S: Simd>(simd: S, steps: Floats) -> Ints {
 pub(super) struct Probes {
     /// The tiles with queries that may reach the cell, and their lanes. Only these have probes.
     pub near: Vec<(usize, u16)>,
+    /// Where each run ends in `near`.
+    pub run_ends: Vec<usize>,
     /// The queries that may reach it from too far away for its frame.
     pub far: Vec<i32>,
     pub ruler: Ruler,
     /// A point is out of reach if the squared distance between the images exceeds the query's limit.
     pub limits: Column,
-    /// Only where points have radii of their own, so that `limits` must cover those too: the limits for the
-    /// queries' own radii, and the bits of the steps that each query adds to a point's radius.
-    pub forward: Column,
+    /// The bits of each query's own reach in steps. Where points have radii too, `limits` also covers those.
+    pub reaches: Column,
+    /// Only there: the bits of the steps that each query adds to a point's radius.
     pub errors: Column,
     /// The squared norms of the queries' images, and their words.
     pub norms: Column,
     pub words: Vec<Column>,
-    /// The same words query by query, if there are [`WIDE_WORDS`].
-    pub rows: Vec<i32>,
+    /// The same words query by query, each padded to whole vectors.
+    rows: Vec<Ints>,
     centred: Vec<Floats>,
     image: Vec<Floats>,
     rounded: Vec<Ints>,
@@ -104,17 +108,18 @@ impl Probes {
     pub fn new(dim: usize) -> Self {
         Self {
             near: Vec::new(),
+            run_ends: Vec::new(),
             far: Vec::new(),
             ruler: Ruler::default(),
             limits: Column::zeroed(),
-            forward: Column::zeroed(),
+            reaches: Column::zeroed(),
             errors: Column::zeroed(),
             norms: Column::zeroed(),
             words: Column::zeros(dim.div_ceil(2)),
             rows: Vec::new(),
             centred: vec![Floats::default(); dim],
             image: vec![Floats::default(); dim.next_multiple_of(AXES_BLOCK)],
-            rounded: vec![Ints::default(); dim.div_ceil(2)],
+            rounded: vec![Ints::default(); dim.div_ceil(2).next_multiple_of(LANES)],
         }
     }
 
@@ -135,6 +140,9 @@ impl Probes {
                 }
             }
         }
+        self.run_ends.clear();
+        let end = |run: usize| self.near.partition_point(|near| near.0 / RUN_TILES <= run);
+        self.run_ends.extend((0..reaches.len().div_ceil(RUN_TILES)).map(end));
     }
 
     /// Makes the probes of the tile that was last turned.
@@ -146,17 +154,24 @@ impl Probes {
             norms = [norms[1], simd.dot_pairs(norms[0], word, word)];
             column.set_tile(tile, word);
         }
-        let width = self.rounded.len();
-        if width >= WIDE_WORDS {
-            self.rows.resize(self.rows.len().max((tile + 1) * LANES * width), 0);
-            for (lane, row) in
-                self.rows[tile * LANES * width..].chunks_exact_mut(width).take(LANES).enumerate()
-            {
-                row.iter_mut().zip(&self.rounded).for_each(|(word, words)| *word = words.0[lane]);
+        let lines = self.rounded.len().div_ceil(LANES);
+        self.rows.resize(self.rows.len().max((tile + 1) * LANES * lines), Ints::default());
+        let rows = &mut self.rows[tile * LANES * lines..][..LANES * lines];
+        for (line, words) in self.rounded.as_chunks::<LANES>().0.iter().enumerate() {
+            for (lane, words) in simd.transpose(bytemuck::cast_ref(words)).iter().enumerate() {
+                rows[lane * lines + line] = words.as_ints();
             }
         }
         self.norms.set_tile(tile, simd.add_ints(norms[0], norms[1]));
-        self.limits.set_tile(tile, self.ruler.limits(simd, reaches));
+        self.set_reaches(simd, tile, reaches);
+    }
+
+    /// Sets the reaches and limits of a tile, given the reaches as lengths.
+    #[inline(always)]
+    pub fn set_reaches<S: Simd>(&mut self, simd: S, tile: usize, reaches: Floats) {
+        let steps = simd.min(self.ruler.steps(simd, reaches), simd.splat(DISTANCE_MAX));
+        self.reaches.set_tile(tile, steps.as_ints());
+        self.limits.set_tile(tile, limits_for(simd, steps));
     }
 
     /// The near and the far balls of a tile that may meet the cell: its ball, and then its box.
@@ -188,6 +203,18 @@ impl Probes {
                 [near, far]
             })
         )
+    }
+
+    /// A query's words, padded to whole vectors.
+    #[inline(always)]
+    pub fn row(&self, query: usize, width: usize) -> &[Ints] {
+        &self.rows[query * width.div_ceil(LANES)..][..width.div_ceil(LANES)]
+    }
+
+    /// The same without the padding.
+    #[inline(always)]
+    pub fn words_of(&self, query: usize, width: usize) -> &[i32] {
+        &bytemuck::cast_slice(self.row(query, width))[..width]
     }
 
     /// Keeps a query out of the rest of this cell.

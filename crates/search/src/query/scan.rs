@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use super::boxes::{Tag, Visitors, nearest_groups};
+use super::boxes::{CellLimits, Limits, Tag, Visitors, nearest_groups};
 use super::column::{BATCH_MAX, Column};
 use super::planes::Planes;
 use super::probes::{Probes, WIDE_WORDS};
@@ -22,6 +22,8 @@ use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, s
 const BOX_TAIL: f32 = 0.06;
 /// The sieve skips trailing words whose mean squared norm is under this share of a squared reach.
 const SIEVE_TAIL: f32 = 0.04;
+/// In an oblique cell, a run is tested by a plane once this many of its queries have reached a group's box.
+const QUERIES_WORTH_A_PLANE: u32 = 16;
 /// Until one of them has this many finds, a tile of queries keeps its limits to the end of the cell.
 const FINDS_WORTH_ABSORBING: usize = 8;
 
@@ -32,6 +34,8 @@ pub(super) const QUERIES_AT_ONCE: usize = 6;
 pub(super) struct Scanner {
     visitors: Visitors,
     planes: Planes,
+    /// The runs that a plane will test against the group in hand.
+    runs: u16,
     sieve: Sieve,
     /// For each leaf of the group in hand, the visitors that may reach it.
     tags: Box<[Column; LANES]>,
@@ -61,7 +65,8 @@ impl Scanner {
     pub fn new(width: usize) -> Self {
         Self {
             visitors: Visitors::new(width),
-            planes: Planes::new(width),
+            planes: Planes::default(),
+            runs: 0,
             sieve: Sieve::new(width),
             tags: bytemuck::zeroed_box(),
             sieved: vec![[0; LANES]; BATCH_MAX * LEAF_TILES / LANES],
@@ -81,6 +86,9 @@ impl Scanner {
         (self.widths, self.leaves_sieved) = (Widths { boxes, sieve }, 0);
         self.groups = vectorised!(simd, nearest_groups(simd, tiles, probes, boxes));
         self.groups.reverse();
+        if tiles.is_oblique && !self.groups.is_empty() {
+            vectorised!(simd, self.planes.enter(simd, probes, sieve));
+        }
     }
 
     /// The nearest of the groups that are left.
@@ -88,20 +96,18 @@ impl Scanner {
         self.groups.pop()
     }
 
-    /// Starts on a group. Returns whether any probe reaches its box.
-    pub fn gather<S: Simd, const BOTH_WAYS: bool>(
+    /// Starts on a group. Returns whether any probe may reach its box.
+    pub fn approach<S: Simd>(
         &mut self,
         simd: S,
         tiles: &Tiles,
-        probes: &Probes,
+        probes: (&Probes, impl Limits),
         group: usize,
     ) -> bool {
         let boxes = &tiles.boxes(Level::Group, group / LANES).0[..self.widths.boxes];
-        vectorised!(
-            simd,
-            self.visitors.gather::<S, BOTH_WAYS>(simd, probes, boxes, group % LANES, self.widths.sieve)
-        );
-        self.visitors.count > 0
+        let enough = if tiles.is_oblique { QUERIES_WORTH_A_PLANE } else { u32::MAX };
+        self.runs = vectorised!(simd, self.visitors.choose(simd, probes, (boxes, group % LANES), enough));
+        !self.visitors.tiles.is_empty()
     }
 
     /// The query of a hit, and the number of its tile in the group.
@@ -110,7 +116,7 @@ impl Scanner {
         let hit = self.hits[number] as u32 as usize;
         let (place, part) = (hit / LEAF_TILES, hit % LEAF_TILES);
         let tag = Tag(self.tags[place / BATCH_MAX % LANES].get(place));
-        (tag.query(), tag.leaf() * LEAF_TILES + part)
+        (tag.query(), place / BATCH_MAX % LANES * LEAF_TILES + part)
     }
 
     /// Offers the shortlists every point of a cell that may be within reach.
@@ -123,10 +129,10 @@ impl Scanner {
     ) {
         self.enter(simd, tiles, probes);
         while let Some(group) = self.next_group() {
-            if !self.gather::<S, false>(simd, tiles, probes, group) {
+            if !self.approach(simd, tiles, (probes, CellLimits), group) {
                 continue;
             }
-            vectorised!(simd, self.sieve::<S, false>(simd, tiles, group, (&[], 0.0)));
+            vectorised!(simd, self.sieve::<S, false>(simd, tiles, (probes, CellLimits), group, (&[], 0.0)));
             let (mut hits, is_wide) = (0..self.hit_count, tiles.width >= WIDE_WORDS);
             if is_wide {
                 self.group_hits_by_tile();
@@ -150,24 +156,33 @@ impl Scanner {
         });
     }
 
-    /// Lists the *hits* in the group last gathered for: the pairs of a query and a tile with a point past the
+    /// Lists the *hits* in the group last approached: the pairs of a query and a tile with a point past the
     /// sieve. If `BOTH_WAYS`, it is given the radii of the group's points in steps, and the longest of them.
     #[inline(always)]
     pub fn sieve<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
         tiles: &Tiles,
+        (probes, limits): (&Probes, impl Limits),
         group: usize,
         (radii, longest): (&[Floats], f32),
     ) {
         let ((boxes, present), widths, mut hits) = (tiles.boxes(Level::Leaf, group), self.widths, 0);
-        let Self { visitors, planes, tags, .. } = self;
-        let by_planes = tiles.is_oblique && visitors.count >= LANES;
-        let counts = if by_planes {
+        let Self { visitors, planes, tags, runs, .. } = self;
+        let by_planes = *runs != 0;
+        if by_planes {
+            vectorised!(simd, planes.load::<S, BOTH_WAYS>(simd, tiles, group, (radii, longest)));
             vectorised!(
                 simd,
-                planes.deal::<S, BOTH_WAYS>(simd, visitors, (tiles, group, radii), widths.sieve, tags)
-            )
+                planes.thin::<S, BOTH_WAYS>(simd, (tiles, group), probes, *runs, &mut visitors.tiles)
+            );
+        }
+        vectorised!(
+            simd,
+            visitors.gather::<S, BOTH_WAYS>(simd, probes, Some(limits).filter(|_| !by_planes), widths.sieve)
+        );
+        let counts = if by_planes {
+            vectorised!(simd, planes.deal::<S, BOTH_WAYS>(simd, visitors, (tiles, group), tags))
         } else {
             vectorised!(simd, visitors.deal(simd, &boxes[..widths.boxes], tags))
         };
@@ -184,16 +199,15 @@ impl Scanner {
         };
         let bytes_ahead = |leaf: usize| tiles.bytes::<S>(next * LANES + leaf, widths.sieve);
         prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
-        let (Visitors { words, limits, forward, errors, count, .. }, frame) =
+        let (Visitors { words, reaches, errors, count, .. }, frame) =
             (&self.visitors, tiles.byte_frame(group));
-        let limits = if BOTH_WAYS { forward } else { limits };
         vectorised!(
             simd,
             self.sieve.load::<S, BOTH_WAYS>(
                 simd,
                 frame,
                 &words[..widths.sieve],
-                limits,
+                reaches,
                 (errors, longest),
                 *count
             )
@@ -262,8 +276,8 @@ pub(super) fn squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query
     }
     // Two chains, so that neither waits long for its own last sum.
     let mut sums = [tile.norms(), simd.splat_int(probes.norms.get(query))];
-    for (&words, column) in tile.words().iter().zip(&probes.words[..tile.words().len()]) {
-        sums = [sums[1], simd.dot_pairs(sums[0], words, simd.splat_int(column.get(query)))];
+    for (&words, &word) in tile.words().iter().zip(probes.words_of(query, tile.words().len())) {
+        sums = [sums[1], simd.dot_pairs(sums[0], words, simd.splat_int(word))];
     }
     simd.add_ints(sums[0], sums[1])
 }
@@ -273,7 +287,7 @@ pub(super) fn squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query
 fn wide_squared_steps<S: Simd>(simd: S, tile: Tile, probes: &Probes, query: usize) -> Ints {
     let width = tile.words().len();
     let ((points, points_rest), (row, row_rest)) =
-        (tile.words().as_chunks::<4>(), probes.rows[query * width..][..width].as_chunks::<4>());
+        (tile.words().as_chunks::<4>(), probes.words_of(query, width).as_chunks::<4>());
     let mut sums =
         [tile.norms(), simd.splat_int(probes.norms.get(query)), simd.splat_int(0), simd.splat_int(0)];
     for (points, row) in points.iter().zip(row) {
@@ -302,10 +316,10 @@ pub(super) fn squared_steps_of_each<S: Simd>(
         }
         return sums;
     }
-    let mut rows = [&probes.rows[..words.len()]; QUERIES_AT_ONCE];
+    let mut rows = [probes.words_of(queries[0], words.len()); QUERIES_AT_ONCE];
     for at in 0..QUERIES_AT_ONCE {
         let query = queries[at.min(queries.len() - 1)];
-        rows[at] = &probes.rows[query * words.len()..][..words.len()];
+        rows[at] = probes.words_of(query, words.len());
         sums[at] = simd.add_ints(sums[at], simd.splat_int(probes.norms.get(query)));
     }
     for (word, &points) in words.iter().enumerate() {
@@ -329,7 +343,7 @@ fn tighten<S: Simd>(simd: S, probes: &mut Probes, shortlists: &mut Shortlists, t
     if shortlists.has_finds(simd, tile, least) {
         vectorised!(simd, {
             shortlists.absorb(simd, tile, probes.ruler);
-            probes.limits.set_tile(tile, probes.ruler.limits(simd, shortlists.reaches()[tile]));
+            probes.set_reaches(simd, tile, shortlists.reaches()[tile]);
         });
     }
 }

@@ -59,20 +59,19 @@ pub(crate) fn halves(word: i32) -> [i32; 2] {
     [i32::from(word as i16), word >> 16]
 }
 
-/// Roughly the mean of each half of the words of four vectors.
+/// The mean of each half of some words, given as vectors and masks of the lanes that count. One lane must.
 #[inline(always)]
-pub(crate) fn mean_word(vectors: [Ints; 4]) -> i32 {
-    let mut means = Ints::default();
-    for words in vectors {
-        means = each_half(means, words, |mean, half| mean + (half >> 2));
+pub(crate) fn mean_word<S: Simd>(simd: S, vectors: impl Iterator<Item = (Ints, u16)>) -> i32 {
+    let (mut sums, mut count) = ([simd.splat_int(0); 2], 0);
+    for (words, mask) in vectors {
+        let words = simd.select(mask, words.as_floats(), simd.splat(0.0)).as_ints();
+        sums[0] = simd.dot_pairs(sums[0], words, simd.splat_int(pair(1, 0)));
+        sums[1] = simd.dot_pairs(sums[1], words, simd.splat_int(pair(0, 1)));
+        count += mask.count_ones();
     }
-    let mut sums = [0; 2];
-    for (half, sum) in sums.iter_mut().enumerate() {
-        for &word in &means.0 {
-            *sum += halves(word)[half];
-        }
-    }
-    pair(sums[0] / LANES as i32, sums[1] / LANES as i32)
+    let share = (count as f32).recip();
+    let [low, high] = [sums[0].0.iter().sum::<i32>(), sums[1].0.iter().sum::<i32>()];
+    pair((low as f32 * share) as i32, (high as f32 * share) as i32)
 }
 
 /// A mask of the lowest `count` lanes, or of all.
