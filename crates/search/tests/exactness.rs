@@ -272,17 +272,24 @@ fn a_neighbour_exactly_on_the_limit_is_found() {
 /// nearest point, so that only its margin keeps that point.
 #[test]
 fn planes_keep_a_point_exactly_on_the_limit() {
-    for dim in [17, 24, 70] {
+    for (dim, spread) in [(17, 0.04), (24, 0.04), (24, 0.0005), (70, 0.04)] {
         let mut random = Random(8);
         let centres = Shape::Noise.points(&mut random, 48 + 100, dim);
         let mut points = Shape::Noise.points(&mut random, 48 * 64, dim);
         for (at, value) in points.coords.iter_mut().enumerate() {
-            *value = centres.vector(at / dim % 48)[at % dim] + 0.04 * *value;
+            *value = centres.vector(at / dim % 48)[at % dim] + spread * *value;
         }
         let indexes = indexes(&points);
         let points = indexes[0].1.points();
-        for (number, query) in centres.coords.chunks(dim).enumerate().skip(48) {
-            let query = &query.iter().map(|x| x * [1.0, 1.6, 2.2][number % 3]).collect::<Vec<_>>();
+        for (number, query) in centres.coords.chunks(dim).cycle().take(148 + 48).enumerate() {
+            // Far out behind a cluster, a long radius and a great product meet, and could wrap in 16 bits.
+            // Just behind it, the reach is so short that no coordinate is left out.
+            let scale = match number {
+                ..48 => 2.8,
+                48..148 => [1.0, 1.6, 2.2][number % 3],
+                _ => [1.1, 1.2, 1.3][number % 3],
+            };
+            let query = &query.iter().map(|x| x * scale).collect::<Vec<_>>();
             let squared = |row: usize| squared_distance(query, points.vector(row));
             let nearest = (0..points.len()).min_by_key(|&row| squared(row).to_bits()).unwrap();
             let (distance, mut radii) = (squared(nearest).sqrt(), vec![0.01; points.len()]);
@@ -304,6 +311,16 @@ fn planes_keep_a_point_exactly_on_the_limit() {
                 }
             }
         }
+    }
+}
+
+/// The last point is a group and a leaf by itself, so that queries on it have no direction for a plane.
+#[test]
+fn a_plane_with_no_direction_rules_nothing_out() {
+    for (kernel, index) in indexes(&Shape::Noise.points(&mut Random(9), 2049, 24)) {
+        let queries = index.points().vector(2048).repeat(64);
+        let lists = index.neighbours_of(&queries, &[0.0; 64], 1, &|| false).unwrap();
+        assert!((0..64).all(|row| lists.row(row).0 == [2048]), "{kernel:?}");
     }
 }
 
