@@ -151,12 +151,6 @@ pub fn home_seconds(spec: &JobSpec) -> f64 {
         + k * (HOME_SECONDS_PER_NEIGHBOUR + HOME_SECONDS_PER_NEIGHBOUR_PAIR * k)
 }
 
-/// Merging, storing and scoring one open point's list, after the exchange.
-pub fn closing_seconds(spec: &JobSpec) -> f64 {
-    let scoring = if spec.scores.is_some() { SCORING_SECONDS_PER_NEIGHBOUR } else { 0.0 };
-    spec.list_length() as f64 * (SECONDS_PER_OPEN_NEIGHBOUR + scoring)
-}
-
 /// One point's search, given its candidates: the points within [`crate::tuning::SEARCHED_RADII`] of it.
 pub fn search_seconds(spec: &JobSpec, candidates: f64) -> f64 {
     width(spec) * (SEARCH_SECONDS_PER_DEPTH * candidates.sqrt() + SEARCH_SECONDS_PER_CANDIDATE * candidates)

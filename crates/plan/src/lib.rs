@@ -24,13 +24,11 @@ mod tuning;
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
 
 use choose::planner;
-pub use costs::{closing_seconds, home_seconds, search_seconds};
 use estimate::{survey, terrain};
 pub use partition::plan::Plan;
 pub use partition::separator::Separator;
 pub use partition::storage::read_layout;
 pub use partition::visits::{Visit, Walk};
-pub use tuning::SEARCHED_RADII;
 
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {

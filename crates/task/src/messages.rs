@@ -307,7 +307,7 @@ pub struct RegionSample {
 /// From `price` to `balance`, under key 0.
 pub const PRICES: Channel<Prices> = Channel::new(Kind::Prices);
 
-/// What one region's work will cost, in the seconds of the planner's model.
+/// What one region's work will cost, in seconds, by a model.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Prices {
     /// Indexing and searching its own points.

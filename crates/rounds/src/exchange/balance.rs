@@ -4,7 +4,6 @@
 //! by sending more across its borders and receiving less. `price` lists what each border's rules would send, and
 //! `balance` picks one from each list. Both count and never time, so that they write the same bytes everywhere.
 
-use kestrel_plan::{SEARCHED_RADII, closing_seconds, home_seconds, search_seconds};
 use kestrel_search::{Ball, Index, Points};
 use kestrel_task::messages::{
     OWN_PROFILES, Offer, PRICES, PROFILES, Prices, REGION_SAMPLE, RULES, RegionSample, Rules,
@@ -31,8 +30,8 @@ pub fn price(context: Context) -> Result<Facts> {
     let points = (sample.radii.0.len() * sample.stride) as f64;
     let mut prices = Prices {
         home_seconds: points
-            * (home_seconds(spec) + searches.iter().sum::<f64>() / searches.len().max(1) as f64),
-        later_seconds: points * closing_seconds(spec),
+            * (tuning::index_seconds(spec) + searches.iter().sum::<f64>() / searches.len().max(1) as f64),
+        later_seconds: points * tuning::closing_seconds(spec),
         ..Prices::default()
     };
 
@@ -47,7 +46,7 @@ pub fn price(context: Context) -> Result<Facts> {
     for ((region, _), probes) in profiles.iter().zip(&probes) {
         let (count, prior) = (probes.points.len(), tuning::PRIOR_PROBES);
         let search = (costs.by_ref().take(count).sum::<f64>() + prior * mean) / (count as f64 + prior);
-        prices.sketch_seconds.push((*region, (tuning::SKETCH_SEARCHES * search) as f32));
+        prices.sketch_seconds.push((*region, tuning::sketch_seconds(spec, search) as f32));
     }
 
     let list = |(region, other): &(u32, _)| {
@@ -59,7 +58,7 @@ pub fn price(context: Context) -> Result<Facts> {
     Ok(Facts::default())
 }
 
-/// The planner's model of a search in one region: its cost follows the points that are too near to be ruled out.
+/// A model of the search in one region: its cost follows the points that are too near to be ruled out.
 struct SearchModel<'a> {
     context: Context<'a>,
     sample: Index,
@@ -82,7 +81,7 @@ impl<'a> SearchModel<'a> {
         for balls in balls.chunks(256) {
             let queries = Vec::from_iter(balls.iter().flat_map(|ball| ball.0).copied());
             let wide = |&(_, radius): &(_, f64)| Ball {
-                radius: SEARCHED_RADII * radius,
+                radius: tuning::SEARCHED_RADII * radius,
                 error: 0.0,
                 reverse_radius_max: 0.0,
             };
@@ -90,7 +89,7 @@ impl<'a> SearchModel<'a> {
             let near =
                 self.context.search(|stop| self.sample.join(&queries, &balls, &radii, usize::MAX, stop))?;
             let count = |at| near.row(at).expect("there is no limit").0.len() as f64 * self.stride;
-            seconds.extend((0..balls.len()).map(|at| search_seconds(spec, count(at) + spec.k as f64)));
+            seconds.extend((0..balls.len()).map(|at| tuning::search_seconds(spec, count(at))));
         }
         Ok(seconds)
     }

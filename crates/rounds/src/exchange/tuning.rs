@@ -22,8 +22,8 @@ pub const PROBE_STRIDE: usize = 48;
 pub const PRIOR_PROBES: f64 = 3.0;
 /// The most points of its own from which a region estimates its home search.
 pub const HOME_PROBES_MAX: usize = 1024;
-/// What a sketch costs in all passes, in home searches that have as many points nearby.
-pub const SKETCH_SEARCHES: f64 = 2.0;
+/// A search's time follows the count of points within this many radii. From 2 to 3 did about as well.
+pub const SEARCHED_RADII: f64 = 2.4;
 /// What a sketch that a rule adds or removes costs, as a share of the border's usual one.
 pub const MARGINAL_SKETCH_SHARE: f64 = 0.85;
 /// A region sheds work only beyond this multiple of the usual region's.
@@ -47,6 +47,36 @@ pub const PROFILE_POINTS_MAX: usize = 1024;
 /// A sender's points are divided among the receiver's parts only in blocks of at least this many. Undivided, one
 /// neighbour's points made a part eight times as long as the mean.
 pub const BLOCK_POINTS_MIN: usize = 8192;
+
+// The model of work that `balance` evens out, in CPU seconds of a recent server core. Only its proportions matter:
+// the scheduler times the real tasks. `journal/balance.md` has its errors.
+
+/// The cost of handling a vector, against one of 24 dimensions.
+fn width(spec: &JobSpec) -> f64 {
+    (spec.dim + 16) as f64 / 40.0
+}
+
+/// Unpacking and indexing one point, and finding the borders that it must cross.
+pub fn index_seconds(spec: &JobSpec) -> f64 {
+    2e-6 * width(spec)
+}
+
+/// One search, which has this many points within [`SEARCHED_RADII`]. It grows as their power of 3/8, which square
+/// roots give with the same bits on every processor.
+pub fn search_seconds(spec: &JobSpec, near: f64) -> f64 {
+    let near = near + spec.k as f64;
+    0.1e-6 * width(spec) * (near * near * near).sqrt().sqrt().sqrt()
+}
+
+/// All the passes for one sketch, given the seconds of a home search that has as many points nearby.
+pub fn sketch_seconds(spec: &JobSpec, search: f64) -> f64 {
+    1.2 * search + 1.5e-6 * width(spec)
+}
+
+/// Merging, storing and scoring one point's list.
+pub fn closing_seconds(spec: &JobSpec) -> f64 {
+    0.13e-6 * spec.list_length() as f64
+}
 
 /// The most candidates that are kept for one sketch. With a third as many, searching again doubled the time of `measure`.
 pub fn candidates_max(k: usize) -> usize {
