@@ -1,12 +1,21 @@
-//! Rough distances, told as whole *levels* of a query's radius.
+//! Rough distances: as bounds for a receiver's own use, and as whole *levels* of a query's radius for its sender.
 //!
 //! A point at distance `d` from a sketch with error `e` is between `d − e` and `d + e` from the sketched point itself.
 //! Its level is the upper end, rounded up.
 
-/// Levels in one radius. A level is then about as fine as the error of a refined sketch.
+use kestrel_search::ROUND_UP;
+
+/// Levels in one radius. A level is then about as fine as the error of a refined sketch. Twice as many sent more bytes.
 const LEVELS: f64 = 128.0;
 /// Far more than the rounding of a contract distance or of a level, and far less than a level.
 const SLACK: f64 = 1.0 + 1e-7;
+
+/// The least and the greatest contract distance from a point to another, whose sketch is this far from it.
+/// [`ROUND_UP`] covers the rounding of both contract distances, and the last step that of the float32.
+pub fn distance_bounds(squared: f64, error: f64) -> [f32; 2] {
+    let distance = squared.sqrt();
+    [((distance / ROUND_UP - error) as f32).next_down(), (((distance + error) * ROUND_UP) as f32).next_up()]
+}
 
 /// The levels of one query. Its sender and its receiver make the same.
 #[derive(Clone, Copy)]
@@ -48,6 +57,19 @@ mod tests {
     use super::*;
 
     proptest! {
+        /// The three points lie in a line, so the triangle inequality is tight, at scales where float32 is not.
+        #[test]
+        fn the_bounds_hold_the_distance(
+            distance in 1.0..2.0f64,
+            scale in prop::sample::select(vec![1e-46, 1e-40, 1.0, 1e38, 1e39]),
+            error_share in prop::sample::select(vec![0.0, 1e-9, 0.01, 0.9]),
+            side in prop::sample::select(vec![-1.0, 1.0]),
+        ) {
+            let (distance, error) = (distance * scale, error_share * distance * scale);
+            let [least, greatest] = distance_bounds((distance + side * error).powi(2), error);
+            prop_assert!(f64::from(least) <= distance && distance <= f64::from(greatest));
+        }
+
         /// The point lies in line with the query and its sketch, on either side, and on or beside the edge of a level.
         #[test]
         fn a_level_bounds_the_distance_on_both_sides(

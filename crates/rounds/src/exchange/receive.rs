@@ -2,7 +2,6 @@
 
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
 use kestrel_plan::Plan;
-use kestrel_search::ROUND_UP;
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
     REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SENT_IDS, SUPPORT, SURVIVORS,
@@ -16,7 +15,7 @@ use serde::de::DeserializeOwned;
 use super::answers::{Precision, Ranked, reply};
 use super::candidates::{Block, Collector, Extent, Finding, Pass, Receiver};
 use super::incoming::{Incoming, Shortlists};
-use super::levels::Levels;
+use super::levels::{Levels, distance_bounds};
 use super::rule::{Border, Rule};
 use super::support::read_support;
 use super::tuning;
@@ -216,12 +215,6 @@ impl Collector for Measured {
         }
         self.shortlists.push(finding.shortlist());
     }
-}
-
-/// The least and the greatest contract distance between a point and another whose sketch is this far from it.
-fn distance_bounds(squared: f64, error: f64) -> [f32; 2] {
-    let distance = squared.sqrt();
-    [((distance / ROUND_UP - error) as f32).next_down(), (((distance + error) * ROUND_UP) as f32).next_up()]
 }
 
 /// The reply to a block's sender, the points that survive, and their reverse matches in each segment. `None` if none survives.

@@ -1,0 +1,47 @@
+//! Lists whose last places are decided by ties, so that a shrunken radius ends exactly on a neighbour.
+
+use kestrel_search::Points;
+use kestrel_task::Exchange;
+use rayon::prelude::*;
+
+use crate::shapes::Random;
+use crate::{run, run_in_segments};
+
+/// Points of a lattice, some of them repeated, with shuffled ids. In one dimension a sketch's error lies along every
+/// distance, so no bound has slack to hide behind. The step is no power of two, so sketches are not exact.
+fn lattice(random: &mut Random, dim: usize, repeats_max: usize) -> Points {
+    let (side, mut points) = (1500f64.powf(1.0 / dim as f64) as usize, Points::with_capacity(dim, 0));
+    let step = [3.0, 7.0, 11.0][random.below(3)];
+    for site in 0..side.pow(dim as u32) {
+        let vector = Vec::from_iter((0..dim as u32).map(|axis| step * (site / side.pow(axis) % side) as f32));
+        for _ in 0..random.below(repeats_max + 1).max(random.below(2)) {
+            points.push(xxhash_rust::xxh3::xxh3_64(&points.len().to_le_bytes()), &vector);
+        }
+    }
+    points
+}
+
+#[test]
+fn every_division_of_a_lattice_gives_the_lists_of_one_region() {
+    (0..48).into_par_iter().for_each(|seed: u64| {
+        let random = &mut Random(seed);
+        let (dim, repeats_max) = (1 + random.below(3), [1, 1, 3, 8][random.below(4)]);
+        let (points, regions) = (lattice(random, dim, repeats_max), [1, 7, 40][random.below(3)]);
+        let exchange = if seed % 4 == 0 { Exchange::Direct } else { Exchange::Sketch };
+        let division = [(1, 1), (1, 2), (3, 1), (4, 2)][random.below(4)];
+        let job = run_in_segments(exchange, &points, regions, division);
+        assert_eq!(job.digest(), run(&points, 1).digest(), "seed {seed}");
+    });
+}
+
+/// A border that falls between a point and the repeated vector beside it leaves the point's whole list abroad.
+#[test]
+fn a_repeated_vector_can_fill_a_strangers_list() {
+    let mut points = Points::with_capacity(1, 0);
+    for id in 0..6300u64 {
+        points.push(id, &[(id / 7 * 3 + u64::from(id % 7 == 0)) as f32]);
+    }
+    for exchange in [Exchange::Sketch, Exchange::Direct] {
+        assert_eq!(run_in_segments(exchange, &points, 60, (1, 1)).digest(), run(&points, 1).digest());
+    }
+}
