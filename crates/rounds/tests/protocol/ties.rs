@@ -5,7 +5,7 @@ use kestrel_task::Exchange;
 use rayon::prelude::*;
 
 use crate::shapes::Random;
-use crate::{run, run_in_segments};
+use crate::{DIM, cloud_with_bot, run, run_in_segments};
 
 /// Points of a lattice, some of them repeated, with shuffled ids. In one dimension a sketch's error lies along every
 /// distance, so no bound has slack to hide behind. The step is no power of two, so sketches are not exact.
@@ -34,14 +34,14 @@ fn every_division_of_a_lattice_gives_the_lists_of_one_region() {
     });
 }
 
-/// A border that falls between a point and the repeated vector beside it leaves the point's whole list abroad.
+/// A single point whose nearest vector is much repeated has its whole list there, perhaps across a border.
 #[test]
 fn a_repeated_vector_can_fill_a_strangers_list() {
-    let mut points = Points::with_capacity(1, 0);
-    for id in 0..6300u64 {
-        points.push(id, &[(id / 7 * 3 + u64::from(id % 7 == 0)) as f32]);
+    let (cloud, mut points) = (cloud_with_bot(0, 0.0), Points::with_capacity(DIM, 0));
+    for id in 0..10_500 {
+        points.push(id as u64, cloud.vector(id / 7 * 2 + usize::from(id % 7 == 0)));
     }
     for exchange in [Exchange::Sketch, Exchange::Direct] {
-        assert_eq!(run_in_segments(exchange, &points, 60, (1, 1)).digest(), run(&points, 1).digest());
+        assert_eq!(run_in_segments(exchange, &points, 12, (1, 1)).digest(), run(&points, 1).digest());
     }
 }
