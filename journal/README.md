@@ -23,6 +23,8 @@ what still stands. To follow the method, read [prior-work](prior-work.md), [half
 | `botnoise` | The same, with a bot that is noise in every dimension. | clustered |
 | `ledger` | Tabular transactions passed through a neural network: thousands of curved sheets, with near-duplicates, a bot and frauds. It is the most realistic. | connected |
 | `encoder` | Transaction features passed through a random network: one cloud with no gaps. | connected |
+| `broad` | Like `encoder`, from 14 inputs that all matter. | connected |
+| `habits` | Like `encoder`, but each card's purchases lie near one another. | connected |
 | `fashion` | Every 8 × 8 patch of Fashion-MNIST, as its lowest cosine coefficients. | connected |
 | `noise` | Gaussian noise. | none |
 
@@ -37,6 +39,9 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [prior-work](prior-work.md) | What do we take from PkNN and PGBJ? | Search at home first, and bound by bisectors; but give each point its own radius. | Mostly. Support is now pushed, by a rule for each pair of regions. |
 | [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes. |
+| [fewer-bytes](fewer-bytes.md) | What is left to save in that exchange? | Shrink the radii at both ends before a point goes whole. | Yes. |
+| [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | Yes. |
+| [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |
 | [exchange](exchange.md) | The same, at first. | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
 | [direct-exchange](direct-exchange.md) | What can spare bytes buy? | Whole points, in one pass. | The choice and its budget do. The protocol was replaced. |
 | [codec](codec.md) | How few bytes can a point travel in? | Predict it from its neighbours and its own earlier coordinates. | Yes. |
