@@ -99,6 +99,7 @@ def test_status_tells_a_person_how_far_a_job_is_and_who_holds_it_up(cluster, fai
     )
     tasks = re.search(r"tasks done: round 0 (\d+)/\1, .* round 3 (\d+)/(\d+)\n +slowest nodes: node\d", shown)
     assert tasks
+    assert re.search(r"waiting for refine of .*regions? .* on node\d", shown)
     assert "every one is on two hosts" in shown
     refusal(cluster, errors.NotCommittedError, "report", "watched", "-o", "-")
 

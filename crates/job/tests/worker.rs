@@ -104,6 +104,8 @@ impl Nodes {
             wanted: outputs.to_vec(),
             mirrors: vec![2],
             spare_bytes_max: 0,
+            borrowed_threads: 0,
+            borrowed_threads_max: 0,
         }
     }
 
@@ -358,6 +360,33 @@ fn a_task_fetches_its_input_while_another_has_the_core_but_does_not_compute() {
         let outcome = waiting.join().unwrap().outcome;
         worker.cancel("job", None);
         assert_eq!(outcome, Err(TaskError::Cancelled));
+    });
+}
+
+#[test]
+fn a_running_task_gets_another_thread_only_when_a_core_is_lent() {
+    static BEGUN: [AtomicBool; 2] = [const { AtomicBool::new(false) }; 2];
+    fn needs_two_threads(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
+        let facts = read_digits(task, spec, files);
+        let meet = |side: usize| {
+            BEGUN[side].store(true, Ordering::SeqCst);
+            wait_until(|| BEGUN[1 - side].load(Ordering::SeqCst));
+        };
+        rayon::join(|| meet(0), || meet(1));
+        facts
+    }
+    let nodes = Nodes::start();
+    let worker = nodes.worker(needs_two_threads);
+    let assignment = Assignment { start: 5.0, borrowed_threads_max: 3, ..nodes.assignment(Stage::Home, &[]) };
+    thread::scope(|scope| {
+        let running = scope.spawn(|| worker.run(&assignment));
+        wait_until(|| BEGUN[0].load(Ordering::SeqCst));
+        // A loan from before the assignment has been replaced by it.
+        worker.lend("job", 1, 4.0);
+        thread::sleep(Duration::from_millis(100));
+        assert!(!BEGUN[1].load(Ordering::SeqCst));
+        worker.lend("job", 1, 6.0);
+        assert!(running.join().unwrap().outcome.is_ok());
     });
 }
 

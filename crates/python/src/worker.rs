@@ -21,19 +21,21 @@ struct Worker(kestrel_job::worker::Worker);
 #[pymethods]
 impl Worker {
     #[new]
-    #[pyo3(signature = (path, *, node, client, threads, load_shard=None))]
+    #[pyo3(signature = (path, *, node, client, threads, host_cores=Vec::new(), load_shard=None))]
     fn new(
         py: Python<'_>,
         path: PathBuf,
         node: String,
         client: &StoreClient,
         threads: usize,
+        host_cores: Vec<usize>,
         load_shard: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
         let folder = on_disk(py, || Folder::open(path))?;
         Ok(Self(
             kestrel_job::worker::Worker::new(node, folder, client.0.clone(), threads, kestrel_rounds::run)
+                .with_host_cores(host_cores)
                 .with_shard_loader(load_shard.map(shard_loader)),
         ))
     }
@@ -42,6 +44,10 @@ impl Worker {
         let run =
             || serde_json::to_string(&self.0.run(&serde_json::from_str::<Assignment>(assignment_json)?));
         py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
+    }
+
+    fn lend(&self, folder: &str, threads: u32, time: f64) {
+        self.0.lend(folder, threads, time);
     }
 
     fn computing_seconds(&self) -> f64 {

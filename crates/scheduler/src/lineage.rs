@@ -7,6 +7,7 @@ use kestrel_task::{Correspondents, FileId, Graph, Input, Kind, Stage, TaskId};
 
 use crate::protocol::{NodeId, Receipt};
 
+/// One output of one task, or a shard.
 #[derive(Clone, Debug, Default)]
 pub struct File {
     pub bytes: u64,
@@ -22,10 +23,12 @@ pub struct File {
 }
 
 impl File {
+    /// A file that no node is known to hold.
     pub fn new(bytes: u64, checksum: String, rows: u64) -> File {
         File { bytes, checksum, rows, ..File::default() }
     }
 
+    /// Takes note of a copy.
     pub fn add_holder(&mut self, node: NodeId) {
         if !self.holders.contains(&node) {
             self.holders.push(node);
@@ -40,10 +43,13 @@ pub enum Contradiction {
     Unsolicited(FileId),
 }
 
+/// The record from which all that is lost can be made again.
 pub struct Lineage {
     graph: Arc<Graph>,
     /// By stage and index, whether each task has ever succeeded or was found idle.
     ran: Vec<Vec<bool>>,
+    /// By stage, how many have, and how many of those were idle.
+    ran_counts: Vec<[usize; 2]>,
     /// By kind and index. `None` if the task has not run, or wrote no such file.
     files: Vec<Vec<Option<File>>>,
     /// By kind and key, the files that hold that key.
@@ -53,10 +59,12 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// Of a job in which no task has run.
     pub fn new(graph: Arc<Graph>, shards: Vec<File>) -> Lineage {
         let mut lineage = Lineage {
             graph: Arc::clone(&graph),
             ran: Vec::new(),
+            ran_counts: Vec::new(),
             files: Vec::new(),
             inboxes: Vec::new(),
             inbox_bytes: HashMap::new(),
@@ -77,9 +85,11 @@ impl Lineage {
             self.ran[spec.stage as usize].resize(width, false);
             spec.outputs.iter().for_each(|kind| self.files[*kind as usize].resize(width, None));
         }
+        self.ran_counts.resize(self.ran.len(), [0; 2]);
         self.graph = graph;
     }
 
+    /// The stages that it has room for.
     pub fn graph(&self) -> &Arc<Graph> {
         &self.graph
     }
@@ -91,8 +101,12 @@ impl Lineage {
 
     /// How many of a stage's tasks have run, and how many it has.
     pub fn count(&self, stage: Stage) -> (usize, usize) {
-        let ran = &self.ran[stage as usize];
-        (ran.iter().filter(|ran| **ran).count(), ran.len())
+        (self.ran_counts[stage as usize][0], self.ran[stage as usize].len())
+    }
+
+    /// How many of those that count as run had nothing to do.
+    pub fn idle_count(&self, stage: Stage) -> usize {
+        self.ran_counts[stage as usize][1]
     }
 
     /// `None` if the graph has no such task.
@@ -100,34 +114,61 @@ impl Lineage {
         self.ran.get(stage as usize)?.get(index as usize).copied()
     }
 
+    /// Whether every task that writes `kind` has run.
     pub fn is_complete(&self, kind: Kind) -> bool {
-        self.graph.producer(kind).is_none_or(|spec| !self.ran[spec.stage as usize].contains(&false))
+        self.graph
+            .producer(kind)
+            .is_none_or(|spec| self.ran_counts[spec.stage as usize][0] == self.ran[spec.stage as usize].len())
     }
 
+    /// `None` if its task has not run, or wrote no such file.
     pub fn file(&self, id: FileId) -> Option<&File> {
         self.files.get(id.kind as usize)?.get(id.index as usize)?.as_ref()
     }
 
+    /// See [`Self::file`].
     pub fn file_mut(&mut self, id: FileId) -> Option<&mut File> {
         self.files.get_mut(id.kind as usize)?.get_mut(id.index as usize)?.as_mut()
     }
 
+    /// All that exist of one kind, by index.
     pub fn files(&self, kind: Kind) -> impl Iterator<Item = (FileId, &File)> {
         let files = self.files[kind as usize].iter().zip(0..);
         files.filter_map(move |(file, index)| Some((FileId { kind, index }, file.as_ref()?)))
     }
 
+    /// See [`Self::files`].
     pub fn files_mut(&mut self, kind: Kind) -> impl Iterator<Item = (FileId, &mut File)> {
         let files = self.files[kind as usize].iter_mut().zip(0..);
         files.filter_map(move |(file, index)| Some((FileId { kind, index }, file.as_mut()?)))
     }
 
+    /// The nodes that hold the file, whether or not they are up.
+    pub fn holders(&self, id: FileId) -> &[NodeId] {
+        self.file(id).map_or(&[], |file| &file.holders)
+    }
+
+    /// Forgets all the node's copies of some kinds of file.
+    pub fn forget(&mut self, node: NodeId, is_meant: fn(&Kind) -> bool) {
+        for kind in Arc::clone(&self.graph).kinds().filter(is_meant) {
+            self.files_mut(kind).for_each(|(_, file)| file.holders.retain(|id| *id != node));
+        }
+    }
+
+    /// Takes note that a copy is being deleted as no longer needed.
+    pub fn free(&mut self, id: FileId, node: NodeId) {
+        self.drop_holder(id, node);
+        self.file_mut(id).into_iter().for_each(|file| file.freed_from.push(node));
+    }
+
+    /// Takes note that a copy is gone.
     pub fn drop_holder(&mut self, id: FileId, node: NodeId) {
         if let Some(file) = self.file_mut(id) {
             file.holders.retain(|holder| *holder != node);
         }
     }
 
+    /// The indexes of the files of `kind` that hold `key`.
     pub fn inbox(&self, kind: Kind, key: u32) -> &[u32] {
         self.inboxes[kind as usize].get(key as usize).map_or(&[], Vec::as_slice)
     }
@@ -217,12 +258,15 @@ impl Lineage {
             file.keys.clone_from(&written.keys);
             self.files[written.kind as usize][index as usize] = Some(file);
         }
-        self.mark_run(stage, index);
+        self.mark_run(stage, index, false);
         Ok(())
     }
 
-    pub fn mark_run(&mut self, stage: Stage, index: u32) {
-        self.ran[stage as usize][index as usize] = true;
+    /// Takes note that the task has succeeded, or has nothing to do.
+    pub fn mark_run(&mut self, stage: Stage, index: u32, is_idle: bool) {
+        let had_run = std::mem::replace(&mut self.ran[stage as usize][index as usize], true);
+        self.ran_counts[stage as usize][0] += usize::from(!had_run);
+        self.ran_counts[stage as usize][1] += usize::from(!had_run && is_idle);
     }
 
     fn compare(&self, receipt: &Receipt) -> Result<(), Contradiction> {

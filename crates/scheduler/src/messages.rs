@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 use crate::metrics::Fault;
 use crate::protocol::{Assignment, AttemptId, Receipt};
 
-/// Numbers a copy or a confirmation, so that its answer can be matched to it.
-pub type ChoreId = u64;
+/// Numbers a store operation, which is a copy or a confirmation, so that its answer can be matched to it.
+pub type OperationId = u64;
 
+/// What a schedule starts from.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Setup {
     pub folder: String,
@@ -38,6 +39,7 @@ pub struct StoredFile {
     pub nodes: Vec<String>,
 }
 
+/// A node, as the cluster lists it.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -51,6 +53,19 @@ pub struct Member {
     pub stores: bool,
 }
 
+/// A reading of a busy worker.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Meters {
+    pub node: String,
+    /// Its process's CPU time so far.
+    pub cpu_seconds: f64,
+    /// How long its tasks have spent computing, by the clock.
+    pub computing_seconds: f64,
+    /// Whether one of them is waiting for a peer now.
+    pub is_waiting: bool,
+}
+
+/// Something that has happened.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Event {
@@ -59,26 +74,19 @@ pub enum Event {
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
     Receipt(Box<Receipt>),
-    /// A busy worker's meters: its process's CPU time so far, and how long its tasks
-    /// have spent computing, by the clock; and whether one of them is waiting for a peer now.
-    Cpu {
-        node: String,
-        cpu_seconds: f64,
-        computing_seconds: f64,
-        is_waiting: bool,
-    },
+    Cpu(Meters),
     /// The worker died, or the call to it failed.
     Crashed {
         attempt: AttemptId,
         reason: String,
     },
     /// The answer to [`Action::Copy`] or [`Action::Confirm`], with the paths that were not there intact.
-    ChoreDone {
-        chore: ChoreId,
+    OperationDone {
+        operation: OperationId,
         absent: Vec<String>,
     },
-    ChoreFailed {
-        chore: ChoreId,
+    OperationFailed {
+        operation: OperationId,
         unreachable: bool,
         reason: String,
     },
@@ -93,6 +101,7 @@ pub enum Event {
     Fault(Fault),
 }
 
+/// Something that the coordinator is to do.
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case", tag = "do")]
 pub enum Action {
@@ -104,18 +113,26 @@ pub enum Action {
         node: String,
         attempt: AttemptId,
     },
+    /// From `time` on, `node` may use this many threads beyond its own. See [`Assignment::borrowed_threads`].
+    Lend {
+        node: String,
+        threads: u32,
+        time: f64,
+    },
     /// `node` is to fetch a file from `source`, and to fsync it if it is durable.
     Copy {
-        chore: ChoreId,
+        operation: OperationId,
         node: String,
         source: String,
         path: String,
         checksum: String,
         is_durable: bool,
+        /// It only saves time, and so is made only while the limit on replication has room for it.
+        is_optional: bool,
     },
     /// `node` is to say which of these (path, checksum) it lacks, once the others are fsynced.
     Confirm {
-        chore: ChoreId,
+        operation: OperationId,
         node: String,
         files: Vec<(String, String)>,
     },

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kestrel_task::{
-    Class, DuplicateGroup, DuplicatePart, Facts, Graph, JobSpec, Kind, Metric, PlanSummary, Scoring, Stage,
-    TaskId,
+    Class, DuplicateGroup, DuplicatePart, Facts, Graph, JobSpec, Kind, Metric, PlanSummary, Revision,
+    Scoring, Stage, TaskId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +59,7 @@ impl Traffic {
     }
 }
 
+/// The totals of one round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Round {
     pub round: u8,
@@ -87,6 +88,9 @@ pub struct Report {
     pub replication: f64,
     pub forecast_replication: f64,
     pub max_replication: Option<f64>,
+    /// When a cluster found that the job must end above that limit, and stopped holding back copies for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub limit_out_of_reach_at: Option<f64>,
     pub copies: f64,
     pub input_bytes: u64,
     pub control_bytes: u64,
@@ -125,13 +129,14 @@ struct Cost {
 pub struct Metrics {
     spec: JobSpec,
     plan: Option<PlanSummary>,
+    revision: Option<Revision>,
+    limit_out_of_reach_at: Option<f64>,
     kinds: BTreeMap<Kind, Traffic>,
     copies: u64,
     /// The copies of state that let another node work on a region.
     moved_bytes: u64,
-    /// What each task's first success moved, and how many files of each kind those wrote.
+    /// What each task's first success moved.
     first_kinds: BTreeMap<Kind, Traffic>,
-    first_files: BTreeMap<Kind, u64>,
     first_successes: BTreeMap<TaskId, Cost>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
@@ -144,15 +149,17 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    /// An account with nothing in it.
     pub fn new(spec: JobSpec) -> Metrics {
         Metrics {
             spec,
             plan: None,
+            revision: None,
+            limit_out_of_reach_at: None,
             kinds: BTreeMap::new(),
             copies: 0,
             moved_bytes: 0,
             first_kinds: BTreeMap::new(),
-            first_files: BTreeMap::new(),
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
             duplicates: Vec::new(),
@@ -164,6 +171,7 @@ impl Metrics {
         }
     }
 
+    /// Counts one attempt, whatever its outcome.
     pub fn add(&mut self, receipt: &Receipt) {
         let (task, node, start) = (receipt.task, receipt.node.clone(), receipt.start);
         let written: Vec<_> = receipt.written.iter().map(|file| (file.kind, file.bytes)).collect();
@@ -186,7 +194,6 @@ impl Metrics {
             self.add_facts(task, facts, &written);
             if !self.first_successes.contains_key(&task) {
                 add_traffic(&mut self.first_kinds, &written, &receipt.read);
-                written.iter().for_each(|(kind, _)| *self.first_files.entry(*kind).or_default() += 1);
             }
             let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
             self.first_successes.entry(task).or_insert_with(cost);
@@ -197,6 +204,9 @@ impl Metrics {
         self.copies += facts.copies;
         if self.plan.is_none() {
             self.plan.clone_from(&facts.plan);
+        }
+        if self.revision.is_none() {
+            self.revision.clone_from(&facts.revision);
         }
         if !self.first_successes.contains_key(&task) {
             self.duplicates.extend_from_slice(&facts.duplicates);
@@ -239,25 +249,36 @@ impl Metrics {
         self.moved_bytes += bytes;
     }
 
-    /// The replication so far that any run of the job would have had.
-    pub fn first_exchange_bytes(&self) -> u64 {
-        let exchanged = self.first_kinds.iter().filter(|(kind, _)| kind.class() == Class::Exchange);
-        exchanged.map(|(_, traffic)| traffic.exchanged_bytes()).sum()
+    /// What all attempts and copies have moved of one kind.
+    pub(crate) fn traffic_of(&self, kind: Kind) -> Traffic {
+        self.kinds.get(&kind).copied().unwrap_or_default()
     }
 
-    /// The replication that writing these outputs of the task again would add.
-    pub fn exchange_bytes_of(&self, task: TaskId, kinds: &[Kind]) -> u64 {
-        let written = self.first_successes.get(&task).into_iter().flat_map(|cost| &cost.written);
-        written
-            .filter(|(kind, _)| kind.class() == Class::Exchange && kinds.contains(kind))
-            .map(|file| file.1)
-            .sum()
+    /// The part of that which was each task's first success.
+    pub(crate) fn first_traffic(&self, kind: Kind) -> Traffic {
+        self.first_kinds.get(&kind).copied().unwrap_or_default()
     }
 
-    /// The mean size of the files of `kind` so far.
-    pub fn mean_bytes(&self, kind: Kind) -> f64 {
-        let files = self.first_files.get(&kind);
-        files.map_or(0.0, |files| self.first_kinds[&kind].written_bytes as f64 / *files as f64)
+    /// The bytes of `kind` that the task's first success wrote and read, if it has had one.
+    pub(crate) fn first_bytes_of(&self, task: TaskId, kind: Kind) -> Option<[u64; 2]> {
+        let cost = self.first_successes.get(&task)?;
+        let written = cost.written.iter().filter(|file| file.0 == kind).map(|file| file.1).sum();
+        Some([written, cost.read.iter().filter(|read| read.kind == kind).map(|read| read.bytes).sum()])
+    }
+
+    /// How many of the stage's tasks have had a success.
+    pub(crate) fn successes(&self, stage: Stage) -> usize {
+        self.first_successes.range(TaskId { stage, index: 0 }..TaskId { stage, index: u32::MAX }).count()
+    }
+
+    /// What the regions counted when their rules were chosen.
+    pub(crate) fn revision(&self) -> Option<&Revision> {
+        self.revision.as_ref()
+    }
+
+    /// Only the first call counts.
+    pub(crate) fn note_limit_out_of_reach(&mut self, now: f64) {
+        self.limit_out_of_reach_at.get_or_insert(now);
     }
 
     /// All that tasks have written so far, second copies included.
@@ -275,6 +296,7 @@ impl Metrics {
             - self.moved_bytes
     }
 
+    /// Puts a fault on the timeline.
     pub fn add_fault(&mut self, fault: Fault) {
         self.faults.push(fault);
     }
@@ -284,6 +306,7 @@ impl Metrics {
         self.rows
     }
 
+    /// `None` until a receipt has brought it.
     pub fn plan(&self) -> Option<&PlanSummary> {
         self.plan.as_ref()
     }
@@ -332,6 +355,7 @@ impl Metrics {
             replication: self.share_of_input(kinds.values()),
             forecast_replication: forecast.map_or(0.0, |forecast| forecast.replication),
             max_replication: self.spec.max_replication,
+            limit_out_of_reach_at: self.limit_out_of_reach_at,
             copies: copies as f64 / self.spec.points.max(1) as f64,
             input_bytes: self.spec.input_bytes(),
             control_bytes: of_class(Class::Control).map(Traffic::exchanged_bytes).sum(),

@@ -1,12 +1,12 @@
-//! What each node can be trusted with, judged from what has gone wrong lately.
+//! The failure detector: what each node can be trusted with, judged from what has gone wrong lately.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::messages::Member;
-use super::pace::Speed;
-use super::policy::{
-    COMPLAINT_SPELL_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS, GRUMBLE_SECONDS, HOSTS_PER_SHUNNED_HOST,
-    SHUNNED_SPELL_SECONDS,
+use crate::messages::Member;
+use crate::policy::{
+    AFTER_EXCLUSION_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS, EXCLUDED_SPELL_SECONDS, FALLBACK_SECONDS,
+    FETCH_FAILURE_SPELL_SECONDS, HOSTS_PER_EXCLUDED_HOST, NODES_PER_SLOW_NODE, PROBATION_SECONDS,
+    SLOW_SPELL_SECONDS,
 };
 use crate::protocol::NodeId;
 
@@ -32,11 +32,13 @@ impl Penalty {
         self.strikes > 0 && self.holds(time)
     }
 
+    /// Whether a spell is under way.
     pub fn holds(&self, now: f64) -> bool {
         now < self.until
     }
 }
 
+/// One worker with its store.
 #[derive(Debug, Default)]
 pub struct Node {
     pub name: String,
@@ -48,28 +50,22 @@ pub struct Node {
     works: bool,
     stores: bool,
     /// It could not store a file. What it has already can still be read.
-    pub sick: Penalty,
+    pub unhealthy: Penalty,
     /// Its worker died.
     pub crashed: Penalty,
     /// It gets only the tasks whose state it holds.
     pub slow: Penalty,
-    pub speed: Speed,
     /// The free space on its disk, as its latest receipt told it.
     pub disk_free_bytes: Option<u64>,
-    /// When a task last succeeded there.
-    pub delivered_at: f64,
-    /// When its worker was last seen to compute, or to wait for a peer.
-    pub active_at: f64,
-    /// When it was last seen to wait for one.
-    pub waited_at: f64,
     /// Several hosts cannot reach it, though the coordinator can.
-    shunned: Penalty,
+    excluded: Penalty,
     /// It cannot reach a node that others can.
     is_cut_off: bool,
     /// The host that last had to do without it, and when.
-    last_grumble: Option<(u32, f64)>,
+    last_fallback: Option<(u32, f64)>,
 }
 
+/// Every node that the job has heard of.
 #[derive(Default)]
 pub struct Nodes {
     all: Vec<Node>,
@@ -78,7 +74,7 @@ pub struct Nodes {
     /// By host, every node that has been up there.
     residents: Vec<Vec<NodeId>>,
     /// Pairs of (reader, holder) where the first could not reach the second.
-    complaints: BTreeMap<(NodeId, NodeId), Penalty>,
+    fetch_failures: BTreeMap<(NodeId, NodeId), Penalty>,
     now: f64,
 }
 
@@ -97,6 +93,7 @@ impl std::ops::IndexMut<NodeId> for Nodes {
 }
 
 impl Nodes {
+    /// Nodes are numbered as they are first heard of.
     pub fn ids(&self) -> std::ops::Range<NodeId> {
         0..self.all.len() as NodeId
     }
@@ -127,36 +124,41 @@ impl Nodes {
         has_restarted
     }
 
-    /// Its death explains every complaint by or about it.
+    /// Its death explains every fetch failure by it or from it.
     pub fn mark_down(&mut self, id: NodeId) {
         (self[id].is_up, self[id].went_down_at) = (false, Some(self.now));
-        self[id].shunned = Penalty::default();
-        self.complaints.retain(|(reader, holder), _| *reader != id && *holder != id);
+        self[id].excluded = Penalty::default();
+        self.fetch_failures.retain(|(reader, holder), _| *reader != id && *holder != id);
     }
 
-    pub fn complain(&mut self, reader: NodeId, holder: NodeId) {
+    /// Notes that a task or a copy failed because `reader` could not reach `holder`.
+    pub fn note_fetch_failure(&mut self, reader: NodeId, holder: NodeId) {
         if self[reader].is_up && self.is_readable(holder) {
-            self.complaints.entry((reader, holder)).or_default().strike(self.now, COMPLAINT_SPELL_SECONDS);
+            self.fetch_failures
+                .entry((reader, holder))
+                .or_default()
+                .strike(self.now, FETCH_FAILURE_SPELL_SECONDS);
         }
     }
 
     /// Notes that a reader had to do without `holder`. Returns whether another host did too, lately.
-    pub fn grumble(&mut self, reader: NodeId, holder: NodeId) -> bool {
+    pub fn note_fallback(&mut self, reader: NodeId, holder: NodeId) -> bool {
         let (host, now) = (self[reader].host, self.now);
-        let last = self[holder].last_grumble.replace((host, now));
+        let last = self[holder].last_fallback.replace((host, now));
         self.is_readable(holder)
-            && last.is_some_and(|(other, then)| other != host && now - then < GRUMBLE_SECONDS)
+            && last.is_some_and(|(other, then)| other != host && now - then < FALLBACK_SECONDS)
     }
 
+    /// Every verdict is as of this time.
     pub fn set_time(&mut self, now: f64) {
         self.now = now;
     }
 
     /// Decides which end of each broken link to do without: a holder that several hosts accuse, unless
-    /// they accuse even more hosts themselves; otherwise the reader. Returns the newly shunned.
+    /// they accuse even more hosts themselves; otherwise the reader. Returns the newly excluded.
     pub fn judge(&mut self) -> Vec<NodeId> {
         let current =
-            self.complaints.iter().filter(|(_, penalty)| penalty.holds(self.now - EVIDENCE_SECONDS));
+            self.fetch_failures.iter().filter(|(_, penalty)| penalty.holds(self.now - EVIDENCE_SECONDS));
         let links: Vec<_> = current.map(|(link, _)| *link).filter(|link| self.is_readable(link.1)).collect();
         let mut accused_hosts: BTreeMap<NodeId, BTreeSet<u32>> = BTreeMap::new();
         let mut accusers: BTreeMap<NodeId, Vec<NodeId>> = BTreeMap::new();
@@ -166,31 +168,34 @@ impl Nodes {
         }
         // If many hosts stand accused, the network is overloaded, and redoing their work would not help.
         let unreadable = self.ids().filter(|id| self[*id].is_up && !self.is_readable(*id));
-        let mut shunned_hosts: BTreeSet<_> = unreadable.map(|id| self[id].host).collect();
-        let mut shunned = Vec::new();
+        let mut excluded_hosts: BTreeSet<_> = unreadable.map(|id| self[id].host).collect();
+        let mut excluded = Vec::new();
         for (holder, readers) in accusers {
             let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
             let is_guilty = hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
             let host = self[holder].host;
             if is_guilty
-                && (shunned_hosts.contains(&host)
-                    || shunned_hosts.len() <= self.hosts.len() / HOSTS_PER_SHUNNED_HOST)
+                && (excluded_hosts.contains(&host)
+                    || excluded_hosts.len() <= self.hosts.len() / HOSTS_PER_EXCLUDED_HOST)
             {
-                self.all[holder as usize].shunned.strike(self.now, SHUNNED_SPELL_SECONDS);
-                shunned_hosts.insert(host);
-                shunned.push(holder);
+                self.all[holder as usize].excluded.strike(self.now, EXCLUDED_SPELL_SECONDS);
+                // Outlasts the exclusion, so that its files are tried again before it is trusted with new ones.
+                self.all[holder as usize].slow.strike(self.now, AFTER_EXCLUSION_SECONDS);
+                excluded_hosts.insert(host);
+                excluded.push(holder);
             }
         }
         self.all.iter_mut().for_each(|node| node.is_cut_off = false);
         for (reader, holder) in links {
             self[reader].is_cut_off |=
-                self.is_readable(holder) && self.complaints[&(reader, holder)].holds(self.now);
+                self.is_readable(holder) && self.fetch_failures[&(reader, holder)].holds(self.now);
         }
-        shunned
+        excluded
     }
 
+    /// Whether its files can be counted on.
     pub fn is_readable(&self, id: NodeId) -> bool {
-        self[id].is_up && !self[id].shunned.holds(self.now)
+        self[id].is_up && !self[id].excluded.holds(self.now)
     }
 
     /// Whether it is known to have been out of reach at some time since `start`.
@@ -198,21 +203,49 @@ impl Nodes {
         !self.is_readable(id) || self[id].went_down_at.is_some_and(|time| time >= start)
     }
 
+    /// Whether it may be given files.
     pub fn can_store(&self, id: NodeId) -> bool {
-        self.is_readable(id) && self[id].stores && !self[id].is_cut_off && !self[id].sick.holds(self.now)
+        self.is_readable(id) && self[id].stores && !self[id].is_cut_off && !self[id].unhealthy.holds(self.now)
     }
 
+    /// Whether it may be given tasks.
     pub fn can_work(&self, id: NodeId) -> bool {
         self.can_store(id) && self[id].works && !self[id].crashed.holds(self.now)
     }
 
+    /// See [`Node::slow`].
     pub fn is_slow(&self, id: NodeId) -> bool {
         self[id].slow.holds(self.now)
     }
 
-    /// The nodes of the host of `id`, which must have been up. It is among them.
+    /// Whether it has been thought slow so lately that it should not be given another's work.
+    pub fn was_slow(&self, id: NodeId) -> bool {
+        self[id].slow.held_since(self.now - PROBATION_SECONDS)
+    }
+
+    /// If more nodes than this seem slow, the cause is something that they share, and avoiding them would not help.
+    pub fn slow_count_max(&self) -> usize {
+        1 + self.all.len() / NODES_PER_SLOW_NODE
+    }
+
+    /// Returns whether the node has become slow by this, which it does unless too many are.
+    pub fn mark_slow(&mut self, id: NodeId) -> bool {
+        let is_new =
+            !self.is_slow(id) && self.ids().filter(|id| self.is_slow(*id)).count() < self.slow_count_max();
+        if is_new {
+            self.all[id as usize].slow.strike(self.now, SLOW_SPELL_SECONDS);
+        }
+        is_new
+    }
+
+    /// For each host, every node that has been up there.
+    pub fn hosts(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.residents.iter().map(Vec::as_slice)
+    }
+
+    /// The nodes of the host of `id`. It is among them if it has ever been up.
     pub fn host_mates(&self, id: NodeId) -> &[NodeId] {
-        &self.residents[self[id].host as usize]
+        self.residents.get(self[id].host as usize).map_or(&[], Vec::as_slice)
     }
 
     /// The most nodes that one host has.

@@ -49,6 +49,8 @@ pub const SCORING_STAGE_WEIGHT: f64 = 0.2;
 /// The job's overall pace counts for this many stages, beside those that have been timed, in the estimate for
 /// another stage of their kind. Simulated: one long stage otherwise inflated all the light ones.
 pub const FAMILY_DOUBT_STAGES: f64 = 2.0;
+/// A redo that can read what its first run found takes this share of the time. Measured on `match` and `home`.
+pub const SHORTENED_REDO_SHARE: f64 = 1.0 / 3.0;
 /// An attempt that has outrun its estimate is taken to need this share of its time so far again. Chosen.
 pub const OVERRUN_SHARE: f64 = 0.25;
 /// How fast one store is taken to send a file to another, until copies have been timed. Chosen, as a
@@ -57,10 +59,38 @@ pub const COPY_BYTES_PER_SECOND: f64 = 300e6;
 /// The bytes of timed copies that weigh as much as that guess. Chosen, as half of one region's index.
 pub const COPY_GUESS_BYTES: f64 = 150e6;
 
+// Lending cores.
+
+/// The share of a task's work that more threads do not speed up. Measured; see `journal/lending-cores.md`.
+pub const SERIAL_SHARE: f64 = 0.15;
+/// The most nodes whose cores one node borrows. Beyond this, its serial work leaves little to gain. Chosen.
+pub const LENDERS_MAX: usize = 7;
+/// The memory that each borrowed thread adds to a task: its searches, its wave of remote points, its row group.
+/// Counted from the code, and rounded up.
+pub const BORROWED_THREAD_BYTES: f64 = 48e6;
+/// Borrowed threads may use this share of a worker's memory beyond what the plan may. The plan is given only four
+/// fifths of a node's memory. Chosen.
+pub const MEMORY_HEADROOM: f64 = 0.1;
+/// A running attempt is told of a new loan only if it has this much left to do. Chosen, as a few messages' time.
+pub const LEND_SECONDS_MIN: f64 = 0.1;
+
+// The limit on replication.
+
+/// The bytes that are still unwritten may be wrong by this share, and by the second once the first pass has been
+/// counted. Chosen, as twice the forecast's usual error in `journal/forecast.md`, and as that error.
+pub const UNWRITTEN_MARGIN: f64 = 0.2;
+pub const UNWRITTEN_MARGIN_LATE: f64 = 0.1;
+/// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
+pub const FORECAST_MARGIN_MIN: f64 = 0.01;
+/// Room is kept for the loss of one host, but for at most this share of the nodes. It is what the documents promise.
+pub const HOST_SHARE_MAX: f64 = 0.05;
+/// That room is for the lost regions' own bytes again, and for this many copies of their state. Simulated.
+pub const RESERVED_COPIES_PER_REGION: f64 = 1.0;
+
 // Work stealing.
 
-/// How often stealing is planned, and used state is deleted. Chosen, to be short beside a part.
-pub const BALANCE_INTERVAL_SECONDS: f64 = 0.1;
+/// How often the budget, stealing, loans of cores and garbage collection are seen to. Chosen, to be short beside a part.
+pub const PLANNING_INTERVAL_SECONDS: f64 = 0.1;
 /// Adding 1.0 to the replication must shorten the job by this share of its time, even where the limit
 /// leaves room. Simulated; see `journal/stealing.md`.
 pub const TIME_SHARE_PER_REPLICATION: f64 = 0.4;
@@ -70,24 +100,17 @@ pub const FULL_PRICE_REGIONS: u32 = 8;
 /// A region that a fault has set back pays only this share of that price: its gain is sure, where a late
 /// region's is an estimate, and its thieves go on to help in its next stage. Simulated likewise.
 pub const RECOVERY_DISCOUNT: f64 = 0.25;
-/// For each byte that thieves copy in one stage of parts, this much room is kept for the files that they will
-/// lack in the next. Simulated: the first stage otherwise took all the room.
-pub const SEQUEL_SHARE: f64 = 0.3;
+/// The most helpers that are planned at once. Chosen, as ten for each region of a lost host.
+pub const THEFTS_PLANNED_MAX: usize = 64;
+/// Until a task of its stage has run, a state file is taken to be this share of the task's points: the main output
+/// of a part, and any other. Measured on `ledger`, and rounded up.
+pub const UNSEEN_PART_STATE_SHARE: f64 = 1.0;
+pub const UNSEEN_STATE_SHARE: f64 = 0.05;
 /// A thief is ready after this many times the copy's own time, as it must also decode the file. Chosen.
 pub const SETUP_PER_COPY: f64 = 1.5;
-/// A copy that takes this many times its estimate, and [`CHORE_PATIENCE_SECONDS`] more, is not waited for.
+/// A copy that takes this many times its estimate, and [`OPERATION_PATIENCE_SECONDS`] more, is not waited for.
 /// Chosen.
 pub const COPY_OVERDUE_FACTOR: f64 = 4.0;
-/// By this share, a job may exceed its forecast of replication without stealing pushing it over the limit.
-/// Chosen, as about the forecast's usual error in `journal/forecast.md`.
-pub const FORECAST_MARGIN: f64 = 0.03;
-/// Thefts from regions that have met no fault also allow for the forecast of the bytes still to come being
-/// short by this share. Chosen: those bytes are about half of all, and the forecast is meant to be within 10%.
-pub const UNPROVEN_FORECAST_MARGIN: f64 = 0.2;
-/// The copies of each lost region's state that are reserved for the loss of one host. Simulated.
-pub const RESERVED_COPIES_PER_REGION: f64 = 6.0;
-/// The most replication that is reserved for the loss of one host. It is what such a loss is meant to cost.
-pub const RESERVE_REPLICATION_MAX: f64 = 0.1;
 /// A node is not made a thief for this long after it was last thought slow. Chosen.
 pub const PROBATION_SECONDS: f64 = 60.0;
 /// How many times slower than usual a slow node is taken to be at the least. It is the least that gets a
@@ -101,9 +124,9 @@ pub const RELIEF_SHARE_MIN: f64 = 0.03;
 // Late and hung attempts.
 
 /// Attempts at one task at once. Chosen.
-pub const RIVALS_MAX: usize = 3;
+pub const ATTEMPTS_PER_TASK_MAX: usize = 3;
 /// There are this many nodes for each speculative attempt in flight. Chosen.
-pub const NODES_PER_RACE: usize = 8;
+pub const NODES_PER_SPECULATION: usize = 8;
 /// With too few finished tasks to compare with, a task is late after this many seconds plus this many
 /// times its forecast. Chosen.
 pub const BLIND_SECONDS: f64 = 4.0;
@@ -140,13 +163,16 @@ pub const HUNG_LATENESS: f64 = 50.0;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
 pub const FAILURES_MAX: u32 = 16;
 
-// Slow, sick and unreachable nodes.
+// Slow, unhealthy and unreachable nodes.
 
 /// At most one node in this many, and one more, is called slow: beyond that the cause is shared. Chosen.
 pub const NODES_PER_SLOW_NODE: usize = 5;
 /// A worker is starved if it gets less than this share of the usual CPU. Measured; see
 /// `journal/scheduling.md`.
 pub const STARVED_SHARE: f64 = 0.35;
+/// A reading counts at most this many cores, so that a serial stretch on a node of many does not look starved.
+/// Chosen, as just under the inverse of that share.
+pub const METERED_CORES_MAX: f64 = 2.5;
 /// The weight of each reading in the usual share of a core. Chosen.
 pub const USUAL_SHARE_SMOOTHING: f64 = 0.1;
 /// Slow tasks, or starved readings, in a row that make a node slow. Measured: one condemned healthy nodes.
@@ -156,29 +182,29 @@ pub const SLOW_EVIDENCE_COUNT: u32 = 3;
 pub const LOST_SHARE_MIN: f64 = 0.04;
 /// The first spell of distrust for each kind of fault. Each doubles when the fault recurs. Chosen.
 pub const SLOW_SPELL_SECONDS: f64 = 15.0;
-pub const SICK_SPELL_SECONDS: f64 = 2.0;
+pub const UNHEALTHY_SPELL_SECONDS: f64 = 2.0;
 pub const LOST_FILE_SPELL_SECONDS: f64 = 0.5;
 pub const CRASH_SPELL_SECONDS: f64 = 1.0;
-pub const COMPLAINT_SPELL_SECONDS: f64 = 2.0;
-pub const SHUNNED_SPELL_SECONDS: f64 = 10.0;
-/// A shunned node stays slow for this long, so that its files are tried again before it gets new ones. Chosen.
-pub const AFTER_SHUNNING_SECONDS: f64 = 60.0;
+pub const FETCH_FAILURE_SPELL_SECONDS: f64 = 2.0;
+pub const EXCLUDED_SPELL_SECONDS: f64 = 10.0;
+/// An excluded node stays slow for this long, so that its files are tried again before it gets new ones. Chosen.
+pub const AFTER_EXCLUSION_SECONDS: f64 = 60.0;
 /// How often a spell, or a stage's limit on lateness, can be raised. Chosen.
 pub const DOUBLINGS_MAX: i32 = 8;
-/// How long a complaint counts against the holder after its reader is trusted again. Simulated; see
+/// How long a fetch failure counts against the holder after its reader is trusted again. Simulated; see
 /// `journal/scheduling.md`.
 pub const EVIDENCE_SECONDS: f64 = 7.0;
 /// A node is slow if two hosts have to do without it within this long. Chosen.
-pub const GRUMBLE_SECONDS: f64 = 5.0;
-/// At most one host in this many, and one more, is shunned: beyond that the network is overloaded. Chosen.
-pub const HOSTS_PER_SHUNNED_HOST: usize = 8;
+pub const FALLBACK_SECONDS: f64 = 5.0;
+/// At most one host in this many, and one more, is excluded: beyond that the network is overloaded. Chosen.
+pub const HOSTS_PER_EXCLUDED_HOST: usize = 8;
 
 // Copies and disks.
 
 /// Copies of durable files that a node fetches at once. Chosen.
 pub const COPIES_PER_NODE_MAX: u32 = 2;
 /// No copy or confirmation is overdue sooner than this. Chosen.
-pub const CHORE_PATIENCE_SECONDS: f64 = 2.0;
+pub const OPERATION_PATIENCE_SECONDS: f64 = 2.0;
 /// However little the forecast says is left to write, a node wants room for this many times its share of
 /// the input. Chosen, as what one region writes in a round: an index, its lists and its mail.
 pub const FREE_PER_INPUT_MIN: u64 = 3;
@@ -190,3 +216,8 @@ pub const SPARE_SLACK: f64 = 0.5;
 /// large ones, and must leave most of the room to the replies. Chosen.
 pub const SPARE_FILE_SHARE_EARLY: f64 = 0.02;
 pub const SPARE_FILE_SHARE_LATE: f64 = 0.25;
+
+// Progress.
+
+/// The most regions or nodes that are named in one list. Chosen, to fit a line.
+pub const NAMES_SHOWN_MAX: usize = 5;

@@ -43,6 +43,13 @@ pub struct Assignment {
     pub mirrors: Vec<NodeId>,
     /// Scratch outputs up to this size get a second copy too, never synced, to shorten a recovery.
     pub spare_bytes_max: u64,
+    /// The threads that the node may use beyond its own, because other nodes of its host are idle. A later
+    /// assignment or [`crate::Action::Lend`] replaces it, also for attempts that are running.
+    #[serde(default)]
+    pub borrowed_threads: u32,
+    /// The most that it can come to during this attempt.
+    #[serde(default)]
+    pub borrowed_threads_max: u32,
 }
 
 /// One stored file of a dataset.

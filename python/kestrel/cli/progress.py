@@ -124,12 +124,32 @@ def summary(report: dict) -> str:
     return "\n".join(f"  {name:<12} {text}" for name, text in lines.items())
 
 
+def describe_wait(wait: dict) -> str:
+    """What a job waits for: "match of 7 regions (12, 3, 40, 5, 9, ...) on node4 node7 node1 node2 node8"."""
+    words, count = f"{wait['stage']}{' again' * wait['is_recovery']}", wait["region_count"]
+    if count:
+        numbers = ", ".join(map(str, wait["regions"]))
+        is_cut = count > len(wait["regions"])
+        words += (
+            f" of {count:,} regions ({numbers}, ...)"
+            if is_cut
+            else f" of region{'s' * (count > 1)} {numbers}"
+        )
+    return f"{words} on {' '.join(wait['nodes'])}" if wait["nodes"] else words
+
+
+def describe_overrun(expected: float) -> str:
+    """For a job that cannot stay under its limit on replication."""
+    return f"replication will end near {expected:.2f}, over the limit; the job now copies whatever saves time"
+
+
 class JobDisplay:
     """Shows the states that a schedule reports of its job."""
 
     def __init__(self, progress) -> None:
         self._progress = progress
         self._has_plan = False
+        self._has_overrun = False
         self._ahead = None
 
     def show_plan(self, plan: dict | None) -> None:
@@ -143,6 +163,11 @@ class JobDisplay:
         parts = [f"{done}/{tasks} tasks"]
         if state["seconds_left"] is not None:
             parts += [f"about {state['seconds_left']:.0f} s left", f"replication {state['replication']:.2f}"]
+        if state["is_limit_out_of_reach"] and not self._has_overrun:
+            self._has_overrun = True
+            self._progress.note(describe_overrun(state["expected_replication"]))
+        if state["waiting_for"] and not state["stalled"]:
+            parts.append(f"waiting for {describe_wait(state['waiting_for'])}")
         if state["slowest_nodes"]:
             parts.append(f"slow: {' '.join(state['slowest_nodes'])}")
         if state["stalled"]:

@@ -4,6 +4,7 @@ import argparse
 import json
 
 from kestrel.cli.arguments import add_cluster_option
+from kestrel.cli.progress import describe_overrun, describe_wait
 from kestrel.units import format_seconds
 
 #: In a larger cluster, the table has only the nodes that need attention.
@@ -91,5 +92,10 @@ def _job_lines(job: dict):
         begun = [(number, *tasks) for number, tasks in job["rounds"].items() if int(number) <= job["round"]]
         counts = (f"round {number} {done:,}/{known:,}" for number, done, known in begun)
         yield f"    tasks done: {', '.join(counts)}"
-        yield f"    slowest nodes: {', '.join(job['slowest_nodes']) or 'none is behind'}"
+        if job["slowest_nodes"]:
+            yield f"    slowest nodes: {', '.join(job['slowest_nodes'])}"
+        if job["waiting_for"]:
+            yield f"    waiting for {describe_wait(job['waiting_for'])}"
+        if job["is_limit_out_of_reach"]:
+            yield f"    {describe_overrun(job['expected_replication'])}"
     yield from (f"    {job[note]}" for note in ("warning", "stalled", "error") if job[note])

@@ -53,6 +53,11 @@ class TaskRunner:
         self._worker.cancel(folder, attempt)
 
     @ray.method(concurrency_group="control")
+    def lend(self, folder: str, threads: int, time: float) -> None:
+        """Lets tasks use this many threads beyond the node's own, because other nodes of its host are idle."""
+        self._worker.lend(folder, threads, time)
+
+    @ray.method(concurrency_group="control")
     def release(self, folder: str) -> None:
         """Frees the memory that was kept for the job in `folder`."""
         self._worker.release(folder)
@@ -108,12 +113,14 @@ class NodeWorker(TaskRunner):
         # Only a raylet in the node's own session can do this. In any other, the tether alone ties them.
         with contextlib.suppress(PermissionError):
             os.setpgid(0, leader.pid)
-        confine(config, node.name)
+        host_cores = confine(config, node.name)
         with site.open_log(f"{node.name}.worker") as file:
             os.dup2(file.fileno(), 2)
         log_to_stderr()
         self._config, self._node, client = config, node.name, config.store_client()
-        self._worker = _native.Worker(str(node.dir), node=node.name, client=client, threads=node.cores)
+        self._worker = _native.Worker(
+            str(node.dir), node=node.name, client=client, threads=node.cores, host_cores=host_cores
+        )
         services = importlib.import_module(SERVICES_MODULE)
 
         session = Session(etcd, config.settings.lease_seconds)

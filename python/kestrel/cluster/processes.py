@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import fcntl
+import itertools
 import json
 import logging
 import os
@@ -227,15 +228,20 @@ def log_to_stderr() -> None:
     logging.raiseExceptions = False
 
 
-def confine(config: Config, node: str) -> None:
-    """Pins this process to the node's share of the machine's cores, if the cluster asks for that."""
+def confine(config: Config, node: str) -> list[int]:
+    """Pins this process to the node's share of the machine's cores, if the cluster asks for that.
+
+    Returns the cores of all the nodes of its host, which they lend each other; or none, if it is not pinned.
+    """
     if not config.settings.confine:
-        return
+        return []
     mine = config.nodes[node]
-    neighbours = [each for each in config.nodes.values() if each.address == mine.address]
-    first = sum(each.cores for each in neighbours[: neighbours.index(mine)])
-    allowed = sorted(os.sched_getaffinity(0))
-    cores = {allowed[(first + offset) % len(allowed)] for offset in range(mine.cores)}
+    users = [
+        each for each in config.nodes.values() if each.address == mine.address for _ in range(each.cores)
+    ]
+    dealt = list(zip(users, itertools.cycle(sorted(os.sched_getaffinity(0))), strict=False))
+    cores = {core for user, core in dealt if user == mine}
     for thread in os.listdir("/proc/self/task"):
         with contextlib.suppress(ProcessLookupError):
             os.sched_setaffinity(int(thread), cores)
+    return sorted({core for user, core in dealt if user.host == mine.host})

@@ -26,7 +26,7 @@ _POLLS_PER_SECOND_MAX = 200
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
-_CHORE_SECONDS = 600.0
+_OPERATION_SECONDS = 600.0
 _RECEIPT_PREFIX = "receipt-"
 
 
@@ -48,7 +48,7 @@ class Driver:
 
     def __init__(self, roster: Roster, setup: dict, seconds_before: float, excused: Excused) -> None:
         self._roster, self._folder, self._excused = roster, setup["folder"], excused
-        self._store = roster.store.impatient(timeout=_CHORE_SECONDS)
+        self._store = roster.store.impatient(timeout=_OPERATION_SECONDS)
         self._zero = time.monotonic() - seconds_before
         self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
         self.schedule = _native.Schedule(
@@ -155,17 +155,20 @@ class Driver:
         match action:
             case {"do": "cancel", "attempt": attempt}:
                 self._cancel(attempt)
+            case {"do": "lend", "node": node, "threads": threads, "time": since}:
+                if actor := self._posts[node].actor:
+                    actor.lend.remote(self._folder, threads, since)
             case {"do": "give-up", "node": node, "address": address, "is_down": is_down}:
                 self._verdicts.append((node, address, is_down))
             case {"do": "delete", "node": node, "paths": paths}:
                 # What this misses is collected with the rest of the folder.
                 self._pool.submit(store.delete, self._peer(node), paths)
-            case {"do": "confirm", "chore": chore, "node": node, "files": files}:
+            case {"do": "confirm", "operation": operation, "node": node, "files": files}:
                 confirm = partial(store.confirm, self._peer(node), [tuple(file) for file in files])
-                self._pool.submit(self._do_chore, chore, confirm)
-            case {"do": "copy", "chore": chore, "node": node, "source": source}:
+                self._pool.submit(self._operate, operation, confirm)
+            case {"do": "copy", "operation": operation, "node": node, "source": source}:
                 peers = self._peer(node), self._peer(source)
-                self._pool.submit(self._do_chore, chore, partial(self._copy, *peers, action))
+                self._pool.submit(self._operate, operation, partial(self._copy, *peers, action))
             case _:
                 self.ending = action
 
@@ -203,12 +206,14 @@ class Driver:
             raise
         return []
 
-    def _do_chore(self, chore: int, work: Callable[[], list[str]]) -> None:
+    def _operate(self, operation: int, work: Callable[[], list[str]]) -> None:
         try:
-            self.tell("chore-done", {"chore": chore, "absent": work()})
-        except Exception as error:  # noqa: BLE001 - The schedule must hear of every chore.
+            self.tell("operation-done", {"operation": operation, "absent": work()})
+        except Exception as error:  # noqa: BLE001 - The schedule must hear of every operation.
             unreachable = getattr(error, "kind", None) in ("unreachable", "not-serving")
-            self.tell("chore-failed", {"chore": chore, "unreachable": unreachable, "reason": str(error)})
+            self.tell(
+                "operation-failed", {"operation": operation, "unreachable": unreachable, "reason": str(error)}
+            )
 
     def inherit(self) -> None:
         """Stops what an earlier coordinator started, and learns what it finished. A node that does not

@@ -27,7 +27,7 @@ use kestrel_task::{
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
 use self::outputs::Outputs;
-use self::turn::{Core, Turn};
+use self::turn::{Core, Loan, Turn};
 use crate::cache::Cache;
 use kestrel_scheduler::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
 
@@ -49,6 +49,8 @@ pub struct Worker {
     folder: Folder,
     client: Client,
     threads: usize,
+    /// The processors that borrowed threads may run on, if the process is pinned to fewer.
+    host_cores: Vec<usize>,
     program: Program,
     shard_loader: Option<ShardLoader>,
     attempts: Attempts,
@@ -67,6 +69,7 @@ impl Worker {
             folder,
             client,
             threads,
+            host_cores: Vec::new(),
             program,
             shard_loader: None,
             attempts,
@@ -82,10 +85,21 @@ impl Worker {
         Self { shard_loader: loader, ..self }
     }
 
+    /// For a worker that is pinned to its node's processors: those of its whole host, which borrowed threads may use.
+    pub fn with_host_cores(self, host_cores: Vec<usize>) -> Self {
+        Self { host_cores, ..self }
+    }
+
+    /// From `time` on, by the clock of the job in `folder`, tasks may use this many threads beyond the worker's own.
+    pub fn lend(&self, folder: &str, threads: u32, time: f64) {
+        self.core.lend(Loan { threads, folder: folder.to_owned(), time });
+    }
+
     /// Every failure, a panic included, comes back in the receipt.
     pub fn run(&self, assignment: &Assignment) -> Receipt {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
         let running = self.attempts.begin(&assignment.folder, assignment.attempt);
+        self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
         let (reads, outputs, waits) = Default::default();
         let turn = Turn::new(&self.core);
         let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs, waits };
@@ -163,20 +177,42 @@ impl Attempt<'_> {
             let is_its = |file: FileId| self.only_file(file.kind) == Some(file);
             self.worker.cache.retain(|(folder, file)| *folder == self.assignment.folder && is_its(*file));
         }
-        // Threads of its own let the task's CPU time be told from its neighbour's.
-        let pool =
-            rayon::ThreadPoolBuilder::new().num_threads(self.worker.threads).thread_name(|_| "task".into());
-        let pool = pool.start_handler(|_| yield_to_services());
-        let pool =
-            pool.build().map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
-        let facts = pool.install(|| self.compute());
-        self.turn.give();
-        *cpu_seconds = pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
+        let facts = self.compute_in_pool(cpu_seconds)?;
         // If an output failed, that is the cause of whatever the task made of it.
         let facts = self
             .waiting(|waits| &mut waits.outputs, || self.finish_outputs(facts.is_ok(), written))
             .and(facts)?;
         self.failpoint("end").map(|()| facts)
+    }
+
+    /// Threads of its own let the task's CPU time be told from its neighbour's.
+    fn compute_in_pool(&self, cpu_seconds: &mut f64) -> Result<Result<Facts>> {
+        let (own, borrowed) = (self.worker.threads, self.assignment.borrowed_threads_max as usize);
+        let run_thread = |thread: rayon::ThreadBuilder| {
+            yield_to_services();
+            if let Some(number) = thread.index().checked_sub(own) {
+                self.turn.admit(number as u32);
+                allow_cores(&self.worker.host_cores);
+            }
+            thread.run();
+        };
+        thread::scope(|scope| {
+            let spawn = |thread| {
+                thread::Builder::new()
+                    .name("task".into())
+                    .spawn_scoped(scope, || run_thread(thread))
+                    .map(drop)
+            };
+            let pool =
+                rayon::ThreadPoolBuilder::new().num_threads(own + borrowed).spawn_handler(spawn).build();
+            let outcome = pool.map(|pool| (pool.install(|| self.compute()), pool));
+            self.turn.end();
+            let (facts, pool) =
+                outcome.map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
+            *cpu_seconds =
+                pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
+            Ok(facts)
+        })
     }
 
     fn compute(&self) -> Result<Facts> {
@@ -327,6 +363,16 @@ fn yield_to_services() {
     // On Linux this affects one thread. If it is refused, the task merely competes as an equal.
     if cfg!(target_os = "linux") {
         let _ = rustix::process::nice(TASK_NICENESS);
+    }
+}
+
+/// Lets the calling thread run on these processors, if any are given. If that is refused, it stays on its node's.
+fn allow_cores(cores: &[usize]) {
+    #[cfg(target_os = "linux")]
+    if !cores.is_empty() {
+        let mut set = rustix::thread::CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        let _ = rustix::thread::sched_setaffinity(None, &set);
     }
 }
 

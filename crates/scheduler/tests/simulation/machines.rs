@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_scheduler::protocol::{Assignment, NodeId, Read, Receipt, Waits, Written};
-use kestrel_task::{FileId, Input, Kind, TaskError};
+use kestrel_task::{Class, FileId, Input, Kind, TaskError, Width};
 
 use crate::model::Model;
 
 /// How long a worker waits for a node that neither answers nor refuses.
 pub const TIMEOUT_SECONDS: f64 = 2.0;
+
+/// The share of a part's work, and of any other task's, that more threads do not speed up.
+const SERIAL_SHARES: [f64; 2] = [0.05, 0.25];
 
 #[derive(Clone, Copy)]
 pub struct Stored {
@@ -22,6 +25,8 @@ pub struct Running {
     /// Of a core.
     pub seconds_left: f64,
     pub waits_until: f64,
+    /// The borrowed threads that have joined it. They stay to its end.
+    borrowed_threads: u32,
     /// The sum of the inputs' contents.
     pub read: Result<u64, TaskError>,
     pub receipt: Receipt,
@@ -36,6 +41,8 @@ pub struct Machine {
     pub disk_bytes: Option<u64>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
+    /// The threads that it may borrow.
+    pub loan: u32,
     pub cpu_seconds: f64,
     pub computing_seconds: f64,
     /// When its store will have sent the copies that it was asked for.
@@ -84,8 +91,17 @@ impl Machines {
         self.all[to].answers() && !self.cuts.contains(&(self.all[from].host, self.all[to].host))
     }
 
+    pub fn lend(&mut self, node: usize, threads: u32) {
+        let host = self.all[node].host;
+        assert!(
+            threads == 0 || (threads as usize) < self.all.iter().filter(|mate| mate.host == host).count()
+        );
+        self.all[node].loan = threads;
+    }
+
     /// Reads all the inputs at once, as they are on the disks now.
     pub fn start(&mut self, node: usize, assignment: Assignment, model: &Model, now: f64) {
+        self.lend(node, assignment.borrowed_threads);
         let receipt = Receipt {
             task: assignment.task,
             attempt: assignment.attempt,
@@ -103,8 +119,15 @@ impl Machines {
             disk_free_bytes: None,
         };
         let seconds_left = model.seconds(assignment.task, &assignment.wanted);
-        let mut task =
-            Running { assignment, started: now, seconds_left, waits_until: now, read: Ok(0), receipt };
+        let mut task = Running {
+            assignment,
+            started: now,
+            seconds_left,
+            waits_until: now,
+            borrowed_threads: 0,
+            read: Ok(0),
+            receipt,
+        };
         task.read = self.read_inputs(node, &task.assignment, model, &mut task.receipt);
         if task.receipt.unreachable.iter().any(|name| !self.all[number(name)].is_dead) {
             task.waits_until += TIMEOUT_SECONDS;
@@ -126,6 +149,7 @@ impl Machines {
         let shard = work.shard.iter().map(|shard| (Kind::Shard, work.task.index, &shard.holders));
         let others =
             work.inputs.iter().flat_map(|(kind, files)| files.iter().map(|file| (*kind, file.0, &file.1)));
+        let readers = u64::from(model.graph.tasks(work.task.stage));
         let (inputs, mut sum) = (&work.stage.inputs, 0u64);
         for (kind, index, holders) in shard.chain(others) {
             let id = FileId { kind, index };
@@ -136,10 +160,19 @@ impl Machines {
             let (holder, content) =
                 found.ok_or(TaskError::Unreadable { file: id, reason: "no copy".into() })?;
             sum = sum.wrapping_add(content);
-            if matches!(work.stage.input(kind), Some(Input::Own(_) | Input::Region(_) | Input::Parts(_))) {
-                let bytes = model.truth[&id].bytes;
-                receipt.read.push(Read { kind, bytes, remote_bytes: if holder == node { 0 } else { bytes } });
+            let file = &model.truth[&id];
+            let bytes = match work.stage.input(kind) {
+                Some(Input::Mail(_)) => file.bytes / file.keys.len() as u64,
+                Some(Input::Every(_)) if kind.class() == Class::Exchange => file.bytes / readers,
+                Some(Input::Every(_)) => continue,
+                _ => file.bytes,
+            };
+            if receipt.read.last().is_none_or(|read| read.kind != kind) {
+                receipt.read.push(Read { kind, bytes: 0, remote_bytes: 0 });
             }
+            let read = receipt.read.last_mut().unwrap();
+            read.bytes += bytes;
+            read.remote_bytes += if holder == node { 0 } else { bytes };
         }
         Ok(sum)
     }
@@ -166,11 +199,26 @@ impl Machines {
 
     /// Lets `seconds` pass, and returns the receipts of the tasks that end.
     pub fn work(&mut self, model: &Model, now: f64, seconds: f64) -> Vec<Receipt> {
+        // For each host: its cores, and the threads that want them. The kernel shares the first among the second.
+        let mut hosts = vec![(0.0, 0.0); self.all.len()];
+        for machine in &mut self.all {
+            let task = machine.running.iter_mut().find(|task| task.waits_until <= now);
+            hosts[machine.host].0 += 1.0;
+            if let Some(task) = task.filter(|_| !machine.is_hung && !machine.is_silent) {
+                let admitted = machine.loan.min(task.assignment.borrowed_threads_max);
+                task.borrowed_threads = task.borrowed_threads.max(admitted);
+                hosts[machine.host].1 += f64::from(1 + task.borrowed_threads);
+            }
+        }
         let mut ended = Vec::new();
         for (node, machine) in self.all.iter_mut().enumerate() {
             if machine.answers() && !machine.is_hung {
                 let mut budget = seconds * if machine.is_slow { 0.1 } else { 1.0 };
-                if machine.running.iter().any(|task| task.waits_until <= now) {
+                if let Some(task) = machine.running.iter().find(|task| task.waits_until <= now) {
+                    let serial = SERIAL_SHARES[usize::from(task.assignment.stage.width != Width::Parts)];
+                    let (cores, threads) = hosts[machine.host];
+                    budget *= f64::min(cores / threads, 1.0)
+                        / (serial + (1.0 - serial) / f64::from(1 + task.borrowed_threads));
                     machine.computing_seconds += seconds;
                 }
                 let is_done = |task: &mut Running| {

@@ -2,7 +2,10 @@
 //!
 //! `KESTREL_SEEDS=17..18` replays one seed, and `KESTREL_SEEDS=0..10000` is the long run.
 
+mod account;
 mod faults;
+mod hosts;
+mod limit;
 mod machines;
 mod model;
 mod parts;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_task::{
-    Class, Correspondents, Facts, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Stage, TaskId,
-    Width,
+    Class, Correspondents, Facts, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision,
+    Stage, TaskId, Width,
 };
 
 /// The replication that a job with parts has, undisturbed.
@@ -44,6 +44,7 @@ pub struct Model {
     seed: u64,
     pub spec: JobSpec,
     pub regions: u32,
+    segments: u32,
     parts: u32,
     pub graph: Graph,
     /// How many times longer than usual each region takes.
@@ -54,6 +55,9 @@ pub struct Model {
     pub has_uneven_parts: bool,
     /// What the plan's times are multiplied by.
     pub forecast_scale: f64,
+    /// What the plan's bytes for the exchange are multiplied by: all of them, as by a wrong count of sketches; and
+    /// those after the first pass again.
+    pub forecast_errors: [f64; 2],
     /// Whether a node has memory for only one task of a region at a time.
     pub is_memory_tight: bool,
     /// Every file of an undisturbed run.
@@ -67,6 +71,17 @@ impl Model {
 
     /// With several parts, the job has the sizes of connected data, and a region is `hardness` times 1.6 s of work.
     pub fn with_parts(seed: u64, workers: u32, shards: u32, regions: u32, parts: u32) -> Model {
+        Model::with_segments(seed, workers, shards, regions, 1, parts)
+    }
+
+    pub fn with_segments(
+        seed: u64,
+        workers: u32,
+        shards: u32,
+        regions: u32,
+        segments: u32,
+        parts: u32,
+    ) -> Model {
         let spec = serde_json::json!({
             "k": 20, "dim": 24, "points": u64::from(shards) * 500_000, "shards": shards,
             "scores": (seed % 2 == 1).then_some("combined"),
@@ -78,11 +93,13 @@ impl Model {
             graph: Graph::new(&spec, None),
             spec,
             regions,
+            segments,
             parts,
             hardness: 1.0,
             surprises: BTreeMap::new(),
             has_uneven_parts: false,
             forecast_scale: 1.0,
+            forecast_errors: [1.0; 2],
             is_memory_tight: false,
             truth: BTreeMap::new(),
         };
@@ -90,6 +107,10 @@ impl Model {
         (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
         model.graph.clone().stages().iter().for_each(|spec| model.run_stage(spec.stage));
         model
+    }
+
+    fn is_divided(&self) -> bool {
+        self.segments > 1 || self.parts > 1
     }
 
     fn run_stage(&mut self, stage: Stage) {
@@ -132,7 +153,7 @@ impl Model {
         }
     }
 
-    fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &Output)> {
+    pub fn files(&self, kind: Kind) -> impl Iterator<Item = (&FileId, &Output)> {
         self.truth.range(FileId { kind, index: 0 }..=FileId { kind, index: u32::MAX })
     }
 
@@ -146,10 +167,11 @@ impl Model {
         if self.is_for_scores_only(id.kind) {
             return false;
         }
-        // A region without an index has no points, and so keeps no other state either.
-        let task = self.graph.producer(id.kind).map(|spec| TaskId { stage: spec.stage, index: id.index });
-        let index =
-            task.and_then(|task| self.graph.region(task)).map(|index| FileId { kind: Kind::Index, index });
+        // A segment without an index has no points, and so keeps no other state either.
+        let index = self.graph.producer(id.kind).filter(|spec| spec.is_regional()).map(|spec| {
+            let index = id.index * self.segments / self.graph.tasks_per_region(spec.stage);
+            FileId { kind: Kind::Index, index }
+        });
         if id.kind.class() == Class::State && index.is_some_and(|index| index != id && !self.exists(index)) {
             return false;
         }
@@ -184,7 +206,8 @@ impl Model {
             Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
             Class::Input => share,
-            _ if self.parts > 1 => (share as f64 * self.parted_size(id.kind)) as u64,
+            _ if self.is_divided() => (share as f64 * self.parted_size(id.kind)) as u64,
+            _ if matches!(id.kind, Kind::IdCollisions | Kind::WholeIds) => share / 1000,
             _ => share / 4,
         };
         self.truth.insert(id, Output { content: Model::content(id, read), bytes, keys });
@@ -235,13 +258,14 @@ impl Model {
     fn parted_share(&self, stage: Stage) -> f64 {
         let spec = self.graph.spec(stage);
         let light = self.graph.stages().iter().filter(|spec| spec.is_undivided() && spec.round > 2).count();
-        match (spec.round, spec.width) {
-            (1, Width::Parts) => 0.35 / f64::from(self.parts),
-            (_, Width::Parts) => 0.4 / f64::from(self.parts),
+        let share = match (spec.round, spec.width) {
+            (1, Width::Parts) => 0.35,
+            (_, Width::Parts) => 0.4,
             (1, Width::Regions) => 0.003,
             (1 | 2, _) => 0.05,
             _ => 0.15 / light as f64,
-        }
+        };
+        share / f64::from(self.graph.tasks_per_region(stage))
     }
 
     fn may_write_to(&self, writer: u32, those: Correspondents) -> Vec<u32> {
@@ -273,16 +297,19 @@ impl Model {
     pub fn seconds(&self, task: TaskId, wanted: &[Kind]) -> f64 {
         let spec = self.graph.spec(task.stage);
         let usual = match (spec.round, spec.width) {
-            _ if self.parts > 1 && spec.is_regional() => {
+            _ if self.is_divided() && spec.is_regional() => {
                 let region = self.graph.region(task).unwrap();
                 let mail = spec.inputs.iter().filter(|input| matches!(input, Input::Mail(_)));
+                let is_shortened =
+                    spec.outputs.contains(&Kind::Survivors) && !wanted.contains(&Kind::Survivors);
                 self.region_seconds(region)
+                    * if is_shortened { 1.0 / 3.0 } else { 1.0 }
                     * mail.map(|input| self.mail_size(input.kind(), task.index)).product::<f64>()
                     * self.parted_share(task.stage)
                     * self.surprises.get(&region).unwrap_or(&1.0)
             }
             (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
-                self.region_seconds(task.index)
+                self.region_seconds(task.index) * self.surprises.get(&task.index).unwrap_or(&1.0)
             }
             (1, Width::Regions) => 0.4 * self.region_seconds(task.index),
             (1, Width::Shards) => 0.4,
@@ -309,11 +336,27 @@ impl Model {
         if self.graph.spec(task.stage).outputs.contains(&Kind::Plan) {
             facts.plan = Some(self.plan());
         }
+        if task.stage == Stage::Balance {
+            let PlanSummary { region_seconds, region_later_seconds, .. } = self.plan();
+            facts.revision = Some(Revision { sketches: 1e6, region_seconds, region_later_seconds });
+        }
         facts
     }
 
+    /// The plan's bytes for each kind of exchange file. A job that is not divided is forecast a replication of 1.
+    fn forecast_bytes(&self) -> BTreeMap<Kind, f64> {
+        let kinds = Vec::from_iter(self.graph.kinds().filter(|kind| kind.class() == Class::Exchange));
+        let bytes = |kind: Kind| match self.files(kind).map(|(_, file)| file.bytes as f64).sum::<f64>() {
+            _ if !self.is_divided() => self.spec.input_bytes() as f64 / kinds.len() as f64,
+            bytes if kind < Kind::Support => bytes,
+            bytes if kind == Kind::Support => bytes * self.forecast_errors[0],
+            bytes => bytes * self.forecast_errors[0] * self.forecast_errors[1],
+        };
+        kinds.iter().map(|&kind| (kind, bytes(kind))).collect()
+    }
+
     fn plan(&self) -> PlanSummary {
-        let (early, later) = if self.parts > 1 { (0.4, 0.6) } else { (1.0, 1.0) };
+        let (early, later) = if self.is_divided() { (0.4, 0.6) } else { (1.0, 1.0) };
         let seconds = |share| {
             Vec::from_iter(
                 (0..self.regions)
@@ -324,9 +367,9 @@ impl Model {
             chosen: Forecast {
                 exchange: kestrel_task::Exchange::Sketch,
                 regions: self.regions,
-                segments: 1,
+                segments: self.segments,
                 parts: self.parts,
-                replication: if self.parts > 1 { PARTED_REPLICATION } else { 1.0 },
+                replication: if self.is_divided() { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,
                 task_memory_bytes: if self.is_memory_tight { 3 << 30 } else { 1 << 28 },
                 disk_bytes: 0,
@@ -336,8 +379,8 @@ impl Model {
             region_later_seconds: seconds(later),
             intrinsic_dimension: 5.0,
             repeat_share: 0.0,
-            kind_bytes: Default::default(),
-            sketches: 0.0,
+            kind_bytes: self.forecast_bytes(),
+            sketches: 1e6 * self.forecast_errors[0],
             quantities: Default::default(),
             warning: None,
         }

@@ -1,16 +1,17 @@
 //! Jobs whose regions are cut into parts: stealing, rebuilding and moving, and faults during them.
 
 use kestrel_scheduler::metrics::{Ending, Report};
-use kestrel_task::{Class, Width};
+use kestrel_task::{Class, Stage, Width};
 use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
+use crate::machines::number;
 use crate::model::{Dice, Model, PARTED_REPLICATION};
 use crate::world::World;
 use crate::{check_seeds, forever};
 
 /// Connected data, with a region of 3M points and about a minute of work for each node.
-fn connected(nodes: u32, limit: Option<f64>) -> Model {
+pub fn connected(nodes: u32, limit: Option<f64>) -> Model {
     let mut model = Model::with_parts(0, nodes, 6 * nodes, nodes, 16);
     (model.hardness, model.spec.max_replication) = (40.0, limit);
     model
@@ -25,7 +26,7 @@ fn run(model: &Model, round: u8, faults: &[Fault]) -> Report {
 }
 
 /// For tuning. With `KESTREL_STAGES` set, it also shows which tasks ended each stage.
-fn print(model: &Model, title: &str, report: &Report) {
+pub fn print(model: &Model, title: &str, report: &Report) {
     let (seconds, replication) = (report.seconds, report.replication);
     println!(
         "{title}: {seconds:.1} s, {:.0}% busy, replication {replication:.3}",
@@ -53,11 +54,11 @@ fn print(model: &Model, title: &str, report: &Report) {
     }
 }
 
-fn busy(model: &Model, report: &Report) -> f64 {
+pub fn busy(model: &Model, report: &Report) -> f64 {
     report.cpu_seconds / f64::from(model.spec.workers) / report.seconds
 }
 
-fn moved_bytes(report: &Report) -> u64 {
+pub fn moved_bytes(report: &Report) -> u64 {
     report
         .kinds
         .iter()
@@ -66,13 +67,18 @@ fn moved_bytes(report: &Report) -> u64 {
         .sum()
 }
 
-/// Some regions are far harder than forecast, so that there are thefts for the faults to disturb.
 fn simulate(seed: u64) -> bool {
+    simulate_segments(seed, 1)
+}
+
+/// Some regions are far harder than forecast, so that there are thefts for the faults to disturb.
+fn simulate_segments(seed: u64, segments: u32) -> bool {
     let mut dice = Dice(seed ^ 0x5eed);
     let (per_host, hosts) = (1 + dice.below(3), 3 + dice.below(8));
     let nodes = hosts * per_host;
     let (shards, regions) = (1 + dice.below(2 * nodes) as u32, 2 + dice.below(2 * nodes) as u32);
-    let mut model = Model::with_parts(seed / 2, nodes as u32, shards, regions, [2, 5, 8, 16][dice.below(4)]);
+    let parts = if segments == 1 { [2, 5, 8, 16] } else { [1, 1, 2, 4] }[dice.below(4)];
+    let mut model = Model::with_segments(seed / 2, nodes as u32, shards, regions, segments, parts);
     model.hardness = 3.0;
     model.spec.max_replication = [None, Some(1.7), Some(3.0)][dice.below(3)];
     model.surprises.extend((0..2).map(|_| (dice.below(regions as usize) as u32, 4.0)));
@@ -99,6 +105,25 @@ fn simulate(seed: u64) -> bool {
 #[test]
 fn random_faults_during_thefts_and_rebuilding_break_no_promise() {
     check_seeds(simulate);
+}
+
+#[test]
+fn random_faults_in_regions_of_several_segments_break_no_promise() {
+    check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32));
+}
+
+#[test]
+fn all_the_segments_of_a_region_stay_on_its_owner_and_one_at_a_time_in_its_memory() {
+    for parts in [1, 8] {
+        let mut model = Model::with_segments(0, 6, 12, 4, 3, parts);
+        (model.hardness, model.is_memory_tight, model.spec.worker_memory_bytes) = (5.0, true, 4 << 30);
+        model.spec.max_replication = Some(PARTED_REPLICATION + 0.01);
+        let calm = run(&model, 0, &[]);
+        assert_eq!((moved_bytes(&calm), calm.tasks_redone), (0, 0));
+        let owner = calm.timeline.iter().find(|span| span.task.stage == Stage::Index).unwrap();
+        let report = run(&model, 3, &[forever(Trouble::Destroy, number(&owner.node))]);
+        assert_eq!(report.digest, calm.digest);
+    }
 }
 
 #[test]
@@ -201,8 +226,9 @@ fn the_time_left_is_honest_from_a_fifth_of_the_way_however_wrong_the_scale_of_th
         model.surprises.insert(3, 1.5);
         let mut world = World::new(&model, 1, 0);
         let seconds = world.run(&[]).unwrap().seconds;
-        for (now, left) in world.seconds_left.iter().filter(|(now, _)| (0.2..0.97).contains(&(now / seconds)))
+        for (now, progress) in world.progress.iter().filter(|(now, _)| (0.2..0.97).contains(&(now / seconds)))
         {
+            let left = progress.seconds_left.unwrap();
             let ratio = left / (seconds - now);
             assert!(
                 (1.0 / 1.5..1.5).contains(&ratio),
@@ -217,34 +243,4 @@ fn a_node_never_has_two_tasks_that_together_exceed_its_memory() {
     let mut model = Model::with_parts(0, 6, 12, 15, 8);
     (model.hardness, model.is_memory_tight, model.spec.worker_memory_bytes) = (5.0, true, 4 << 30);
     run(&model, 3, &[forever(Trouble::Destroy, 2)]);
-}
-
-/// The full load is 400 nodes on 80 hosts. `KESTREL_NODES=80` keeps those proportions, and is far quicker.
-#[test]
-#[ignore = "only prints, and takes minutes"]
-fn print_the_cost_of_a_lost_host_at_the_full_load() {
-    let nodes: u32 = std::env::var("KESTREL_NODES").map_or(400, |nodes| nodes.parse().unwrap());
-    let per_host = nodes / 80;
-    [(nodes, 1.75), (nodes, 2.0), (nodes - per_host, 1.75), (nodes - per_host, 2.0)]
-        .into_par_iter()
-        .for_each(|(regions, limit)| {
-            let mut model = Model::with_parts(0, nodes, 6 * nodes, regions, 16);
-            (model.hardness, model.spec.max_replication) = (200.0, Some(limit));
-            let surprise = |region| Dice(u64::from(region) + 1000).between(0.9, 1.12).powi(2);
-            model.surprises.extend((0..regions).map(|region| (region, surprise(region))));
-            [vec![], vec![forever(Trouble::Destroy, 50)]].into_par_iter().for_each(|faults| {
-                let mut world = World::new(&model, per_host as usize, 0);
-                world.fault_round = 3;
-                let report = world.run(&faults).unwrap();
-                world.steps.sort_by(f64::total_cmp);
-                let milliseconds =
-                    [0.5, 0.99].map(|at| 1e3 * world.steps[(at * world.steps.len() as f64) as usize]);
-                println!("median and 99th percentile of a step: {milliseconds:.1?} ms");
-                print(
-                    &model,
-                    &format!("{regions} regions, limit {limit}, {} hosts lost", faults.len()),
-                    &report,
-                );
-            });
-        });
 }

@@ -5,9 +5,10 @@ use std::time::Instant;
 
 use kestrel_scheduler::metrics::Report;
 use kestrel_scheduler::protocol::path;
-use kestrel_scheduler::{Action, Event, Failure, Member, Schedule, Setup, StoredFile};
+use kestrel_scheduler::{Action, Event, Failure, Member, Meters, Progress, Schedule, Setup, StoredFile};
 use kestrel_task::{FileId, Kind};
 
+use crate::account::Account;
 use crate::faults::Fault;
 use crate::machines::{Machine, Machines, Stored, TIMEOUT_SECONDS, name, number};
 use crate::model::{Dice, Model};
@@ -35,9 +36,12 @@ pub struct World<'a> {
     seen: Vec<(Option<u64>, f64)>,
     events: Vec<Event>,
     /// Copies and confirmations, with the turn that asked and the time at which they end.
-    chores: Vec<(u64, f64, Action)>,
+    operations: Vec<(u64, f64, Action)>,
     catalog: Vec<Vec<String>>,
     ids: BTreeMap<String, FileId>,
+    account: Account,
+    /// How many steps have ordered optional copies under a limit.
+    pub optional_copies: u32,
     /// Files that lost a copy behind their node's back, which no confirmation in the past can know.
     pub lost_unseen: Vec<FileId>,
     /// Faults wait for this round, and count their times from its start.
@@ -47,8 +51,8 @@ pub struct World<'a> {
     pub steps: Vec<f64>,
     /// When the first copy of state was ordered.
     pub first_theft_at: f64,
-    /// Now and then, the time and what the schedule said was left.
-    pub seconds_left: Vec<(f64, f64)>,
+    /// Now and then, the time and what the schedule said.
+    pub progress: Vec<(f64, Progress)>,
 }
 
 impl<'a> World<'a> {
@@ -65,15 +69,17 @@ impl<'a> World<'a> {
             takeover_at: 0.0,
             seen: Vec::new(),
             events: Vec::new(),
-            chores: Vec::new(),
+            operations: Vec::new(),
             catalog: vec![Vec::new(); model.spec.shards as usize],
             ids: model.truth.keys().map(|id| (path(FOLDER, *id), *id)).collect(),
+            account: Account::default(),
+            optional_copies: 0,
             lost_unseen: Vec::new(),
             fault_round: 0,
             peak_bytes: 0,
             steps: Vec::new(),
             first_theft_at: f64::INFINITY,
-            seconds_left: Vec::new(),
+            progress: Vec::new(),
         };
         for index in 0..model.spec.shards {
             let (id, node) = (FileId { kind: Kind::Shard, index }, index as usize % count);
@@ -101,8 +107,7 @@ impl<'a> World<'a> {
             if self.now >= repair_at {
                 repair_at += REPAIR_SECONDS;
                 self.repair_shards();
-                let left = self.schedule.as_ref().and_then(|schedule| schedule.progress().seconds_left);
-                self.seconds_left.extend(left.map(|left| (self.now, left)));
+                self.progress.extend(self.schedule.as_ref().map(|schedule| (self.now, schedule.progress())));
                 self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
             }
             if let Some(ending) = self.coordinate() {
@@ -119,7 +124,7 @@ impl<'a> World<'a> {
                     self.events.push(Event::Crashed { attempt: receipt.attempt, reason: "no reply".into() });
                 }
             }
-            self.do_chores();
+            self.do_operations();
             if self.now % POLL_SECONDS < seconds {
                 self.poll_cpu();
             }
@@ -133,11 +138,22 @@ impl<'a> World<'a> {
         }
         self.ping();
         let schedule = self.schedule.as_mut()?;
+        for event in &self.events {
+            let receipts = match event {
+                Event::Receipt(receipt) => std::slice::from_ref(&**receipt),
+                Event::Inherited { receipts, .. } => receipts,
+                _ => &[],
+            };
+            receipts.iter().for_each(|receipt| self.account.add(receipt));
+        }
         let round = schedule.round();
         let started = Instant::now();
         let actions = schedule.step(self.now, std::mem::take(&mut self.events));
         self.steps.push(started.elapsed().as_secs_f64());
         assert!(schedule.round() >= round, "the round went back");
+        if actions.iter().any(|action| matches!(action, Action::Copy { is_optional: true, .. })) {
+            self.check_optional_copy();
+        }
         for action in actions {
             match action {
                 Action::Commit { files } => {
@@ -149,6 +165,17 @@ impl<'a> World<'a> {
             }
         }
         None
+    }
+
+    /// With all that has been copied so far, and the true size of all that is still to be written, the job must be
+    /// under its limit; or, if the schedule has given the limit up, over it.
+    fn check_optional_copy(&mut self) {
+        let (model, Some(limit)) = (self.model, self.model.spec.max_replication) else { return };
+        let progress = self.schedule.as_ref().unwrap().progress();
+        let input_bytes = model.spec.input_bytes() as f64;
+        let least = progress.replication + self.account.bytes_to_come(model) as f64 / input_bytes;
+        assert_eq!(least > limit, progress.is_limit_out_of_reach, "{least} at {} s: {progress:?}", self.now);
+        self.optional_copies += u32::from(!progress.is_limit_out_of_reach);
     }
 
     fn act(&mut self, action: Action) {
@@ -175,6 +202,7 @@ impl<'a> World<'a> {
             Action::Cancel { node, attempt } => {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
             }
+            Action::Lend { node, threads, .. } => self.machines.lend(number(&node), threads),
             Action::GiveUp { node, is_down, .. } => {
                 let tasks = self.machines.all.iter_mut().flat_map(|machine| &mut machine.running);
                 let waiting =
@@ -191,7 +219,7 @@ impl<'a> World<'a> {
                 let is_slow = self.machines.all[number(node)].has_slow_disk;
                 let seconds = self.dice.between(0.02, 0.2) * if is_slow { 1000.0 } else { 1.0 }
                     + self.sending_seconds(&action);
-                self.chores.push((self.turn, self.now + seconds, action));
+                self.operations.push((self.turn, self.now + seconds, action));
             }
             Action::Commit { .. } | Action::Fail { .. } => unreachable!(),
         }
@@ -217,28 +245,28 @@ impl<'a> World<'a> {
             .sum()
     }
 
-    fn do_chores(&mut self) {
-        let due: Vec<_> = self.chores.extract_if(.., |(_, end, _)| *end <= self.now).collect();
+    fn do_operations(&mut self) {
+        let due: Vec<_> = self.operations.extract_if(.., |(_, end, _)| *end <= self.now).collect();
         for (turn, end, action) in due {
-            let (chore, node, source, files) = match action.clone() {
-                Action::Copy { chore, node, source, path, checksum, .. } => {
-                    (chore, node, source, vec![(path, checksum)])
+            let (operation, node, source, files) = match action.clone() {
+                Action::Copy { operation, node, source, path, checksum, .. } => {
+                    (operation, node, source, vec![(path, checksum)])
                 }
-                Action::Confirm { chore, node, files } => (chore, node.clone(), node, files),
+                Action::Confirm { operation, node, files } => (operation, node.clone(), node, files),
                 _ => unreachable!(),
             };
             let (node, source) = (number(&node), number(&source));
             let unreachable = !self.machines.all[node].answers() || !self.machines.reaches(node, source);
             if unreachable && self.now < end + TIMEOUT_SECONDS {
-                self.chores.push((turn, end, action));
+                self.operations.push((turn, end, action));
                 continue;
             }
             let event = if unreachable || (source != node && self.machines.all[node].is_full) {
-                Event::ChoreFailed { chore, unreachable, reason: "simulated".into() }
+                Event::OperationFailed { operation, unreachable, reason: "simulated".into() }
             } else {
                 let absent =
                     files.into_iter().filter(|(path, checksum)| !self.sync(node, source, path, checksum));
-                Event::ChoreDone { chore, absent: absent.map(|(path, _)| path).collect() }
+                Event::OperationDone { operation, absent: absent.map(|(path, _)| path).collect() }
             };
             self.events.extend((turn == self.turn).then_some(event));
         }
@@ -256,12 +284,12 @@ impl<'a> World<'a> {
     fn poll_cpu(&mut self) {
         for (node, machine) in self.machines.all.iter().enumerate() {
             if machine.answers() && !machine.is_hung && !machine.running.is_empty() {
-                self.events.push(Event::Cpu {
+                self.events.push(Event::Cpu(Meters {
                     node: name(node),
                     cpu_seconds: machine.cpu_seconds,
                     computing_seconds: machine.computing_seconds,
                     is_waiting: machine.running.iter().any(|task| task.waits_until > self.now),
-                });
+                }));
             }
         }
     }
@@ -297,6 +325,7 @@ impl<'a> World<'a> {
     pub fn lose_coordinator(&mut self) {
         (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
         self.turn += 1;
+        self.account = Account::default();
     }
 
     fn take_over(&mut self) {

@@ -1,14 +1,15 @@
 //! What must run now.
 //!
-//! Nothing is remembered of what was lost or why. A survey starts from the results and walks the
+//! Nothing is remembered of what was lost or why. The search starts from the results and walks the
 //! stages backwards, so a task runs again only if a file that is still needed has no readable copy.
 //! It is linear in tasks and files, and looks at pairs only for mail that is lost or still awaited.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_task::{Class, FileId, Graph, Input, Kind, Stage, TaskId};
 
-use super::lineage::{File, Lineage};
+use crate::lineage::{File, Lineage};
 
 /// Every job ends in this round, even one that has no stage in it.
 pub const LAST_ROUND: u8 = 4;
@@ -17,7 +18,11 @@ pub const LAST_ROUND: u8 = 4;
 #[derive(Clone, Copy, Debug)]
 pub struct Need {
     pub task: TaskId,
+    /// The region that it works on, if it works on one.
+    pub region: Option<u32>,
     pub is_redo: bool,
+    /// It is a redo that can read what its first run found, and so skips most of the work.
+    pub is_shortened: bool,
     /// Whether all its inputs can be read now.
     pub is_ready: bool,
     /// One bit for each of the stage's outputs.
@@ -25,23 +30,42 @@ pub struct Need {
 }
 
 impl Need {
+    /// A task that has never run.
+    pub fn first_run(graph: &Graph, task: TaskId) -> Need {
+        let region = graph.region(task);
+        Need { task, region, is_redo: false, is_shortened: false, is_ready: true, wanted: u32::MAX }
+    }
+
+    /// The outputs that it must write.
     pub fn wanted(&self, graph: &Graph) -> Vec<Kind> {
         let outputs = graph.spec(self.task.stage).outputs.iter().enumerate();
         outputs.filter(|(bit, _)| self.wanted >> bit & 1 == 1).map(|(_, kind)| *kind).collect()
     }
 }
 
+/// Every task that must run.
 #[derive(Default)]
-pub struct Survey {
-    /// Ordered by task.
-    pub needs: Vec<Need>,
+pub struct Needs {
+    needs: Vec<Need>,
     /// A shard that is needed and cannot be read.
     pub lost_shard: Option<u32>,
 }
 
-impl Survey {
-    pub fn need(&self, task: TaskId) -> Option<&Need> {
+impl Needs {
+    /// Ordered by task.
+    pub fn all(&self) -> &[Need] {
+        &self.needs
+    }
+
+    /// `None` if the task need not run.
+    pub fn get(&self, task: TaskId) -> Option<&Need> {
         self.needs.binary_search_by_key(&task, |need| need.task).ok().map(|at| &self.needs[at])
+    }
+
+    /// Those of one stage whose indexes are in this range.
+    pub fn among(&self, stage: Stage, indexes: Range<u32>) -> &[Need] {
+        let place = |index| self.needs.partition_point(|need| need.task < TaskId { stage, index });
+        &self.needs[place(indexes.start)..place(indexes.end)]
     }
 
     /// The earliest round that others still wait for. Rounds overlap, and a redo does not go back to one.
@@ -53,9 +77,9 @@ impl Survey {
             .map_or(if graph.regions() == 0 { 0 } else { LAST_ROUND }, |stage| graph.spec(stage).round)
     }
 
-    pub fn needs_stage(&self, stage: Stage) -> bool {
-        let at = self.needs.partition_point(|need| need.task.stage < stage);
-        self.needs.get(at).is_some_and(|need| need.task.stage == stage)
+    /// Whether any task of the stage must run.
+    pub fn has_stage(&self, stage: Stage) -> bool {
+        !self.among(stage, 0..u32::MAX).is_empty()
     }
 }
 
@@ -96,12 +120,12 @@ impl Lineage {
                 };
                 open.filter(|&index| graph.sources(TaskId { stage, index }, input).all(wrote_none)).collect()
             };
-            idle.into_iter().for_each(|index| self.mark_run(stage, index));
+            idle.into_iter().for_each(|index| self.mark_run(stage, index, true));
         }
     }
 
     /// What must run, given which nodes' files can be read.
-    pub fn survey(&mut self, is_readable: &[bool]) -> Survey {
+    pub fn needs(&mut self, is_readable: &[bool]) -> Needs {
         self.skip_idle_tasks();
         let mut lost: Vec<Vec<Loss>> = vec![Vec::new(); self.kind_count()];
         for kind in self.graph().kinds() {
@@ -114,18 +138,21 @@ impl Lineage {
         }
         let mut needs = Vec::new();
         for spec in self.graph().stages().iter().rev() {
-            needs.extend(self.survey_stage(spec.stage, &mut lost).into_iter().flatten().rev());
+            needs.extend(self.stage_needs(spec.stage, &mut lost).into_iter().flatten().rev());
         }
         needs.reverse();
         let lost_shard = lost[Kind::Shard as usize].iter().find(|loss| loss.is_missed).map(|loss| loss.index);
-        Survey { needs, lost_shard }
+        Needs { needs, lost_shard }
     }
 
     /// The stage's needs by index, given that later stages have marked the losses that they miss.
-    fn survey_stage(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
+    fn stage_needs(&self, stage: Stage, lost: &mut [Vec<Loss>]) -> Vec<Option<Need>> {
         let spec = self.graph().spec(stage);
-        let need =
-            |index, is_redo, wanted| Need { task: TaskId { stage, index }, is_redo, is_ready: true, wanted };
+        let per_region = spec.is_regional().then(|| self.graph().tasks_per_region(stage));
+        let need = |index, is_redo, wanted| {
+            let (task, region) = (TaskId { stage, index }, per_region.map(|tasks| index / tasks));
+            Need { task, region, is_redo, is_shortened: false, is_ready: true, wanted }
+        };
         let mut needs: Vec<_> = (0..self.graph().tasks(stage))
             .map(|index| (self.has_run(stage, index) == Some(false)).then(|| need(index, false, u32::MAX)))
             .collect();
@@ -148,7 +175,14 @@ impl Lineage {
             need.and_then(Option::as_mut).map(|need| need.is_ready = false).is_some()
         }
         let all_must_wait = match input {
-            Input::Earlier(_) => false,
+            Input::Earlier(kind) => {
+                for need in needs.iter_mut().flatten().filter(|need| need.is_redo) {
+                    let is_lost = lost.iter().any(|loss| loss.index == need.task.index);
+                    need.is_shortened =
+                        !is_lost && self.file(FileId { kind, index: need.task.index }).is_some();
+                }
+                false
+            }
             Input::Own(kind) | Input::Region(kind) | Input::Parts(kind) => {
                 let graph = self.graph();
                 if let Some(producer) = graph.producer(kind) {

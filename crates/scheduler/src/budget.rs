@@ -1,0 +1,140 @@
+//! Where the job's replication will end, and so how much optional copies may add.
+//!
+//! The plan's forecast for each kind of file gives way to measurements as they come: the count of sketches once
+//! the borders' rules are chosen, and then each stage's real bytes. Only what is still unwritten is uncertain.
+
+use std::collections::BTreeMap;
+
+use kestrel_task::{Class, Kind};
+
+use crate::job::Job;
+use crate::needs::Need;
+use crate::policy::{
+    FORECAST_MARGIN_MIN, HOST_SHARE_MAX, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE,
+};
+
+/// The exchange's first pass, on whose size all later ones depend.
+const FIRST_PASS: Kind = Kind::Support;
+
+/// A projection of the job's replication, in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Budget {
+    /// `None` if the job has no limit, or no plan yet.
+    limit: Option<f64>,
+    /// With no further fault or optional copy.
+    pub expected: f64,
+    /// By how much that may be wrong, either way.
+    margin: f64,
+    /// For the loss of one host.
+    reserve: f64,
+    /// Whether the job must end above its limit whatever it does. Once true it stays so.
+    pub is_limit_out_of_reach: bool,
+}
+
+impl Budget {
+    /// Projects again, from all that the job has measured.
+    pub fn update(&mut self, job: &Job) {
+        let (spec, Some(plan)) = (&job.setup.spec, job.plan()) else { return };
+        let unwritten = unwritten_bytes(job);
+        let mut repeats = repeated_bytes(job, &unwritten);
+        let (mut certain, mut ordinary) = (0.0, 0.0);
+        self.expected = 0.0;
+        for kind in job.graph.kinds() {
+            let (all, first) = (job.metrics.traffic_of(kind), job.metrics.first_traffic(kind));
+            let Some(&to_write) = unwritten.get(&kind) else {
+                let moved = if kind.class() == Class::State { all.network_bytes as f64 } else { 0.0 };
+                (certain, self.expected) = (certain + moved, self.expected + moved);
+                continue;
+            };
+            let total = first.written_bytes as f64 + to_write;
+            let written = all.written_bytes as f64 + to_write;
+            let read = all.read_bytes as f64 + (total - first.read_bytes as f64).max(0.0);
+            let copied = all.copied_bytes as f64 + if kind.is_durable() { to_write } else { 0.0 };
+            let [rewritten, reread] = repeats.remove(&kind).unwrap_or_default();
+            ordinary += total;
+            // A redo may yet turn out to be needless, so it is not certain.
+            certain += written.max(read) + copied;
+            self.expected += (written + rewritten).max(read + reread) + copied;
+        }
+        let is_counted = job.metrics.revision().is_some()
+            || job.graph.producer(FIRST_PASS).is_some() && job.lineage.is_complete(FIRST_PASS);
+        let margin = if is_counted { UNWRITTEN_MARGIN_LATE } else { UNWRITTEN_MARGIN };
+        self.margin = (margin * unwritten.values().sum::<f64>()).max(FORECAST_MARGIN_MIN * ordinary);
+
+        let input_bytes = spec.input_bytes() as f64;
+        let host_share = job.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
+        let lost_share = host_share.max(1.0 / f64::from(plan.chosen.regions)).min(HOST_SHARE_MAX);
+        self.reserve = lost_share * (ordinary + RESERVED_COPIES_PER_REGION * input_bytes);
+        // A fixed number of regions overrides the limit.
+        self.limit = spec.max_replication.filter(|_| spec.regions.is_none()).map(|limit| limit * input_bytes);
+        // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.
+        let doubt =
+            if is_counted { 2.0 * self.margin } else { unwritten.values().sum::<f64>() + self.margin };
+        self.is_limit_out_of_reach |= self.limit.is_some_and(|limit| certain - doubt > limit);
+    }
+
+    /// The bytes that optional copies may add. Only a recovery may use the reserve for the loss of a host.
+    /// A limit that is out of reach is no longer worth any time, and so holds nothing back.
+    pub fn room(&self, is_recovering: bool) -> f64 {
+        let limit = self.limit.filter(|_| !self.is_limit_out_of_reach).unwrap_or(f64::INFINITY);
+        limit - self.expected - self.margin - if is_recovering { 0.0 } else { self.reserve }
+    }
+
+    /// How far under its limit the job is expected to end.
+    pub fn slack(&self) -> f64 {
+        self.limit.unwrap_or(f64::INFINITY) - self.expected
+    }
+
+    /// Counts a copy that was decided on since the last [`Self::update`].
+    pub fn spend(&mut self, bytes: f64) {
+        self.expected += bytes;
+    }
+}
+
+/// For each kind of exchange file, the bytes of the tasks that have yet to run for the first time.
+fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
+    let plan = job.plan().expect("a budget needs a plan");
+    let counted = job.metrics.revision().filter(|_| plan.sketches > 0.0);
+    let mut correction = counted.map_or(1.0, |revision| revision.sketches / plan.sketches);
+    // From the first pass on: the sum of the projections so far, and of their forecasts.
+    let mut exchange: Option<(f64, f64)> = None;
+    let mut unwritten = BTreeMap::new();
+    for kind in job.graph.kinds().filter(|kind| kind.class() == Class::Exchange) {
+        exchange = exchange.or((kind == FIRST_PASS).then_some((0.0, 0.0)));
+        let forecast = plan.kind_bytes.get(&kind).copied().unwrap_or(0.0);
+        let prior = if exchange.is_some() { correction * forecast } else { forecast };
+        let stage = job.graph.producer(kind).expect("a task writes it").stage;
+        let ((ran, all), written) = (job.lineage.count(stage), job.metrics.first_traffic(kind).written_bytes);
+        let busy = (all - job.lineage.idle_count(stage)).max(1) as f64;
+        let (open, mean) =
+            ((all - ran) as f64 / busy, written as f64 / job.metrics.successes(stage).max(1) as f64);
+        // The tasks that have run speak for the rest in proportion to their number.
+        let rest = open * (open * prior + (1.0 - open) * busy * mean);
+        unwritten.insert(kind, rest);
+        if let Some((projected, forecasts)) = &mut exchange {
+            (*projected, *forecasts) = (*projected + written as f64 + rest, *forecasts + forecast);
+            correction = if *forecasts > 0.0 { *projected / *forecasts } else { correction };
+        }
+    }
+    unwritten
+}
+
+/// By kind, the bytes that will be written and read a second time: by redos, by duplicate attempts in flight, and
+/// by lost attempts, which the report charges in full.
+fn repeated_bytes(job: &Job, unwritten: &BTreeMap<Kind, f64>) -> BTreeMap<Kind, [f64; 2]> {
+    let redos = job.needs.all().iter().filter(|need| need.is_redo).copied();
+    let duplicates = job.attempts.running().filter(|each| each.is_speculative || each.cancelled.is_some());
+    let lost = job.attempts.lost().map(|(attempt, _)| Need::first_run(&job.graph, attempt.need.task));
+    let mut bytes = BTreeMap::<Kind, [f64; 2]>::new();
+    for need in redos.chain(duplicates.map(|attempt| attempt.need)).chain(lost) {
+        let inputs = job.graph.spec(need.task.stage).inputs.iter().map(|input| (input.kind(), 1));
+        for (kind, side) in need.wanted(&job.graph).into_iter().map(|kind| (kind, 0)).chain(inputs) {
+            let Some(rest) = unwritten.get(&kind) else { continue };
+            let total = job.metrics.first_traffic(kind).written_bytes as f64 + rest;
+            let mean = || total / f64::from(job.graph.tasks(need.task.stage));
+            let known = job.metrics.first_bytes_of(need.task, kind);
+            bytes.entry(kind).or_default()[side] += known.map_or_else(mean, |known| known[side] as f64);
+        }
+    }
+    bytes
+}

@@ -1,0 +1,62 @@
+//! Garbage collection: finds the scratch files that are of no more use, even to a recovery.
+
+use kestrel_task::{Class, FileId, Input, Kind, TaskId};
+
+use crate::job::Job;
+use crate::policy::FREE_PER_INPUT_MIN;
+use crate::protocol::NodeId;
+
+/// The copies that no single fault could make useful again; and, from a disk that is filling,
+/// all that only a recovery would read.
+pub fn find(job: &Job) -> Vec<(FileId, NodeId)> {
+    let is_filling = filling_disks(job);
+    let (mut retired, mut doomed) = (Vec::new(), Vec::new());
+    for kind in job.graph.kinds().filter(|kind| !kind.is_durable()).rev() {
+        let is_used_up = !job.graph.readers(kind).any(|spec| job.needs.has_stage(spec.stage));
+        let mut made_from_it = job.graph.readers(kind).flat_map(|spec| &spec.outputs);
+        let is_retired = is_used_up && made_from_it.all(|made| made.is_durable() || retired.contains(made));
+        retired.extend(is_retired.then_some(kind));
+        for (id, file) in job.lineage.files(kind) {
+            let goes = |node: &&NodeId| {
+                is_retired
+                    || is_used_up && is_filling[**node as usize]
+                    || kind.class() == Class::State && is_spent(job, id, **node, &retired)
+            };
+            doomed.extend(file.holders.iter().filter(goes).map(|node| (id, *node)));
+        }
+    }
+    doomed
+}
+
+/// Whether every reader of a state file has run, and could have to run again only if `node` were lost.
+/// The copy on `node` would then be lost too, so it can never be read again.
+fn is_spent(job: &Job, id: FileId, node: NodeId, retired: &[Kind]) -> bool {
+    let shares_its_fate = |kind: Kind, index| {
+        let made = job
+            .lineage
+            .file(FileId { kind, index })
+            .filter(|_| !kind.is_durable() && !retired.contains(&kind));
+        made.is_none_or(|file| file.holders.contains(&node) || file.freed_from.contains(&node))
+    };
+    job.graph.readers(id.kind).all(|spec| {
+        let input: Input = spec.input(id.kind).expect("it is a reader");
+        job.graph.consumers(spec.stage, input, id.index).all(|index| {
+            job.needs.get(TaskId { stage: spec.stage, index }).is_none()
+                && spec.outputs.iter().all(|kind| shares_its_fate(*kind, index))
+        })
+    })
+}
+
+/// For each node, whether its disk has less space free than the rest of the job may need there.
+/// The nodes of one host are taken to share a disk.
+fn filling_disks(job: &Job) -> Vec<bool> {
+    let spec = &job.setup.spec;
+    let forecast = job.plan().map_or(0, |plan| plan.chosen.disk_bytes);
+    let to_write = forecast.saturating_sub(job.metrics.written_bytes());
+    let per_node = to_write.max(FREE_PER_INPUT_MIN * spec.input_bytes()) / u64::from(spec.workers.max(1));
+    let is_filling = |node| {
+        let free = job.nodes[node].disk_free_bytes;
+        free.is_some_and(|free| free < per_node * job.nodes.host_mates(node).len() as u64)
+    };
+    job.nodes.ids().map(is_filling).collect()
+}

@@ -1,0 +1,135 @@
+//! All that is known of a job at one moment. The types that decide read it, and only the schedule changes it.
+
+use std::sync::Arc;
+
+use kestrel_task::{Class, FileId, Graph, Kind, PlanSummary, TaskId, Width};
+
+use crate::attempts::{Attempt, Attempts};
+use crate::lineage::{File, Lineage};
+use crate::messages::{Setup, StoredFile};
+use crate::metrics::Metrics;
+use crate::needs::Needs;
+use crate::nodes::Nodes;
+use crate::policy::{SHARD_COPIES_IN_MEMORY, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE};
+use crate::protocol::{self, NodeId};
+use crate::stragglers::Stragglers;
+use crate::times::{TimeModel, remainder};
+
+/// The record of one job, as one coordinator knows it.
+pub struct Job {
+    pub setup: Setup,
+    pub graph: Arc<Graph>,
+    /// Seconds since the job was submitted.
+    pub now: f64,
+    pub lineage: Lineage,
+    /// What the latest step found to be needed.
+    pub needs: Needs,
+    pub nodes: Nodes,
+    pub attempts: Attempts,
+    pub times: TimeModel,
+    pub stragglers: Stragglers,
+    pub metrics: Metrics,
+}
+
+impl Job {
+    /// A job of which only the shards exist.
+    pub fn new(setup: Setup, now: f64) -> Job {
+        let graph = Arc::new(Graph::new(&setup.spec, None));
+        assert_eq!(setup.shards.len(), setup.spec.shards as usize);
+        let mut nodes = Nodes::default();
+        let shard = |stored: &StoredFile| {
+            let mut file = File::new(stored.bytes, stored.checksum.clone(), stored.rows);
+            file.is_external = setup.is_external;
+            stored.nodes.iter().for_each(|name| file.add_holder(nodes.id(name)));
+            file
+        };
+        let (threads, rows) = (setup.spec.worker_threads.max(1), setup.shards.iter().map(|shard| shard.rows));
+        Job {
+            now,
+            lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
+            needs: Needs::default(),
+            nodes,
+            attempts: Attempts::new(setup.first_attempt),
+            times: TimeModel::new(Arc::clone(&graph), rows.collect(), threads),
+            stragglers: Stragglers::new(threads, setup.poll_seconds),
+            metrics: Metrics::new(setup.spec.clone()),
+            setup,
+            graph,
+        }
+    }
+
+    /// `None` until round 0 has ended.
+    pub fn plan(&self) -> Option<&PlanSummary> {
+        self.metrics.plan()
+    }
+
+    /// Whether each region's tasks are tied to its owner and helpers: see [`crate::regions`].
+    pub fn is_divided(&self) -> bool {
+        self.graph.layout().is_divided()
+    }
+
+    /// Whether the node should be given work: it can run tasks, and is neither slow nor stuck unless all are.
+    pub fn is_fit(&self, node: NodeId) -> bool {
+        self.stragglers[node].is_fit
+    }
+
+    /// Whether a task that must run on this node may as well wait for it.
+    pub fn is_worth_waiting_for(&self, node: NodeId) -> bool {
+        self.is_fit(node) || self.nodes.can_work(node) && !self.stragglers[node].is_stuck
+    }
+
+    /// The nodes that should be given work.
+    pub fn fit_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.ids().filter(|node| self.is_fit(*node))
+    }
+
+    /// How many times longer than usual the node's tasks are expected to take.
+    pub fn slowdown(&self, node: NodeId) -> f64 {
+        if self.nodes.is_slow(node) { self.stragglers[node].slowdown() } else { 1.0 }
+    }
+
+    /// The work that the attempt still has, in seconds of its node's own cores.
+    pub fn seconds_left_of(&self, attempt: &Attempt) -> f64 {
+        remainder(self.times.seconds(&attempt.need), attempt.work_done(self.now))
+    }
+
+    /// The file's name in every store.
+    pub fn path(&self, file: FileId) -> String {
+        match file.kind {
+            Kind::Shard => self.setup.shards[file.index as usize].path.clone(),
+            _ => protocol::path(&self.setup.folder, file),
+        }
+    }
+
+    /// The holders of the file that can be read now.
+    pub fn readable_holders(&self, id: FileId) -> impl Iterator<Item = NodeId> {
+        self.lineage.holders(id).iter().copied().filter(|node| self.nodes.is_readable(*node))
+    }
+
+    /// The size of a state file, or a guess if its task has yet to run.
+    pub fn expected_bytes(&self, id: FileId) -> f64 {
+        if let Some(file) = self.lineage.file(id) {
+            return file.bytes as f64;
+        }
+        let spec = self.graph.producer(id.kind).expect("a task writes every state file");
+        let is_main = spec.outputs.iter().find(|kind| kind.class() == Class::State) == Some(&id.kind);
+        let share =
+            if is_main && spec.width == Width::Parts { UNSEEN_PART_STATE_SHARE } else { UNSEEN_STATE_SHARE };
+        match self.lineage.count(spec.stage) {
+            _ if self.lineage.has_run(spec.stage, id.index) == Some(true) => 0.0,
+            (0, all) => share * self.setup.spec.input_bytes() as f64 / all as f64,
+            (ran, _) => self.metrics.first_traffic(id.kind).written_bytes as f64 / ran as f64,
+        }
+    }
+
+    /// The most memory that the task may need.
+    pub fn memory_bytes(&self, task: TaskId) -> u64 {
+        let largest = self.plan().map_or(0, |plan| plan.chosen.task_memory_bytes);
+        match self.graph.spec(task.stage).width {
+            Width::Shards => {
+                largest.min(SHARD_COPIES_IN_MEMORY * self.setup.shards[task.index as usize].bytes)
+            }
+            _ => largest,
+        }
+    }
+}

@@ -1,0 +1,626 @@
+//! One step of a job: takes in what has happened, and asks each part of the scheduler what to do.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+
+use kestrel_task::{Class, FileId, Graph, Input, Kind, PlanSummary, TaskError, Width};
+
+use crate::attempts::Attempt;
+use crate::budget::Budget;
+use crate::cores::Loans;
+use crate::durability::{Durability, FileCopy, Operation, Operations};
+use crate::job::Job;
+use crate::lineage::Contradiction;
+use crate::messages::{Action, Event, Failure, OperationId, Setup};
+use crate::metrics::{Fault, Report};
+use crate::needs::Need;
+use crate::nodes::Node;
+use crate::placement::{self, Placement, Start};
+use crate::policy::{
+    CRASH_SPELL_SECONDS, FAILURES_MAX, HUNG_LATENESS, HUNG_SECONDS, LOST_FILE_SPELL_SECONDS,
+    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, UNHEALTHY_SPELL_SECONDS,
+};
+use crate::progress::{self, Progress};
+use crate::protocol::{AttemptId, NodeId, Receipt};
+use crate::regions::{Regions, Replicas};
+use crate::stragglers::Suspect;
+use crate::times::Timing;
+use crate::{assignment, garbage, stealing};
+
+/// One coordinator's conduct of one job.
+pub struct Schedule {
+    job: Job,
+    budget: Budget,
+    regions: Regions,
+    placement: Placement,
+    loans: Loans,
+    durability: Durability,
+    operations: Operations,
+    round: u8,
+    /// When the budget, stealing and garbage collection were last seen to.
+    planned_at: f64,
+    /// Time with nothing in flight, since anything last succeeded.
+    idle_seconds: f64,
+    last_trouble: Option<String>,
+    actions: Vec<Action>,
+    is_over: bool,
+}
+
+impl Schedule {
+    /// `now` is in seconds since the job was submitted, like every time here.
+    pub fn new(setup: Setup, now: f64) -> Schedule {
+        Schedule {
+            job: Job::new(setup, now),
+            budget: Budget::default(),
+            regions: Regions::default(),
+            placement: Placement::default(),
+            loans: Loans::default(),
+            durability: Durability::default(),
+            operations: Operations::default(),
+            round: 0,
+            planned_at: f64::NEG_INFINITY,
+            idle_seconds: 0.0,
+            last_trouble: None,
+            actions: Vec::new(),
+            is_over: false,
+        }
+    }
+
+    /// Takes in all that has happened by `now`, and says what to do. Call it whenever there are
+    /// events, and about ten times a second when there are none.
+    pub fn step(&mut self, now: f64, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
+        let job = &mut self.job;
+        let seconds = (now - job.now).max(0.0);
+        job.now += seconds;
+        job.nodes.set_time(job.now);
+        job.attempts.credit(|node| seconds * self.loans.gain(node, job.setup.spec.worker_threads));
+        if seconds > OWN_PAUSE_SECONDS {
+            job.stragglers.excuse_silence(job.now);
+        }
+        if job.attempts.wanted().next().is_none() && self.operations.is_empty() {
+            self.idle_seconds += seconds;
+        }
+        events.into_iter().for_each(|event| self.take_in(event));
+        self.is_over |= self.job.setup.plan_only && self.plan().is_some();
+        if !self.is_over {
+            self.decide();
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    /// `None` until round 0 has ended.
+    pub fn plan(&self) -> Option<&PlanSummary> {
+        self.job.plan()
+    }
+
+    /// The earliest round that others still wait for. It never goes back.
+    pub fn round(&self) -> u8 {
+        self.round
+    }
+
+    /// The job's state after the last step.
+    pub fn progress(&self) -> Progress {
+        let job = &self.job;
+        let expected = self.budget.expected / job.setup.spec.input_bytes().max(1) as f64;
+        Progress {
+            round: self.round,
+            rounds: progress::rounds(job),
+            seconds_left: progress::seconds_left(job, &self.regions, &self.budget),
+            replication: job.metrics.replication(),
+            expected_replication: job.plan().map(|_| expected),
+            is_limit_out_of_reach: self.budget.is_limit_out_of_reach,
+            waiting_for: progress::bottleneck(job, &self.regions),
+            slowest_nodes: progress::slowest_nodes(job),
+            stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
+        }
+    }
+
+    /// Closes the account, with every attempt that has not reported counted as lost.
+    pub fn report(&mut self, seconds: f64) -> Report {
+        let job = &mut self.job;
+        let attempts = std::mem::take(&mut job.attempts);
+        for (attempt, end) in attempts.lost().copied().chain(attempts.running().map(|each| (*each, seconds)))
+        {
+            job.metrics.add_lost(attempt.need.task, job.nodes[attempt.node].name.clone(), attempt.start, end);
+        }
+        job.metrics.report(&job.graph, seconds, 2)
+    }
+}
+
+/// Deciding.
+impl Schedule {
+    fn decide(&mut self) {
+        for node in self.job.nodes.judge() {
+            self.do_without(node, "cannot be reached by other nodes");
+            self.give_up_on(node, true);
+        }
+        let job = &mut self.job;
+        job.needs =
+            job.lineage.needs(&Vec::from_iter(job.nodes.ids().map(|node| job.nodes.is_readable(node))));
+        self.round = self.round.max(job.needs.round(&job.graph));
+        self.cancel_useless_attempts();
+        if self.is_over {
+            return;
+        }
+        let job = &mut self.job;
+        job.stragglers.review(&mut job.attempts, &job.nodes, &job.times, job.now);
+        let is_planning = job.now >= self.planned_at + PLANNING_INTERVAL_SECONDS;
+        if is_planning {
+            self.planned_at = job.now;
+            self.update_budget();
+        }
+        if self.job.is_divided() {
+            self.arrange_teams(is_planning);
+        }
+        self.durability.broadcast(&self.job).into_iter().for_each(|copy| self.copy(copy));
+        if !self.durability.is_broadcasting(&self.operations, self.job.now) {
+            self.start_attempts(is_planning);
+        }
+        for node in placement::too_slow_to_wait_for(&self.job) {
+            self.job.lineage.forget(node, |kind| kind.class() == Class::State);
+            self.note_fault(node, "is too slow to wait for".to_owned());
+        }
+        self.durability
+            .second_copies(&self.job, &self.operations)
+            .into_iter()
+            .for_each(|copy| self.copy(copy));
+        if self.job.needs.all().is_empty() {
+            self.confirm_and_commit();
+        } else if is_planning {
+            self.collect_garbage();
+        }
+        if self.idle_seconds > self.job.setup.stall_seconds {
+            let stuck =
+                format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
+            self.fail(
+                self.job.needs.lost_shard.map_or(Failure::Stuck(stuck), |index| Failure::ShardLost { index }),
+            );
+        }
+    }
+
+    /// Stops attempts whose outputs nobody needs any more, and those that hang.
+    fn cancel_useless_attempts(&mut self) {
+        let (job, mut hung) = (&mut self.job, Vec::new());
+        for (id, attempt) in job.attempts.running_mut().filter(|(_, attempt)| attempt.cancelled.is_none()) {
+            let is_hung = job.now - attempt.start > HUNG_SECONDS && attempt.lateness > HUNG_LATENESS;
+            if is_hung || job.needs.get(attempt.need.task).is_none() {
+                attempt.cancelled = Some(job.now);
+                self.actions.push(Action::Cancel { node: job.nodes[attempt.node].name.clone(), attempt: id });
+                hung.extend(is_hung.then_some(id));
+            }
+        }
+        hung.into_iter().for_each(|id| self.crash(id, "it hung"));
+    }
+
+    fn update_budget(&mut self) {
+        self.budget.update(&self.job);
+        if self.budget.is_limit_out_of_reach {
+            self.job.metrics.note_limit_out_of_reach(self.job.now);
+        }
+    }
+
+    fn arrange_teams(&mut self, is_planning: bool) {
+        let (job, replicas) = (&self.job, Replicas::new(&self.job, &self.operations));
+        if is_planning {
+            self.regions.dismiss_helpers(&replicas, &mut self.budget);
+        }
+        self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
+        if is_planning {
+            let job_seconds =
+                |regions: &_| job.now + progress::seconds_left(job, regions, &self.budget).unwrap_or(0.0);
+            stealing::recruit_helpers(job, &mut self.regions, &replicas, &self.budget, job_seconds);
+        }
+        self.regions.copies(replicas, is_planning).into_iter().for_each(|copy| self.copy(copy));
+    }
+
+    fn start_attempts(&mut self, is_planning: bool) {
+        let mut started = Vec::new();
+        for Start { need, node, is_speculative } in
+            self.placement.place(&self.job, &self.regions, &self.budget)
+        {
+            started.push((need, node, self.job.attempts.start(need, node, is_speculative, self.job.now)));
+            if let Some(region) = need.region.filter(|_| !self.job.is_divided() && !is_speculative) {
+                self.regions.note_owner(region, node);
+            }
+        }
+        let job = &self.job;
+        self.loans.share(job);
+        for (need, node, id) in started {
+            let assignment = assignment::assign(job, &need, (id, node), self.loans.tell(node), &self.budget);
+            self.actions
+                .push(Action::Run { node: job.nodes[node].name.clone(), assignment: Box::new(assignment) });
+        }
+        for node in if is_planning { self.loans.untold(job) } else { Vec::new() } {
+            let (threads, node) = (self.loans.tell(node), job.nodes[node].name.clone());
+            self.actions.push(Action::Lend { node, threads, time: job.now });
+        }
+    }
+
+    fn copy(&mut self, copy: FileCopy) {
+        let (job, FileCopy { file: id, source, target, is_optional }) = (&mut self.job, copy);
+        let (file, is_durable) = (job.lineage.file(id).expect("only a file is copied"), id.kind.is_durable());
+        if !is_durable {
+            // It counts from now, so that the limit on replication allows for it, and even if it fails halfway.
+            job.metrics.add_move(id.kind, file.bytes);
+        }
+        self.actions.push(Action::Copy {
+            operation: self.operations.start(Operation::Copy(copy), job.now),
+            node: job.nodes[target].name.clone(),
+            source: job.nodes[source].name.clone(),
+            path: job.path(id),
+            checksum: file.checksum.clone(),
+            is_durable,
+            is_optional,
+        });
+    }
+
+    fn collect_garbage(&mut self) {
+        let mut deletions: BTreeMap<NodeId, Vec<String>> = BTreeMap::new();
+        for (id, node) in garbage::find(&self.job) {
+            self.job.lineage.free(id, node);
+            deletions.entry(node).or_default().push(self.job.path(id));
+        }
+        for (node, paths) in deletions.into_iter().filter(|(node, _)| self.job.nodes[*node].is_up) {
+            self.actions.push(Action::Delete { node: self.job.nodes[node].name.clone(), paths });
+        }
+    }
+
+    fn confirm_and_commit(&mut self) {
+        let (job, points) = (&self.job, self.job.setup.spec.result_rows());
+        match self.durability.results(job, &self.operations) {
+            Ok(files) => match files.iter().map(|file| file.rows).sum::<u64>() {
+                rows if (rows, job.metrics.rows()) == (points, points) => self.end(Action::Commit { files }),
+                rows => self.fail(Failure::Stuck(format!(
+                    "the tasks wrote {rows} rows for {points} points; this is a bug"
+                ))),
+            },
+            Err(confirmations) => {
+                for each in confirmations {
+                    let named = |id: &FileId| Some((job.path(*id), job.lineage.file(*id)?.checksum.clone()));
+                    let (node, files) = (
+                        job.nodes[each.ends().0].name.clone(),
+                        each.files().iter().filter_map(named).collect(),
+                    );
+                    self.actions.push(Action::Confirm {
+                        operation: self.operations.start(each, job.now),
+                        node,
+                        files,
+                    });
+                }
+            }
+        }
+    }
+
+    fn stall_reason(&self) -> String {
+        let nodes = &self.job.nodes;
+        let cause = if !nodes.ids().any(|node| nodes.can_work(node)) {
+            "no node is able to run tasks"
+        } else if !self.job.setup.is_external
+            && !nodes.span_hosts(nodes.ids().filter(|node| nodes.can_store(*node)))
+        {
+            "results need two hosts, and only one is able to store them"
+        } else {
+            "a file that the job needs cannot be read"
+        };
+        self.last_trouble.as_ref().map_or(cause.to_owned(), |trouble| format!("{cause} (last, {trouble})"))
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.end(Action::Fail { failure });
+    }
+
+    fn end(&mut self, action: Action) {
+        if !std::mem::replace(&mut self.is_over, true) {
+            self.actions.push(action);
+        }
+    }
+}
+
+/// Taking in events.
+impl Schedule {
+    fn take_in(&mut self, event: Event) {
+        let job = &mut self.job;
+        match event {
+            Event::Up(member) => {
+                let node = job.nodes.id(&member.name);
+                if job.nodes.mark_up(node, member) {
+                    // Its durable files may have survived, and will be confirmed.
+                    job.lineage.forget(node, |kind| !kind.is_durable());
+                    self.do_without(node, "restarted");
+                }
+            }
+            Event::Down(name) => {
+                let node = job.nodes.id(&name);
+                if job.nodes[node].is_up {
+                    job.nodes.mark_down(node);
+                    self.do_without(node, "went down");
+                    self.give_up_on(node, true);
+                }
+            }
+            Event::Receipt(receipt) => self.receive(&receipt),
+            Event::Cpu(meters) => {
+                let suspect = job.stragglers.note_meters(job.nodes.id(&meters.node), &meters, job.now);
+                suspect.into_iter().for_each(|suspect| self.mark_slow(suspect));
+            }
+            Event::Crashed { attempt, reason } => self.crash(attempt, &reason),
+            Event::OperationDone { operation, absent } => self.finish_operation(operation, &absent),
+            Event::OperationFailed { operation, unreachable, reason } => {
+                let Some((operation, _)) = self.operations.end(operation) else { return };
+                match operation.ends() {
+                    (node, source) if unreachable && node != source => {
+                        job.nodes.note_fetch_failure(node, source)
+                    }
+                    (node, _) => job.nodes[node].unhealthy.strike(job.now, UNHEALTHY_SPELL_SECONDS),
+                }
+                let name = &job.nodes[operation.ends().0].name;
+                self.last_trouble = Some(format!("{name} could not store a file: {reason}"));
+            }
+            // Only holders that are news are added, since the catalog may still list one that has lost its copy.
+            Event::ShardsLocated(holders) => {
+                let shards = job.lineage.files_mut(Kind::Shard).zip(&mut job.setup.shards);
+                for (((_, file), listed), names) in shards.zip(holders) {
+                    let news = names.iter().filter(|name| !listed.nodes.contains(name));
+                    news.for_each(|name| file.add_holder(job.nodes.id(name)));
+                    listed.nodes = names;
+                }
+            }
+            Event::Inherited { receipts, files } => self.inherit(receipts, files),
+            Event::Fault(fault) => job.metrics.add_fault(fault),
+        }
+    }
+
+    /// Gives up on all that `node` was doing, and tells it to stop in case it can hear.
+    fn do_without(&mut self, node: NodeId, why: &str) {
+        let running = self.job.attempts.running_mut().filter(|(_, attempt)| attempt.node == node);
+        for id in Vec::from_iter(running.map(|(id, _)| id)) {
+            let attempt = self.job.attempts.give_up(id, self.job.now).expect("it was just listed");
+            self.actions.push(Action::Cancel { node: self.job.nodes[node].name.clone(), attempt: id });
+            self.count_failure(&attempt, "the node was lost");
+        }
+        self.operations.abandon(node);
+        self.durability.distrust(node, None);
+        self.note_fault(node, why.to_owned());
+    }
+
+    fn give_up_on(&mut self, node: NodeId, is_down: bool) {
+        let Node { name, address, .. } = &self.job.nodes[node];
+        self.actions.push(Action::GiveUp { node: name.clone(), address: address.clone(), is_down });
+    }
+
+    fn mark_slow(&mut self, (node, evidence): Suspect) {
+        if self.job.nodes.mark_slow(node) {
+            self.note_fault(node, format!("is slow: {evidence}"));
+            self.give_up_on(node, false);
+        }
+    }
+
+    fn note_fault(&mut self, node: NodeId, what: String) {
+        let (time, node) = (self.job.now, Some(self.job.nodes[node].name.clone()));
+        self.job.metrics.add_fault(Fault { time, node, what });
+    }
+
+    fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)>) {
+        receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
+        receipts.dedup_by_key(|receipt| receipt.attempt);
+        let mut receipted = BTreeSet::new();
+        for receipt in &receipts {
+            self.learn_files(receipt);
+            let job = &mut self.job;
+            if let Some(spec) = job.graph.get(receipt.task.stage).filter(|_| receipt.outcome.is_ok()) {
+                let need = Need::first_run(&job.graph, receipt.task);
+                if let Some(region) = need.region.filter(|_| spec.is_undivided()) {
+                    self.regions.note_owner(region, job.nodes.id(&receipt.node));
+                }
+                let by_cpu = receipt.cpu_seconds / f64::from(job.setup.spec.worker_threads.max(1));
+                let seconds = (receipt.seconds - f64::from(receipt.waits.core)).max(by_cpu);
+                let transfer_seconds = f64::from(receipt.waits.inputs + receipt.waits.outputs);
+                job.times.learn(Timing { need, seconds, transfer_seconds });
+            }
+            for file in &receipt.written {
+                let id = FileId { kind: file.kind, index: receipt.task.index };
+                receipted.extend([&receipt.node].into_iter().chain(&file.mirror).map(|name| (id, name)));
+            }
+        }
+        let job = &mut self.job;
+        let written =
+            job.graph.kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| job.lineage.files(kind));
+        let ids: HashMap<_, _> =
+            written.map(|(id, file)| ((job.path(id), file.checksum.clone()), id)).collect();
+        for (name, held) in files {
+            let node = job.nodes.id(&name);
+            for id in held.iter().filter_map(|file| ids.get(file)) {
+                let file = job.lineage.file_mut(*id).expect("it was just listed");
+                file.add_holder(node);
+                // A helper's copy leaves no receipt, and counts as replication all the same.
+                if id.kind.class() == Class::State && !receipted.contains(&(*id, &name)) {
+                    job.metrics.add_move(id.kind, file.bytes);
+                }
+            }
+        }
+    }
+
+    fn receive(&mut self, receipt: &Receipt) {
+        if !self.job.attempts.expects(receipt.attempt) {
+            return;
+        }
+        let attempt = self.job.attempts.end(receipt.attempt);
+        self.learn_files(receipt);
+        let node = self.job.nodes.id(&receipt.node);
+        self.job.nodes[node].disk_free_bytes = receipt.disk_free_bytes;
+        for (file, holder) in &receipt.missing {
+            let holder = self.job.nodes.id(holder);
+            if self.job.lineage.holders(*file).contains(&holder) {
+                self.lose_copy(*file, holder);
+                // Finding its other losses one failed task at a time would take far longer.
+                if !file.kind.is_durable() {
+                    self.job.lineage.forget(holder, |kind| !kind.is_durable());
+                    self.job.nodes[holder].unhealthy.strike(self.job.now, LOST_FILE_SPELL_SECONDS);
+                }
+            }
+        }
+        match (attempt, &receipt.outcome) {
+            (Some(attempt), Ok(_)) => self.succeed(&attempt, receipt),
+            (Some(attempt), Err(error)) => self.blame(&attempt, error, receipt),
+            (None, _) => {}
+        }
+    }
+
+    /// Counts a receipt, and learns which files exist and what the plan is.
+    fn learn_files(&mut self, receipt: &Receipt) {
+        let job = &mut self.job;
+        let had_revision = job.metrics.revision().is_some();
+        job.metrics.add(receipt);
+        let recorded = job.lineage.record(receipt);
+        if let Some(plan) = job.metrics.plan().filter(|_| job.graph.regions() == 0) {
+            job.graph = Arc::new(Graph::new(&job.setup.spec, Some(plan)));
+            job.lineage.extend(Arc::clone(&job.graph));
+            job.times.set_forecast(Arc::clone(&job.graph), &plan.region_seconds, &plan.region_later_seconds);
+            job.stragglers.has_large_regions = job.graph.layout().is_divided();
+            self.regions.resize(job.graph.regions());
+            self.planned_at = f64::NEG_INFINITY;
+        }
+        if let Some(new) = job.metrics.revision().filter(|_| !had_revision && job.graph.regions() > 0) {
+            job.times.set_forecast(Arc::clone(&job.graph), &new.region_seconds, &new.region_later_seconds);
+        }
+        for &kind in job.graph.get(receipt.task.stage).iter().flat_map(|spec| &spec.outputs) {
+            let mut readers = job.graph.readers(kind).filter(|spec| spec.width == Width::Parts);
+            if let Some(spec) = readers.find(|spec| spec.input(kind) == Some(Input::Mail(kind)))
+                && job.lineage.is_complete(kind)
+            {
+                job.times.size_by_mail(spec.stage, job.lineage.inbox_bytes(kind));
+            }
+        }
+        let (task, node) = (receipt.task, &receipt.node);
+        match recorded {
+            Err(Contradiction::Differs(file)) => self.fail(Failure::Stuck(format!(
+                "{task} ran twice and wrote two different {file}, the second on {node}; \
+                 check that node's memory and version"
+            ))),
+            Err(Contradiction::Unsolicited(file)) => self.fail(Failure::Stuck(format!(
+                "{file} is addressed to a task that does not expect it; this is a bug"
+            ))),
+            Ok(()) => {}
+        }
+    }
+
+    fn succeed(&mut self, attempt: &Attempt, receipt: &Receipt) {
+        let (job, index) = (&mut self.job, attempt.need.task.index);
+        for written in &receipt.written {
+            let mirror = written.mirror.as_ref().map(|name| job.nodes.id(name));
+            if let Some(file) = job.lineage.file_mut(FileId { kind: written.kind, index }) {
+                std::iter::once(attempt.node).chain(mirror).for_each(|node| file.add_holder(node));
+            }
+        }
+        if job.setup.is_external && receipt.read.iter().any(|read| read.kind == Kind::Shard) {
+            // The worker has cached the shard, so the shard's later tasks had best run there.
+            let shard = job.lineage.file_mut(FileId { kind: Kind::Shard, index });
+            shard.into_iter().for_each(|shard| shard.add_holder(attempt.node));
+        }
+        if let Some(region) = attempt.need.region.filter(|_| !job.is_divided()) {
+            self.regions.note_owner(region, attempt.node);
+        }
+        let mut suspects = Vec::new();
+        for name in &receipt.unreachable {
+            let holder = job.nodes.id(name);
+            let is_missed = job.nodes.note_fallback(attempt.node, holder);
+            suspects.extend(is_missed.then_some((holder, "others had to do without it")));
+        }
+        if receipt.unreachable.is_empty() {
+            let timing;
+            (timing, suspects) = job.stragglers.note_success(
+                (attempt, receipt),
+                &job.attempts,
+                &job.nodes,
+                &job.times,
+                job.now,
+            );
+            if !job.nodes.is_slow(attempt.node) && suspects.iter().all(|(node, _)| *node != attempt.node) {
+                job.times.learn(timing);
+            }
+        }
+        job.attempts.note_success_on(attempt.node, job.now);
+        self.idle_seconds = 0.0;
+        suspects.into_iter().for_each(|suspect| self.mark_slow(suspect));
+    }
+
+    fn blame(&mut self, attempt: &Attempt, error: &TaskError, receipt: &Receipt) {
+        let job = &mut self.job;
+        match error {
+            TaskError::Cancelled if attempt.cancelled.is_some() => return,
+            TaskError::Cancelled => {}
+            TaskError::Unreadable { .. } if !receipt.unreachable.is_empty() => {
+                let holders: Vec<_> = receipt.unreachable.iter().map(|name| job.nodes.id(name)).collect();
+                // A node that is back must not be accused anew by the tasks that were told to give up on it.
+                if holders.iter().all(|holder| job.nodes.was_away_since(*holder, attempt.start)) {
+                    return;
+                }
+                holders.into_iter().for_each(|holder| job.nodes.note_fetch_failure(attempt.node, holder));
+            }
+            TaskError::Unreadable { .. } if !receipt.missing.is_empty() => {}
+            // Nobody is named, so trust no copy, if the file can be made again.
+            TaskError::Unreadable { file, .. } if job.graph.producer(file.kind).is_some() => {
+                job.lineage.file_mut(*file).into_iter().for_each(|file| file.holders.clear());
+            }
+            TaskError::Unreadable { .. } | TaskError::Storage(_) => {
+                job.nodes[attempt.node].unhealthy.strike(job.now, UNHEALTHY_SPELL_SECONDS);
+                self.note_fault(attempt.node, error.to_string());
+            }
+            _ => return self.fail(Failure::Task(error.clone())),
+        }
+        self.count_failure(attempt, &error.to_string());
+    }
+
+    fn crash(&mut self, id: AttemptId, reason: &str) {
+        let job = &mut self.job;
+        let Some(attempt) = job.attempts.give_up(id, job.now) else { return };
+        if !job.nodes[attempt.node].crashed.holds(job.now) {
+            job.nodes[attempt.node].crashed.strike(job.now, CRASH_SPELL_SECONDS);
+            self.note_fault(attempt.node, "lost its worker".to_owned());
+        }
+        self.count_failure(&attempt, reason);
+    }
+
+    fn count_failure(&mut self, attempt: &Attempt, reason: &str) {
+        let trouble =
+            format!("{} failed on {}: {reason}", attempt.need.task, self.job.nodes[attempt.node].name);
+        if self.job.attempts.count_failure(attempt.need.task) >= FAILURES_MAX {
+            self.fail(Failure::Stuck(format!("after {FAILURES_MAX} attempts, {trouble}")));
+        }
+        self.last_trouble = Some(trouble);
+    }
+
+    fn finish_operation(&mut self, id: OperationId, absent: &[String]) {
+        let Some((operation, start)) = self.operations.end(id) else { return };
+        let ((node, source), seconds) = (operation.ends(), self.job.now - start);
+        let is_copy = matches!(operation, Operation::Copy(_));
+        if !is_copy {
+            self.durability.learn_confirmation(seconds);
+        }
+        for &id in operation.files() {
+            let job = &mut self.job;
+            if absent.contains(&job.path(id)) {
+                self.lose_copy(id, source);
+            } else if let Some(file) = job.lineage.file_mut(id) {
+                file.add_holder(node);
+                if id.kind.is_durable() {
+                    self.durability.confirm(id, node);
+                }
+                if is_copy && id.kind.is_durable() {
+                    job.metrics.add_copy(id.kind, file.bytes);
+                } else if is_copy && !job.nodes.is_slow(source) {
+                    job.times.learn_copy(file.bytes, seconds);
+                }
+                self.idle_seconds = 0.0;
+            }
+        }
+    }
+
+    fn lose_copy(&mut self, id: FileId, node: NodeId) {
+        let was_freed = self.job.lineage.file(id).is_some_and(|file| file.freed_from.contains(&node));
+        if !was_freed || self.job.lineage.holders(id).contains(&node) {
+            self.job.lineage.drop_holder(id, node);
+            self.durability.distrust(node, Some(id));
+            self.note_fault(node, format!("lost {}", self.job.path(id)));
+        }
+    }
+}

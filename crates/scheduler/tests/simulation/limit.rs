@@ -1,0 +1,99 @@
+//! The limit on replication, and what the job says of itself. Every simulated job also checks each of its optional
+//! copies against the true sizes: see `World::check_optional_copy`.
+
+use kestrel_task::Stage;
+use rayon::prelude::*;
+
+use crate::faults::{self, Fault, Trouble};
+use crate::forever;
+use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::parts::{connected, moved_bytes};
+use crate::world::World;
+
+/// A job with one region that is worth stealing from, and a forecast that is wrong by these factors.
+fn misjudged(limit: f64, forecast_errors: [f64; 2]) -> Model {
+    let mut model = connected(24, Some(limit));
+    model.surprises.insert(7, 3.0);
+    model.forecast_errors = forecast_errors;
+    model
+}
+
+#[test]
+fn no_order_of_faults_makes_an_optional_copy_pass_the_limit() {
+    let optional_copies = |seed| {
+        let mut dice = Dice(seed);
+        let errors = [dice.between(0.6, 1.5), dice.between(0.93, 1.1)];
+        let mut model = misjudged(dice.between(1.7, 2.2), errors);
+        model.hardness = 6.0;
+        let mut world = World::new(&model, 1 + dice.below(2), seed);
+        let _ = world.run(&faults::draw(&mut dice, 24, false));
+        world.optional_copies
+    };
+    let tested = (0..60u64).into_par_iter().map(optional_copies).filter(|count| *count > 0).count();
+    println!("{tested} jobs made optional copies under their limit");
+    assert!(tested >= 15);
+}
+
+#[test]
+fn thefts_leave_room_for_the_loss_of_a_host_whenever_it_comes() {
+    let cases =
+        [1.8, 1.9, 2.0].into_iter().flat_map(|limit| [4.0, 9.0, 14.0, 19.0].map(|start| (limit, start)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(limit, start)| {
+        let mut model = misjudged(limit, [0.8, 0.95]);
+        model.hardness = 6.0;
+        let report =
+            World::new(&model, 1, 0).run(&[Fault { start, ..forever(Trouble::Destroy, 3) }]).unwrap();
+        assert!(report.replication < limit, "{} for a loss at {start} s", report.replication);
+    });
+}
+
+#[test]
+fn room_that_the_forecast_denied_is_found_and_used() {
+    let model = misjudged(1.95, [1.6, 1.0]);
+    let mut world = World::new(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    assert!(moved_bytes(&report) > 0 && report.replication < 1.95 && report.limit_out_of_reach_at.is_none());
+    let (_, late) = world.progress.iter().find(|(_, progress)| progress.round == 3).unwrap();
+    assert!((late.expected_replication.unwrap() - report.replication).abs() < 0.02);
+}
+
+#[test]
+fn a_limit_that_is_out_of_reach_is_announced_and_costs_no_more_time() {
+    let (model, mut free) = (misjudged(PARTED_REPLICATION - 0.2, [0.6, 1.0]), misjudged(2.0, [0.6, 1.0]));
+    free.spec.max_replication = None;
+    let mut world = World::new(&model, 1, 0);
+    let (report, free) = (world.run(&[]).unwrap(), World::new(&free, 1, 0).run(&[]).unwrap());
+    assert!(report.limit_out_of_reach_at.is_some() && world.progress.last().unwrap().1.is_limit_out_of_reach);
+    assert!(report.seconds < 1.02 * free.seconds);
+}
+
+#[test]
+fn progress_names_the_region_and_the_node_that_the_job_waits_for() {
+    let model = misjudged(PARTED_REPLICATION + 0.01, [1.0; 2]);
+    let mut world = World::new(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    let last = report.timeline.iter().rfind(|span| span.task.stage == Stage::Match).unwrap();
+    let (_, progress) = world.progress.iter().rfind(|(now, _)| *now < last.end - 5.0).unwrap();
+    let wait = progress.waiting_for.clone().unwrap();
+    assert_eq!((wait.stage, wait.regions, wait.nodes), (Stage::Match, vec![7], vec![last.node.clone()]));
+}
+
+#[test]
+fn the_time_left_is_honest_after_a_loss() {
+    [(1, 1.7), (1, 2.0), (4, 1.7), (4, 2.0)].into_par_iter().for_each(|(per_host, limit)| {
+        let model = connected(24 * per_host as u32, Some(limit));
+        let mut world = World::new(&model, per_host, 0);
+        world.fault_round = 3;
+        let report = world.run(&[forever(Trouble::Destroy, 5)]).unwrap();
+        // Helpers are found as nodes fall idle, in the seconds after the loss.
+        let after = report.faults[0].time + 3.0..0.97 * report.seconds;
+        for (now, progress) in world.progress.iter().filter(|(now, _)| after.contains(now)) {
+            let ratio = progress.seconds_left.unwrap() / (report.seconds - now);
+            assert!(
+                (1.0 / 1.5..1.5).contains(&ratio),
+                "{ratio} at {now} s of {} s, {per_host}, {limit}",
+                report.seconds
+            );
+        }
+    });
+}
