@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The main job on separate machines. bench/README.md has the steps; KESTREL_CLUSTER names the cluster.
 
-fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time, summarise and verify a job
+fleet.py job DATASET ID [JOB OPTIONS]   on a client: run, time and summarise a job, and keep its report
 fleet.py read ID PART PARTS             on each of PARTS hosts: fetch its share of the result, and discard it
 fleet.py doom DIR                       on one host, started with KESTREL_FAILPOINTS=DIR: freeze
                                         all of it when its first task of round three begins
@@ -10,6 +10,7 @@ fleet.py watch DATA_DIR SECONDS         on any host: bytes sent, peak disk, and 
 """
 
 import json
+import lzma
 import os
 import shutil
 import signal
@@ -25,6 +26,7 @@ from kestrel.cluster.etcd import connect
 from kestrel.data import catalog
 from kestrel.data.reading import SealedFolder
 from kestrel.parallel import in_parallel
+from timeline import describe
 
 KESTREL = Path(sys.executable).with_name("kestrel")
 ROLES = {"gcs_server": "Ray head", "raylet": "raylet", "etcd": "etcd", "ray::": "workers", "kestrel": "nodes"}
@@ -39,31 +41,15 @@ def timed(*arguments: str) -> float:
 def job(dataset: str, job_id: str, *options: str) -> None:
     seconds = timed("run", dataset, "--job", job_id, "--quiet", *options)
     report = kestrel.connect().result(job_id).report
-    stages = defaultdict(list)
-    for span in report["timeline"]:
-        stages[span["task"]["stage"]].append(span)
-    for stage, spans in stages.items():
-        start, end = min(span["start"] for span in spans), max(span["end"] for span in spans)
-        longest = max(span["end"] - span["start"] for span in spans)
-        cpu = sum(span["cpu_seconds"] for span in spans)
-        wall = sum(span["end"] - span["start"] for span in spans)
-        print(
-            f"{stage:10} {len(spans):5} tasks {start:6.1f} to {end:6.1f} s, longest {longest:5.1f},",
-            f"{cpu:.0f} CPU s in {wall:.0f}",
-        )
-    for fault in report["faults"][:8]:
-        print(f"{fault['time']:.1f} s: {fault['node']} {fault['what']}")
+    print(describe(report))
     scalars = {name: value for name, value in report.items() if isinstance(value, int | float | str)}
     print(json.dumps({name: round(v, 3) if isinstance(v, float) else v for name, v in scalars.items()}))
     sizes = {kind: size["replicated_bytes"] / report["points"] for kind, size in report["kinds"].items()}
     print("bytes a point:", ", ".join(f"{kind} {size:.1f}" for kind, size in sizes.items() if size >= 0.1))
-    nodes = len({span["node"] for span in report["timeline"]})
-    print(
-        f"{nodes} nodes, busy {report['cpu_seconds'] / nodes / report['seconds']:.0%}; {report['plan']['chosen']}"
-    )
+    nodes = len(Config.load().nodes)
+    print(f"busy {report['cpu_seconds'] / nodes / report['seconds']:.0%}; {report['plan']['chosen']}")
     print(f"submit to commit: {seconds:.2f} s", flush=True)
-    Path(f"{job_id}.json").write_text(json.dumps(report))
-    print(f"verified in {timed('verify', job_id, '--quick', '--top', '200'):.1f} s")
+    Path(f"{job_id}.json.xz").write_bytes(lzma.compress(json.dumps(report).encode(), preset=2))
 
 
 def read_out(job_id: str, part: str, parts: str) -> None:

@@ -114,6 +114,7 @@ def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace) -> floa
         sys.exit(f"job {job_id} committed before it could miss a node: use more points")
     print(
         f"{job_id}: {seconds:.2f} s, {report['cpu_seconds']:.1f} CPU s, {report['regions']} regions, "
+        f"busy {report['cpu_seconds'] / options.nodes / report['seconds']:.0%}, "
         f"replication {report['replication']:.3f}, straggler ratio {report['straggler_ratio']:.2f}, "
         f"{report['tasks_redone']} of {report['tasks_run']} tasks redone, killed {killed or 'nothing'}, "
         f"digest {report['digest']}, verified",

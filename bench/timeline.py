@@ -1,13 +1,13 @@
 #!/usr/bin/env python3
-"""Where a job's time went, stage by stage: timeline.py _report.json
+"""Where a job's time went, stage by stage: timeline.py _report.json[.xz]
 
 A stage's first successes, its redos and its attempts that came to nothing each get a line.
 """
 
 import json
+import lzma
 import sys
 from collections import defaultdict
-from pathlib import Path
 
 
 def describe(report: dict) -> str:
@@ -30,4 +30,5 @@ def describe(report: dict) -> str:
 
 
 if __name__ == "__main__":
-    print(describe(json.loads(Path(sys.argv[1]).read_text())))
+    with (lzma.open if sys.argv[1].endswith(".xz") else open)(sys.argv[1]) as file:
+        print(describe(json.load(file)))

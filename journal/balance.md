@@ -23,7 +23,7 @@ The aim is the larger of the mean and the median region, so that a bot's light r
 A task must write the same bytes on any machine, so `price` cannot time anything. Nor can it count the leaves that a search reads, which differ between instruction sets. It counts the sampled points within
 2.4 radii of a few probes from each border, which is exact arithmetic, and takes a power of that.
 
-Three jobs (`ledger` twice and `encoder`; 4M points in 8 to 12 regions) each ran ten times on one thread, and each task's second-fastest time stood for its cost. The table has the error in a region's share of the time.
+Three jobs (`ledger` twice and `encoder`; 4M points in 8 to 12 regions) each ran ten times on one thread, and the lowest quintile of each task's times stood for its cost. The table has the error in a region's share of the time.
 
 | Predictor | `match` | Home search |
 |---|---|---|

@@ -45,7 +45,7 @@ We modelled the choices in NumPy, on 600,000 points in 24 k-means regions, with 
 | A minimum cover of the true pairs, which nobody knows in time | 0.67 | 79.9 | 83.1 |
 
 So about 0.05 is there at the full load. **It is not built.** The deciding region must keep every sketch that has any candidate, twice as many as survive now. After a death, `match` is redone for the kept
-sketches alone, so that would go from about a third of its work to about two thirds, on the path that every other node waits for.
+sketches alone, so that would go from about a third of its work to two thirds (an estimate), on the path that every other node waits for.
 
 ## Searching only the far side
 
