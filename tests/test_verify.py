@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli
-from kestrel.audit import check
+from kestrel.audit import check, shuffle
 from kestrel.audit.folders import check_folder
 from kestrel.errors import WrongResultError
 
@@ -241,6 +241,19 @@ def test_true_scores_under_the_cosine_metric_pass(tmp_path):
         == 0
     )
     assert cli.main(["verify", source, out]) == 0
+
+
+@pytest.mark.parametrize("scoring", ["combined", "lof", "k-distance"])
+def test_scores_are_checked_across_many_files_and_buckets(tmp_path, monkeypatch, scoring):
+    monkeypatch.setattr(shuffle, "_BUCKET_POINTS", 500)
+    np.save(tmp_path / "in.npy", np.random.default_rng(8).standard_t(2, (4000, 3)).astype(np.float32))
+    paths = [str(tmp_path / "in.npy"), str(tmp_path / "out")]
+    assert cli.main(["knn", *paths, "--regions=6", "--scores", f"--scoring={scoring}", "--quiet"]) == 0
+    assert cli.main(["verify", *paths]) == 0
+    table = pq.read_table(last := max((tmp_path / "out").glob("*.parquet")))
+    scores = pa.array(table["score"].to_numpy() * np.float32(1.001))
+    pq.write_table(table.set_column(table.schema.get_field_index("score"), "score", scores), last)
+    assert cli.main(["verify", *paths]) == WrongResultError.exit_code
 
 
 def test_ids_of_another_type_are_caught(forgery):

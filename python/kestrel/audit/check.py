@@ -1,5 +1,5 @@
 """The passes that can run where the files lie: survey the result, survey the input, then search the input
-for a sample and for the outliers. `links` has the checks that need the whole result in one place."""
+for a sample and for the outliers. `links` has the checks that join rows to each other."""
 
 import dataclasses
 import secrets
@@ -26,12 +26,14 @@ CONFIDENCE = 0.99
 
 @dataclass(frozen=True)
 class Effort:
-    """How many rows to compare with brute force."""
+    """How many rows to compare with brute force, and whether to check every row against its neighbours'."""
 
     #: Drawn at random. A tenth as many more are those with the farthest last neighbour.
     sample: int = 1000
     #: Those with the highest scores.
     top: int = 5000
+    #: Leaves out `links`.
+    quick: bool = False
 
 
 @dataclass(frozen=True)

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import tempfile
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -16,6 +17,7 @@ from kestrel.audit.check import Effort, Verdict, check, spread_on_threads
 from kestrel.audit.kept import check_kept
 from kestrel.audit.links import check_links, check_neighbors_exist
 from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, vectors_of
+from kestrel.audit.shuffle import LocalScratch
 from kestrel.brute_force import unit_vectors
 from kestrel.data import kept_files
 from kestrel.errors import InputError, NotFoundError, WrongResultError
@@ -132,14 +134,12 @@ def check_folder(
     k: int | None,
     effort: Effort,
     columns: Sequence[str] = ("id", "vector"),
-    quick: bool = False,
     queries: Sequence[str | os.PathLike] = (),
 ) -> Verdict:
     """Without `k`, the lists' own length is taken for it, unless `out` has a report.
 
     Only a report says what the digest is and how scores were computed, so without one neither is checked,
     and distances are taken to be Euclidean.
-    `quick` leaves out `check_links`.
     """
     results, report = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS), _report(out)
     if report:
@@ -164,10 +164,13 @@ def check_folder(
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
         sides = (rows, list(names.values())), (results, list(names))
         check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
-    if not quick and asked:
+    if not effort.quick and asked:
         check_neighbors_exist(results, points, verdict.k)
-    elif not quick:
-        check_links(results, verdict.k, verdict.scoring, claims.metric)
+    elif not effort.quick:
+        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+            check_links(
+                results, verdict.k, verdict.scoring, claims.metric, spread_on_threads, LocalScratch(folder)
+            )
     return dataclasses.replace(verdict, kept=tuple(names))
 
 

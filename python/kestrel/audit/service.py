@@ -9,7 +9,6 @@ from __future__ import annotations
 import contextlib
 import dataclasses
 import logging
-import random
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -73,11 +72,12 @@ def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> di
     from kestrel.audit.check import Effort
     from kestrel.audit.stored import check_job
 
-    spread = _OnWorkers(context, is_wanted)
+    job, spread = entry.value["job"], _OnWorkers(context, is_wanted)
     try:
-        verdict = check_job(
-            context.etcd, entry.value["job"], Effort(**schema.split(Effort, entry.value)[0]), spread
-        )
+        effort = Effort(**schema.split(Effort, entry.value)[0])
+        verdict = check_job(context.etcd, job, effort, spread)
+        if not effort.quick:
+            _check_links(context, job, verdict, spread)
     except KestrelError as error:
         known = next(kind for kind in type(error).__mro__ if kind.__module__ == errors.__name__)
         return {"error": known.__name__, "message": str(error)}
@@ -85,6 +85,23 @@ def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> di
         log.exception("verifying job %s", entry.value["job"])
         return {"error": KestrelError.__name__, "message": f"the verification broke down: {error!r}"}
     return dataclasses.asdict(verdict)
+
+
+def _check_links(context: Context, job: str, verdict, spread: Callable) -> None:
+    """Its temporary files have one copy, so it starts again if a node that held some is lost."""
+    from kestrel.audit.stored import ScratchLost, StoredScratch, check_job_links
+
+    for attempts_left in reversed(range(_SPARE_FAILURES)):
+        folder = catalog.new_folder("verify")
+        context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id))
+        try:
+            return check_job_links(context.etcd, job, verdict, spread, StoredScratch(folder))
+        except ScratchLost:
+            if not attempts_left:
+                raise
+            context.stop.wait(context.config.settings.lease_seconds)  # For the members to show who is left.
+        finally:
+            context.etcd.txn(then=catalog.abandon_folder(folder))
 
 
 class _OnWorkers:
@@ -129,7 +146,7 @@ class _OnWorkers:
             raise UnavailableError("no worker is up to verify the job; try again, or use --here")
         shares, rows = defaultdict(list), defaultdict(int)
         for piece in sorted(pieces, key=lambda piece: -piece.rows):
-            holders = [node for node in piece.file.nodes if node in workers] or [random.choice(list(workers))]
+            holders = [node for node in piece.nodes if node in workers] or workers
             node = min(holders, key=rows.__getitem__)
             shares[node].append(piece)
             rows[node] += piece.rows

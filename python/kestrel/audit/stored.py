@@ -2,8 +2,10 @@
 
 import contextlib
 import secrets
+import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from typing import Self
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -12,14 +14,18 @@ from kestrel import _native
 from kestrel.audit.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.audit.links import check_links
 from kestrel.audit.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
+from kestrel.audit.shuffle import LocalScratch, Scratch
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.data import catalog
 from kestrel.data.manifest import DurableFile, Result, is_shard
 from kestrel.data.reading import SealedFolder
 from kestrel.data.results import JobResult
-from kestrel.data.stored_rows import StoredRows
-from kestrel.errors import NotFoundError, WrongResultError
+from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
+
+
+class ScratchLost(UnavailableError):
+    """A node that held some of a verification's temporary files has gone."""
 
 
 class Access:
@@ -29,6 +35,19 @@ class Access:
         self._config, self._etcd = config, connect(config)
         self._disk = node and _native.StoreFolder(str(config.node(node).dir))
         self._folders: dict[str, SealedFolder] = {}
+        self._node, self._client = node, config.store_client()
+
+    def put(self, name: str, data: bytes) -> tuple[str, str]:
+        """Stores a file on this node. Returns what `get` needs to find it from any other."""
+        self._disk.put(name, data)
+        return self._node, name
+
+    def get(self, node: str, name: str) -> bytes:
+        """A file that `put` stored."""
+        try:
+            return self._client.get([(node, self._config.node(node).endpoint)], name)
+        except _native.StoreError as error:
+            raise ScratchLost(f"a file of the verification cannot be read ({error}); try again") from None
 
     def read(self, folder: str, owner: str, file: DurableFile) -> bytes:
         if self._disk:
@@ -38,6 +57,26 @@ class Access:
             remedy = "the job cannot be verified"
             self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, remedy)
         return self._folders[folder].fetch(file)
+
+
+@dataclass(frozen=True)
+class StoredScratch:
+    """A `Scratch` in the stores. Each worker writes to its own node, and all is collected when `folder` is closed."""
+
+    folder: str
+    access: Access | None = None
+
+    def put(self, name: str, data: bytes) -> tuple[str, str]:
+        return self.access.put(f"{self.folder}/{name}", data)
+
+    def get(self, handle: tuple[str, str]) -> bytes:
+        return self.access.get(*handle)
+
+    def release(self, _handle: tuple[str, str]) -> None:
+        pass
+
+    def at(self, access: Access) -> Self:
+        return replace(self, access=access)
 
 
 @dataclass(frozen=True)
@@ -55,6 +94,13 @@ class StoredPiece:
     @property
     def rows(self) -> int:
         return self.file.rows
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        return self.file.nodes
+
+    def at(self, access: Access) -> Self:
+        return replace(self, access=access)
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         batches = self._open(self.file).iter_batches(1 << 15, columns=self.columns, use_threads=False)
@@ -92,17 +138,31 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
 
-def check_job_links(config: Config, etcd: Etcd, job: str, verdict: Verdict) -> None:
-    """Runs `check_links` on a job that has passed `check_job`, fetching its result to this process."""
-    (record, report), access = catalog.committed(etcd, job), Access(config)
-    pieces = [replace(piece, access=access) for piece in _result_pieces(etcd, record)]
-    check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric)
-    if report.get("kept"):
-        _check_kept_ids(JobResult(config, etcd, job).rows)
+def check_job_links(etcd: Etcd, job: str, verdict: Verdict, spread: Spread, scratch: Scratch) -> None:
+    """Runs `check_links` on a job that has passed `check_job`."""
+    record, report = catalog.committed(etcd, job)
+    check_links(
+        _result_pieces(etcd, record), verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch
+    )
 
 
-def _check_kept_ids(rows: StoredRows) -> None:
+def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort) -> Verdict:
+    """Runs both, fetching every file to this process."""
+    access = Access(config)
+
+    def spread(function: Callable, pieces: Sequence, *arguments):
+        return spread_on_threads(function, [piece.at(access) for piece in pieces], *arguments)
+
+    verdict = check_job(etcd, job, effort, spread)
+    if not effort.quick:
+        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+            check_job_links(etcd, job, verdict, spread, LocalScratch(folder))
+    return verdict
+
+
+def check_kept_ids(config: Config, etcd: Etcd, job: str) -> None:
     """Kept values are stored only once, under their rows' ids, so only those can be checked without the input."""
+    rows = JobResult(config, etcd, job).rows
     draw = Draw(secrets.randbits(128), 0, 0, 0, 0)
     sides = rows.ids(), (piece["id"].to_numpy() for piece in rows.kept([]))
     given, kept = (Census.join([Census.of(ids, draw) for ids in side]) for side in sides)
@@ -122,17 +182,7 @@ def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
     ]
 
 
-def scan_on_node(config: Config, node: str, function: Callable, pieces: list[StoredPiece], arguments: tuple):
+def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: tuple):
     """Runs in a node's worker."""
     access = Access(config, node)
-    return [function(replace(piece, access=access), *arguments) for piece in pieces]
-
-
-def spread_here(config: Config) -> Spread:
-    """Fetches every file to this process."""
-    access = Access(config)
-
-    def spread(function: Callable, pieces: list[StoredPiece], *arguments):
-        return spread_on_threads(function, [replace(piece, access=access) for piece in pieces], *arguments)
-
-    return spread
+    return [function(piece.at(access), *arguments) for piece in pieces]

@@ -28,8 +28,8 @@ def register(commands) -> None:
         "check a result against brute force",
         "Checks that every id has one well-formed row, that the rows have the report's digest, that every "
         "neighbour exists, and that every score and reason follows from the lists. The top outliers and a fresh random "
-        "sample must equal a NumPy brute force that shares no code with the search. A job's points are scanned "
-        "on the nodes, where they lie; its result is also read here, up to three times.",
+        "sample must equal a NumPy brute force that shares no code with the search. A job's points and its result are "
+        "read on the nodes, where they lie.",
     )
     parser.add_argument("what", nargs="+", metavar="JOB | INPUT OUT")
     parser.add_argument("--rows", type=int, default=1000, help="to sample (default: %(default)s)")
@@ -39,8 +39,7 @@ def register(commands) -> None:
     parser.add_argument(
         "--quick",
         action="store_true",
-        help="skip the check of every neighbour and every score, which reads the whole result here and takes "
-        "up to 24 bytes a point in the temporary folder",
+        help="skip the check of every neighbour and every score, which takes temporary files",
     )
     parser.add_argument(
         "--here", action="store_true", help="fetch a job's files and scan them here, without Ray"
@@ -88,7 +87,7 @@ def verify(arguments) -> None:
         raise InputError(f"--rows is {arguments.rows}; sample at least one")
     if arguments.top < 0:
         raise InputError(f"--top is {arguments.top}; give 0 or more")
-    effort = Effort(arguments.rows, arguments.top)
+    effort = Effort(arguments.rows, arguments.top, arguments.quick)
     if len(arguments.what) == 1:
         verdict = _verify_job(arguments, effort)
     else:
@@ -101,7 +100,7 @@ def verify(arguments) -> None:
             copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
             copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
         ):
-            verdict = check_folder(inputs, out, arguments.k, effort, columns, arguments.quick, queries)
+            verdict = check_folder(inputs, out, arguments.k, effort, columns, queries)
     _print_verdict(verdict, arguments.quick)
 
 
@@ -113,12 +112,12 @@ def _verify_job(arguments, effort):
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
     # A reader may not start work on the nodes.
     if arguments.here or config.secrets.read_only:
-        verdict = stored.check_job(etcd, job, effort, stored.spread_here(config))
+        verdict = stored.check_job_here(config, etcd, job, effort)
     else:
         answer = service.request(config, etcd, job, dataclasses.asdict(effort))
         verdict = Verdict(**schema.split(Verdict, answer)[0])
-    if not arguments.quick:
-        stored.check_job_links(config, etcd, job, verdict)
+    if verdict.kept_unchecked and not arguments.quick:
+        stored.check_kept_ids(config, etcd, job)
     return verdict
 
 
