@@ -27,8 +27,8 @@ def run(shared_cluster, failpoints, points, tmp_path):
     for stage in SEARCHES:
         failpoints.arm(f"task.{stage}.start", "always sleep 600")
 
-    def run(job: str, meanwhile=lambda: None) -> dict:
-        client = shared_cluster.popen("run", "cards", "--job", job, f"--regions={REGIONS}", "--parts=16")
+    def run(job: str, meanwhile=lambda: None, layout=("--parts=16",)) -> dict:
+        client = shared_cluster.popen("run", "cards", "--job", job, f"--regions={REGIONS}", *layout)
         meanwhile()
         _, errors = client.communicate(timeout=240)
         assert client.returncode == 0, errors
@@ -56,6 +56,17 @@ def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
 def test_a_node_that_dies_after_thefts_costs_only_time(run, failpoints, stage):
     failpoints.arm(f"task.{stage}.end", "crash")
     assert run(f"dies-{stage}")["faults"]
+
+
+def test_regions_of_several_segments_stay_on_their_owners_and_survive_a_kill(run, failpoints):
+    failpoints.arm("task.measure.end", "crash")
+    report = run("segments", layout=("--segments=3", "--parts=1"))
+    assert report["faults"] and report["plan"]["chosen"]["segments"] == 3
+    indexed = [s for s in report["timeline"] if s["task"]["stage"] == "index" and s["ending"] == "done"]
+    first_runs = {s["task"]["index"]: s["node"] for s in sorted(indexed, key=lambda s: -s["start"])}
+    assert len({(index // 3, node) for index, node in first_runs.items()}) == REGIONS
+    # State crosses the network only as copies, and is never read from afar.
+    assert report["kinds"]["index"]["network_bytes"] == report["kinds"]["index"]["copied_bytes"]
 
 
 def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster):

@@ -13,9 +13,6 @@ use crate::policy::{
     FORECAST_MARGIN_MIN, HOST_SHARE_MAX, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE,
 };
 
-/// The exchange's first pass, on whose size all later ones depend.
-const FIRST_PASS: Kind = Kind::Support;
-
 /// A projection of the job's replication, in bytes.
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
@@ -57,7 +54,7 @@ impl Budget {
             self.expected += (written + rewritten).max(read + reread) + copied;
         }
         let is_counted = job.metrics.revision().is_some()
-            || job.graph.producer(FIRST_PASS).is_some() && job.lineage.is_complete(FIRST_PASS);
+            || job.graph.producer(Kind::FIRST_PASS).is_some() && job.lineage.is_complete(Kind::FIRST_PASS);
         let margin = if is_counted { UNWRITTEN_MARGIN_LATE } else { UNWRITTEN_MARGIN };
         self.margin = (margin * unwritten.values().sum::<f64>()).max(FORECAST_MARGIN_MIN * ordinary);
 
@@ -100,7 +97,7 @@ fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
     let mut exchange: Option<(f64, f64)> = None;
     let mut unwritten = BTreeMap::new();
     for kind in job.graph.kinds().filter(|kind| kind.class() == Class::Exchange) {
-        exchange = exchange.or((kind == FIRST_PASS).then_some((0.0, 0.0)));
+        exchange = exchange.or((kind == Kind::FIRST_PASS).then_some((0.0, 0.0)));
         let forecast = plan.kind_bytes.get(&kind).copied().unwrap_or(0.0);
         let prior = if exchange.is_some() { correction * forecast } else { forecast };
         let stage = job.graph.producer(kind).expect("a task writes it").stage;

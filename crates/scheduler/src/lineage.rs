@@ -1,6 +1,7 @@
 //! Which tasks have run, which files they wrote, and where those are.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use kestrel_task::{Correspondents, FileId, Graph, Input, Kind, Stage, TaskId};
@@ -56,6 +57,8 @@ pub struct Lineage {
     inboxes: Vec<Vec<Vec<u32>>>,
     /// By kind and key, about how many bytes those hold under it.
     inbox_bytes: HashMap<Kind, Vec<u64>>,
+    /// For each region, whether it is a late sender of the first pass. Empty until that is known.
+    is_late: Vec<bool>,
 }
 
 impl Lineage {
@@ -68,6 +71,7 @@ impl Lineage {
             files: Vec::new(),
             inboxes: Vec::new(),
             inbox_bytes: HashMap::new(),
+            is_late: Vec::new(),
         };
         lineage.extend(graph);
         lineage.files[Kind::Shard as usize] = shards.into_iter().map(Some).collect();
@@ -196,6 +200,14 @@ impl Lineage {
         }
     }
 
+    /// The parts of any receiver that this writer of `kind` may address, if that is known to be only some.
+    pub fn parts_addressed(&self, kind: Kind, writer: u32) -> Option<Range<u32>> {
+        let layout = self.graph.layout();
+        let is_late =
+            self.is_late.get((writer / layout.segments) as usize).filter(|_| kind == Kind::FIRST_PASS);
+        is_late.map(|is_late| layout.parts_for(*is_late))
+    }
+
     /// Whether a file is addressed to a task that would not have waited for it.
     fn is_unsolicited(&self, id: FileId, keys: &[u32]) -> bool {
         let addresses = |first: Kind, from: u32, to: u32| {
@@ -204,11 +216,11 @@ impl Lineage {
             let file = self.file(FileId { kind: first, index: from });
             is_unknown || file.is_some_and(|file| file.keys.binary_search(&to).is_ok())
         };
-        let those = self.graph.correspondents(id.kind);
+        let (those, parts) = (self.graph.correspondents(id.kind), self.parts_addressed(id.kind, id.index));
         keys.iter().any(|&key| match those {
             Some(Correspondents::AddressedBy(first)) => !addresses(first, key, id.index),
             Some(Correspondents::Addressing(first)) => !addresses(first, id.index, key),
-            None => false,
+            None => parts.as_ref().is_some_and(|parts| !parts.contains(&(key % self.graph.parts()))),
         })
     }
 
@@ -229,6 +241,9 @@ impl Lineage {
         let (Ok(facts), Some(has_run)) = (&receipt.outcome, self.has_run(stage, index)) else {
             return Ok(());
         };
+        if let Some(revision) = &facts.revision {
+            self.is_late.clone_from(&revision.is_late);
+        }
         if has_run {
             return self.compare(receipt);
         }

@@ -90,10 +90,21 @@ impl Lineage {
         let those = self.graph().correspondents(kind);
         let first_is_complete = those.is_some_and(|those| self.is_complete(those.first()));
         let producer = self.graph().producer(kind).expect("mail has a writer").stage;
+        // For each of a receiver's parts, whether some writer that has yet to run may address it.
+        let (parts, writers) = (self.graph().parts(), self.graph().tasks(producer));
+        let mut is_awaited = vec![kind != Kind::FIRST_PASS; parts as usize];
+        for writer in (0..writers)
+            .filter(|index| kind == Kind::FIRST_PASS && self.has_run(producer, *index) != Some(true))
+        {
+            self.parts_addressed(kind, writer)
+                .unwrap_or(0..parts)
+                .for_each(|part| is_awaited[part as usize] = true);
+        }
         move |reader| {
             let have_run =
                 |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
             is_complete
+                || !is_awaited[(reader % parts) as usize]
                 || those
                     .and_then(|those| self.correspondents(those, reader, first_is_complete))
                     .is_some_and(have_run)

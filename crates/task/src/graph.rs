@@ -616,6 +616,9 @@ impl Graph {
 }
 
 impl Kind {
+    /// The exchange's first pass. Every later message follows from it, and is in proportion to it.
+    pub const FIRST_PASS: Kind = Kind::Support;
+
     pub const fn class(self) -> Class {
         use Kind as K;
         match self {

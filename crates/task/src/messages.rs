@@ -334,9 +334,14 @@ pub const RULES: Channel<Rules> = Channel::new(Kind::Rules);
 /// The rules that `sketch` or `send` followed, for those of the region's own tasks that receive points, under key 0.
 pub const OWN_RULES: Channel<Rules> = Channel::new(Kind::OwnRules);
 
-/// For each region across a border with support, ascending: the support radius and the two depths, the reader's first.
+/// How one region sends its points.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Rules(pub Vec<(u32, [f64; 3])>);
+pub struct Rules {
+    /// For each region across a border with support, ascending: the support radius and the two depths, the reader's first.
+    pub borders: Vec<(u32, [f64; 3])>,
+    /// See [`crate::Layout::parts_for`].
+    pub is_late: bool,
+}
 
 /// From `home` or `search` to the segment's later tasks, keyed by part.
 pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);

@@ -1,6 +1,7 @@
 //! What every task is told about its job, and the little that it tells the coordinator.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -137,6 +138,9 @@ pub struct Revision {
     pub region_seconds: Vec<f32>,
     /// As in [`PlanSummary`].
     pub region_later_seconds: Vec<f32>,
+    /// For each region, the half that it sends in: see [`Layout::parts_for`].
+    #[serde(default)]
+    pub is_late: Vec<bool>,
 }
 
 /// The plan without its geometry: enough to schedule the job and to explain it.
@@ -224,6 +228,15 @@ pub struct Layout {
 impl Layout {
     /// What a job has until it is planned.
     pub const UNPLANNED: Self = Self { regions: 0, segments: 1, parts: 1, exchange: Exchange::Sketch };
+
+    /// The parts of a receiver that an early or a late sender writes to in the first pass. The half of the regions
+    /// with the longest home searches are late. So a receiver can begin on half its parts without waiting for them.
+    pub fn parts_for(self, is_late: bool) -> Range<u32> {
+        match is_late {
+            true => self.parts / 2..self.parts,
+            false => 0..(self.parts / 2).max(1),
+        }
+    }
 
     /// Whether a region's search is more than one task.
     pub fn is_divided(self) -> bool {

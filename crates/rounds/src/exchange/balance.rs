@@ -106,13 +106,18 @@ pub fn balance(context: Context) -> Result<Facts> {
     for choice in &choices {
         let ([first, second], rule) = (choice.regions, Rule::from(choice.offer().rule));
         if rule.has_support() {
-            rules[first].0.push((second as u32, rule.into()));
-            rules[second].0.push((first as u32, rule.reversed().into()));
+            rules[first].borders.push((second as u32, rule.into()));
+            rules[second].borders.push((first as u32, rule.reversed().into()));
         }
     }
-    rules.iter_mut().for_each(|rules| rules.0.sort_unstable_by_key(|rule| rule.0));
+    rules.iter_mut().for_each(|rules| rules.borders.sort_unstable_by_key(|rule| rule.0));
+    let mut by_home_work = Vec::from_iter(0..regions);
+    by_home_work.sort_by(|&a, &b| prices[a].home_seconds.total_cmp(&prices[b].home_seconds));
+    by_home_work[regions / 2..].iter().for_each(|&region| rules[region].is_late = true);
+    let is_late = rules.iter().map(|rules| rules.is_late).collect();
     RULES.write(context.files, (0..).zip(rules))?;
     let revision = Revision {
+        is_late,
         sketches: choices.iter().map(|choice| sketches(choice.offer())).sum(),
         region_seconds: prices.iter().map(|own| own.home_seconds as f32).collect(),
         region_later_seconds: loads

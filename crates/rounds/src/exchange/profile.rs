@@ -108,7 +108,7 @@ pub fn agree(context: Context) -> Result<Rules> {
     };
     let rules: Vec<_> =
         PROFILES.read(context.files, context.index)?.into_par_iter().map(rule).collect::<Result<_>>()?;
-    Ok(Rules(rules.into_iter().flatten().collect()))
+    Ok(Rules { borders: rules.into_iter().flatten().collect(), is_late: false })
 }
 
 /// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the

@@ -116,8 +116,8 @@ fn receive<M: Sync, C: Collector, T: Send>(
     // Every segment that has points wrote the same rules.
     let Some((_, rules)) = OWN_RULES.read(context.files, 0)?.pop() else { return Ok(Vec::new()) };
     let open = |&(sender, ref message): &(u32, M)| {
-        let place = rules.0.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
-        let rule = place.map_or(Rule::default(), |at| rules.0[at].1.into());
+        let place = rules.borders.binary_search_by_key(&(sender / layout.segments), |rule| rule.0);
+        let rule = place.map_or(Rule::default(), |at| rules.borders[at].1.into());
         Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
     };
     let only = (layout.segments == 1).then(|| Receiver::load(segment, pass)).transpose()?;

@@ -37,17 +37,19 @@ pub fn send_support(context: Context) -> Result<Facts> {
     let border =
         |region| Border { rule: Rule::default(), separator: Default::default(), is_first: home < region };
     let (mut borders, separators) = (Vec::from_iter((0..plan.regions()).map(border)), plan.separators(home));
-    for &(region, rule) in &rules.0 {
+    for &(region, rule) in &rules.borders {
         let separator = separators[region as usize].clone();
         borders[region as usize] = Border { rule: rule.into(), separator, ..border(region) };
     }
 
     let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders)?;
+    let parts = layout.parts_for(rules.is_late);
     let write = |(region, (crossings, border)): (usize, (Vec<Crossing>, &Border))| {
         let (region, mut ranks) = (region as u32, Vec::with_capacity(crossings.len()));
         // Each sender begins at a part of its own, so that small blocks are spread over them all.
-        let size = crossings.len().div_ceil(layout.parts as usize).max(tuning::BLOCK_POINTS_MIN);
-        let keys = (home..).map(|turn| segment.peer_in(region) * layout.parts + turn % layout.parts);
+        let size = crossings.len().div_ceil(parts.len()).max(tuning::BLOCK_POINTS_MIN);
+        let turns = parts.clone().cycle().skip(home as usize % parts.len());
+        let keys = turns.map(|part| segment.peer_in(region) * layout.parts + part);
         let write = |crossings| write_support(segment, index.points(), crossings, border, &mut ranks);
         let mut blocks = Vec::from_iter(keys.zip(crossings.chunks(size).map(write)));
         blocks.sort_by_key(|block| block.0);

@@ -159,7 +159,7 @@ fn interleaved_duplicates_with_one_fingerprint_stay_where_they_lie() {
 fn a_long_border_is_divided_among_the_parts_of_its_receiver() {
     let points = shapes::Shape::Noise.points(&mut shapes::Random(3), 70_000, 12);
     for exchange in [Exchange::Sketch, Exchange::Direct] {
-        let job = run_by(exchange, &points, 2, 3);
+        let job = run_by(exchange, &points, 2, 4);
         assert_eq!(job.digest(), run(&points, 1).digest());
         assert!(
             job.files(Kind::Support)

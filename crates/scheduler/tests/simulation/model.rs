@@ -53,6 +53,8 @@ pub struct Model {
     pub surprises: BTreeMap<u32, f64>,
     /// Whether the last part of each region gets a quarter of its mail, and so of that work.
     pub has_uneven_parts: bool,
+    /// The share of their work that late regions do at home and not in `match`, and early ones the other way round.
+    pub home_skew: f64,
     /// What the plan's times are multiplied by.
     pub forecast_scale: f64,
     /// What the plan's bytes for the exchange are multiplied by: all of them, as by a wrong count of sketches; and
@@ -98,6 +100,7 @@ impl Model {
             hardness: 1.0,
             surprises: BTreeMap::new(),
             has_uneven_parts: false,
+            home_skew: 0.0,
             forecast_scale: 1.0,
             forecast_errors: [1.0; 2],
             is_memory_tight: false,
@@ -111,6 +114,11 @@ impl Model {
 
     fn is_divided(&self) -> bool {
         self.segments > 1 || self.parts > 1
+    }
+
+    /// Whether the region is among the half that are expected to send last.
+    fn is_late(region: u32) -> bool {
+        region % 2 == 1
     }
 
     fn run_stage(&mut self, stage: Stage) {
@@ -196,6 +204,10 @@ impl Model {
         if self.is_connected() && self.graph.is_mail(id.kind) {
             keys = (0..readers as u32).collect();
         }
+        if id.kind == Kind::FIRST_PASS && self.is_divided() {
+            let parts = self.graph.layout().parts_for(Self::is_late(id.index / self.segments));
+            keys.retain(|key| parts.contains(&(key % self.parts)));
+        }
         keys.sort_unstable();
         keys.dedup();
         let share = self.spec.input_bytes()
@@ -255,12 +267,13 @@ impl Model {
     }
 
     /// The share of a region's work that a task of this stage is.
-    fn parted_share(&self, stage: Stage) -> f64 {
+    fn parted_share(&self, stage: Stage, region: u32) -> f64 {
         let spec = self.graph.spec(stage);
         let light = self.graph.stages().iter().filter(|spec| spec.is_undivided() && spec.round > 2).count();
+        let skew = if Self::is_late(region) { self.home_skew } else { -self.home_skew };
         let share = match (spec.round, spec.width) {
-            (1, Width::Parts) => 0.35,
-            (_, Width::Parts) => 0.4,
+            (1, Width::Parts) => 0.35 + skew,
+            (_, Width::Parts) => 0.4 - skew,
             (1, Width::Regions) => 0.003,
             (1 | 2, _) => 0.05,
             _ => 0.15 / light as f64,
@@ -305,7 +318,7 @@ impl Model {
                 self.region_seconds(region)
                     * if is_shortened { 1.0 / 3.0 } else { 1.0 }
                     * mail.map(|input| self.mail_size(input.kind(), task.index)).product::<f64>()
-                    * self.parted_share(task.stage)
+                    * self.parted_share(task.stage, region)
                     * self.surprises.get(&region).unwrap_or(&1.0)
             }
             (1, Width::Regions) if wanted.iter().any(|kind| kind.class() == Class::Result) => {
@@ -338,7 +351,8 @@ impl Model {
         }
         if task.stage == Stage::Balance {
             let PlanSummary { region_seconds, region_later_seconds, .. } = self.plan();
-            facts.revision = Some(Revision { sketches: 1e6, region_seconds, region_later_seconds });
+            let is_late = (0..self.regions).map(Self::is_late).collect();
+            facts.revision = Some(Revision { sketches: 1e6, region_seconds, region_later_seconds, is_late });
         }
         facts
     }

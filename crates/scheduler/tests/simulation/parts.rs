@@ -162,14 +162,25 @@ fn idle_nodes_take_over_the_parts_of_a_late_region_only_as_far_as_the_limit_allo
 }
 
 #[test]
+fn regions_with_short_home_searches_begin_to_match_without_waiting_for_the_long_ones() {
+    let (even, mut skewed) = (connected(24, Some(1.65)), connected(24, Some(1.65)));
+    skewed.home_skew = 0.1;
+    let (even, skewed) = rayon::join(|| run(&even, 0, &[]), || run(&skewed, 0, &[]));
+    assert!(skewed.seconds < 1.04 * even.seconds);
+}
+
+#[test]
 fn the_part_with_most_mail_starts_first() {
     let mut model = connected(6, None);
     model.has_uneven_parts = true;
     let report = run(&model, 0, &[]);
     let stage = model.graph.stages().iter().rfind(|spec| spec.width == Width::Parts).unwrap().stage;
     let spans = || report.timeline.iter().filter(|span| span.task.stage == stage);
-    let first_start = spans().map(|span| span.start).fold(f64::INFINITY, f64::min);
-    assert_eq!(spans().filter(|span| span.task.index % 16 == 15 && span.start == first_start).count(), 6);
+    let start = |index| spans().find(|span| span.task.index == index).unwrap().start;
+    // The parts of the late senders become ready together.
+    for first in (0..6).map(|region| 16 * region) {
+        assert!((first + 8..first + 15).all(|other| start(first + 15) <= start(other)));
+    }
 }
 
 #[test]
