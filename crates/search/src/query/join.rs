@@ -23,6 +23,8 @@ use crate::{Ball, Matches};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
 const UNCHECKED_MAX: usize = 256;
+/// Most queries have fewer candidates than this in all.
+const UNCHECKED_USUAL: usize = 32;
 
 /// Hits are measured this many at a time without a branch, and their candidates handed out afterwards.
 const HITS_AT_ONCE: usize = 64;
@@ -50,7 +52,6 @@ struct CellRadii {
 }
 
 /// One query's matches so far.
-#[derive(Default)]
 struct Row {
     /// Entries that may match.
     unchecked: Vec<u32>,
@@ -178,18 +179,22 @@ impl<'a> Worker<'a> {
             }
             self.visit(simd, cell);
         }
-        let mut matches = Matches::default();
+        // Few rows have been checked yet, so all share one list.
+        let (mut matches, mut shared) = (Matches::default(), Vec::new());
         vectorised!(simd, {
             for query in 0..count {
                 for &entry in self.rows.get(query + 1).map_or(&[][..], |next| &next.unchecked) {
                     prefetch_row(simd, join.search.points.coords, join.queries.dim, entry & !REPEATED);
+                    simd.prefetch(join.radii.as_ptr().wrapping_add((entry & !REPEATED) as usize));
                 }
                 let row = &mut self.rows[query];
+                shared.append(&mut row.matches);
+                row.matches = shared;
                 join.check(simd, first + query, row);
                 row.matches.sort_unstable_by_key(|found| found.0);
                 matches.push((!join.overflows(row)).then_some(&row.matches));
-                row.matches.clear();
-                row.matches.shrink_to(UNCHECKED_MAX);
+                shared = std::mem::take(&mut row.matches);
+                shared.clear();
             }
         });
         Some(matches)
@@ -200,7 +205,10 @@ impl<'a> Worker<'a> {
         let (join, rows) = (self.join, (first as u32..(first + count) as u32).collect::<Vec<_>>());
         self.first = first;
         self.queries.load(simd, join.queries, &rows);
-        self.rows.resize_with(count, Row::default);
+        self.rows.resize_with(count, || Row {
+            unchecked: Vec::with_capacity(UNCHECKED_USUAL),
+            matches: Vec::new(),
+        });
         self.balls = vec![Default::default(); count.div_ceil(LANES)];
         for (query, ball) in join.balls[first..][..count].iter().enumerate() {
             let parts = [ball.radius, ball.error, ball.reverse_radius_max];
