@@ -19,9 +19,8 @@ const TRADING_ROWS_MIN: usize = super::partition::WHOLE_MAX;
 const GROUP_NEIGHBOURS: usize = 10;
 const LEAF_NEIGHBOURS: usize = 16;
 const TRADING_PASSES: usize = 2;
-/// A direction is found from about this many rows, in this many rounds.
-const DIRECTION_SAMPLE: usize = 128;
-const DIRECTION_ROUNDS: usize = 4;
+/// How often the halves of an oblique cut trade rows.
+const CUT_TRADES: usize = 2;
 /// A direction's length is two to this power.
 const DIRECTION_BITS: u32 = 14;
 
@@ -45,13 +44,13 @@ pub(super) fn order<S: Simd>(simd: S, leading: &[Leading]) -> (Vec<u32>, bool) {
     let trades = is_oblique && leading.len() > TRADING_ROWS_MIN;
     if trades {
         cut(simd, leading, &mut entries, GROUP, true);
-        compact(leading, &mut entries, GROUP, GROUP_NEIGHBOURS);
+        compact(simd, leading, &mut entries, GROUP, GROUP_NEIGHBOURS);
     }
     for group in entries.chunks_mut(GROUP) {
         cut(simd, leading, group, LEAF, is_oblique);
     }
     if trades {
-        compact(leading, &mut entries, LEAF, LEAF_NEIGHBOURS);
+        compact(simd, leading, &mut entries, LEAF, LEAF_NEIGHBOURS);
     }
     for leaf in entries.chunks_mut(LEAF) {
         cut(simd, leading, leaf, LANES, false);
@@ -59,28 +58,29 @@ pub(super) fn order<S: Simd>(simd: S, leading: &[Leading]) -> (Vec<u32>, bool) {
     (entries.into_iter().map(|entry| row(entry) as u32).collect(), is_oblique)
 }
 
-/// Halves a node again and again, until its parts have `unit` rows, but for the last.
+/// Halves a node again and again, until its parts have `unit` rows, but for the last. Each cut is across an
+/// axis. An oblique one is then turned by trading rows between the halves, as 2-means would turn it.
 #[inline(always)]
 fn cut<S: Simd>(simd: S, leading: &[Leading], entries: &mut [i32], unit: usize, is_oblique: bool) {
-    let mut pending = vec![entries];
+    let (mut pending, mut strays) = (vec![entries], Default::default());
     while let Some(node) = pending.pop() {
         if node.len() <= unit {
             continue;
         }
         let spreads = spreads(simd, leading, node);
         let axis = (1..LANES).fold(0, |best, axis| if spreads[axis] > spreads[best] { axis } else { best });
-        let direction = if is_oblique { Some(widest_direction(leading, node, axis)) } else { None };
         for entry in node.iter_mut() {
-            let vector = &leading[row(*entry)];
-            let key = match &direction {
-                Some(direction) => dot(vector, direction) >> DIRECTION_BITS,
-                None => vector[axis % LANES].into(),
-            };
-            *entry = key << 16 | row(*entry) as i32;
+            *entry = i32::from(leading[row(*entry)][axis % LANES]) << 16 | row(*entry) as i32;
         }
         let cut = node.len().div_ceil(unit) / 2 * unit;
         node.select_nth_unstable(cut);
         let (left, right) = node.split_at_mut(cut);
+        if is_oblique {
+            let (mut left, mut right) = (Part::of(leading, left), Part::of(leading, right));
+            for _ in 0..CUT_TRADES {
+                trade(simd, leading, [&mut left, &mut right], &mut strays);
+            }
+        }
         pending.extend([right, left]);
     }
 }
@@ -88,20 +88,15 @@ fn cut<S: Simd>(simd: S, leading: &[Leading], entries: &mut [i32], unit: usize, 
 /// Makes a cell's whole parts of `unit` rows more compact, as k-means would if it kept their sizes. There must be
 /// more of them than `neighbours`.
 #[inline(always)]
-fn compact(leading: &[Leading], entries: &mut [i32], unit: usize, neighbours: usize) {
+fn compact<S: Simd>(simd: S, leading: &[Leading], entries: &mut [i32], unit: usize, neighbours: usize) {
     const PARTS_MAX: usize = CELL_MAX / LEAF;
     let mut parts = Vec::new();
     for entries in entries.chunks_exact_mut(unit) {
-        let mut sums = [0; LANES];
-        for &entry in &*entries {
-            (0..LANES).for_each(|at| sums[at] += i32::from(leading[row(entry)][at]));
-        }
-        parts.push(Part { entries, sums });
+        parts.push(Part::of(leading, entries));
     }
     let (mut nearest, mut strays) = (vec![0; parts.len()], Default::default());
     for _ in 0..TRADING_PASSES {
-        let mean = |part: &Part| part.sums.map(|sum| (sum / unit as i32) as i16);
-        let (means, mut pairs) = (Vec::from_iter(parts.iter().map(mean)), Vec::new());
+        let (means, mut pairs) = (Vec::from_iter(parts.iter().map(|part| part.mean(simd))), Vec::new());
         for (own, own_mean) in means.iter().enumerate() {
             // Bits order as distances do, and the lowest carry the part's number.
             for (other, (nearest, mean)) in nearest.iter_mut().zip(&means).enumerate() {
@@ -116,26 +111,49 @@ fn compact(leading: &[Leading], entries: &mut [i32], unit: usize, neighbours: us
         pairs.sort_unstable();
         pairs.dedup();
         for pair in pairs {
-            trade(leading, parts.get_disjoint_mut(pair).expect("no part is its own neighbour"), &mut strays);
+            trade(
+                simd,
+                leading,
+                parts.get_disjoint_mut(pair).expect("no part is its own neighbour"),
+                &mut strays,
+            );
         }
     }
 }
 
-/// The rows of a leaf or a group, and their sum.
+/// Some rows, and their sum.
 struct Part<'a> {
     entries: &'a mut [i32],
     sums: [i32; LANES],
 }
 
-/// Exchanges rows between two parts of one size until a plane across the line between their means separates them.
+impl<'a> Part<'a> {
+    #[inline(always)]
+    fn of(leading: &[Leading], entries: &'a mut [i32]) -> Self {
+        let mut sums = [0; LANES];
+        for &entry in &*entries {
+            add(&mut sums, &leading[row(entry)]);
+        }
+        Self { entries, sums }
+    }
+
+    #[inline(always)]
+    fn mean<S: Simd>(&self, simd: S) -> Leading {
+        scaled(simd, self.sums, (self.entries.len() as f32).recip())
+    }
+}
+
+/// Exchanges rows between two parts until a plane across the line between their means separates them.
 #[inline(always)]
-fn trade(leading: &[Leading], mut parts: [&mut Part; 2], strays: &mut [Vec<i32>; 2]) {
-    let mut direction = normalised(std::array::from_fn(|at| parts[1].sums[at] - parts[0].sums[at]));
+fn trade<S: Simd>(simd: S, leading: &[Leading], mut parts: [&mut Part; 2], strays: &mut [Vec<i32>; 2]) {
+    let line = difference(&parts[1].mean(simd), &parts[0].mean(simd));
+    let scale = (1 << DIRECTION_BITS) as f32 / (dot(&line, &line).max(1) as f32).sqrt();
+    let mut direction = scaled(simd, line.map(i32::from), scale);
     // Each row's place, under how far it lies in the direction away from the other part. Two rows are in the
     // wrong order if those add up to less than their rounding.
     let mut least = [i32::MAX; 2];
     for ((part, strays), least) in parts.iter().zip(&mut *strays).zip(&mut least) {
-        direction = direction.map(|x| -x);
+        direction = difference(&[0; LANES], &direction);
         strays.resize(part.entries.len(), 0);
         for (place, (stray, &entry)) in strays.iter_mut().zip(&*part.entries).enumerate() {
             *stray = (dot(&leading[row(entry)], &direction) >> DIRECTION_BITS) << 16 | place as i32;
@@ -155,9 +173,8 @@ fn trade(leading: &[Leading], mut parts: [&mut Part; 2], strays: &mut [Vec<i32>;
     let [first, second] = &mut parts;
     for (&a, &b) in strays[0].iter().zip(&strays[1]).take_while(|(a, b)| (*a >> 16) + (*b >> 16) + 1 < 0) {
         let (a, b) = (&mut first.entries[row(a)], &mut second.entries[row(b)]);
-        let change = difference(&leading[row(*b)], &leading[row(*a)]);
-        (0..LANES).for_each(|at| first.sums[at] += i32::from(change[at]));
-        (0..LANES).for_each(|at| second.sums[at] -= i32::from(change[at]));
+        add(&mut first.sums, &difference(&leading[row(*b)], &leading[row(*a)]));
+        add(&mut second.sums, &difference(&leading[row(*a)], &leading[row(*b)]));
         std::mem::swap(a, b);
     }
 }
@@ -168,16 +185,25 @@ fn row(entry: i32) -> usize {
     entry as usize & 0xFFFF
 }
 
-/// The direction of a vector, with a length of two to the power [`DIRECTION_BITS`], or zero.
 #[inline(always)]
-fn normalised(vector: [i32; LANES]) -> Leading {
-    let length = vector.iter().map(|&x| f64::from(x) * f64::from(x)).sum::<f64>().sqrt().max(1.0);
-    vector.map(|x| (f64::from(x) * f64::from(1 << DIRECTION_BITS) / length) as i16)
+fn scaled<S: Simd>(simd: S, vector: [i32; LANES], factor: f32) -> Leading {
+    simd.round(simd.mul(simd.to_floats(Lanes(vector)), simd.splat(factor))).0.map(|x| x as i16)
 }
 
 #[inline(always)]
 fn difference(a: &Leading, b: &Leading) -> Leading {
-    std::array::from_fn(|at| a[at] - b[at])
+    let mut line = *a;
+    for (x, &b) in line.iter_mut().zip(b) {
+        *x -= b;
+    }
+    line
+}
+
+#[inline(always)]
+fn add(sums: &mut [i32; LANES], vector: &Leading) {
+    for (sum, &x) in sums.iter_mut().zip(vector) {
+        *sum += i32::from(x);
+    }
 }
 
 /// The variances of a sample of the node along each axis, times a common factor.
@@ -192,33 +218,6 @@ fn spreads<S: Simd>(simd: S, leading: &[Leading], node: &[i32]) -> [f32; LANES] 
         count += 1.0;
     }
     simd.sub(simd.mul(squares, simd.splat(count)), simd.mul(sums, sums)).0
-}
-
-/// Starting from an axis, turns a direction to run from the mean of the rows behind the middle to that of the
-/// rows beyond it, as 2-means would.
-#[inline(always)]
-fn widest_direction(leading: &[Leading], node: &[i32], axis: usize) -> Leading {
-    let (mut sample, mut sums) = (Vec::with_capacity(2 * DIRECTION_SAMPLE), [0; LANES]);
-    for &entry in node.iter().step_by((node.len() / DIRECTION_SAMPLE).max(1)) {
-        let vector = leading[row(entry)];
-        (0..LANES).for_each(|at| sums[at] += i32::from(vector[at]));
-        sample.push(vector);
-    }
-    let mean = sums.map(|sum| (sum / sample.len() as i32) as i16);
-    for vector in &mut sample {
-        (0..LANES).for_each(|at| vector[at] -= mean[at]);
-    }
-    let mut direction = [0; LANES];
-    direction[axis] = 1 << DIRECTION_BITS;
-    for _ in 0..DIRECTION_ROUNDS {
-        let mut sums = [0; LANES];
-        for vector in &sample {
-            let sign = dot(vector, &direction).signum();
-            (0..LANES).for_each(|at| sums[at] += sign * i32::from(vector[at]));
-        }
-        direction = normalised(sums);
-    }
-    direction
 }
 
 #[inline(always)]
