@@ -94,12 +94,14 @@ fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
     let counted = job.metrics.revision().filter(|_| plan.sketches > 0.0);
     let mut correction = counted.map_or(1.0, |revision| revision.sketches / plan.sketches);
     // From the first pass on: the sum of the projections so far, and of their forecasts.
-    let mut exchange: Option<(f64, f64)> = None;
+    let (mut has_begun, mut projected, mut forecasts) = (false, 0.0, 0.0);
+    // The bytes of the kinds that the forecast does not list. It counts them in the next kind that it does.
+    let mut unlisted = 0.0;
     let mut unwritten = BTreeMap::new();
     for kind in job.graph.kinds().filter(|kind| kind.class() == Class::Exchange) {
-        exchange = exchange.or((kind == Kind::FIRST_PASS).then_some((0.0, 0.0)));
+        has_begun |= kind == Kind::FIRST_PASS;
         let forecast = plan.kind_bytes.get(&kind).copied().unwrap_or(0.0);
-        let prior = if exchange.is_some() { correction * forecast } else { forecast };
+        let prior = if has_begun { (correction * forecast - unlisted).max(0.0) } else { forecast };
         let stage = job.graph.producer(kind).expect("a task writes it").stage;
         let ((ran, all), written) = (job.lineage.count(stage), job.metrics.first_traffic(kind).written_bytes);
         let busy = (all - job.lineage.idle_count(stage)).max(1) as f64;
@@ -108,9 +110,10 @@ fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
         // The tasks that have run speak for the rest in proportion to their number.
         let rest = open * (open * prior + (1.0 - open) * busy * mean);
         unwritten.insert(kind, rest);
-        if let Some((projected, forecasts)) = &mut exchange {
-            (*projected, *forecasts) = (*projected + written as f64 + rest, *forecasts + forecast);
-            correction = if *forecasts > 0.0 { *projected / *forecasts } else { correction };
+        unlisted += if has_begun { written as f64 + rest } else { 0.0 };
+        if has_begun && forecast > 0.0 {
+            (projected, forecasts) = (projected + std::mem::take(&mut unlisted), forecasts + forecast);
+            correction = projected / forecasts;
         }
     }
     unwritten

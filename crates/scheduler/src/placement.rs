@@ -19,7 +19,7 @@ use crate::policy::{
     RELIEF_SHARE_MIN, SHARD_PATIENCE_SECONDS, SLOTS, WORTH_MOVING_SECONDS,
 };
 use crate::protocol::NodeId;
-use crate::regions::{Regions, state_inputs};
+use crate::regions::{Regions, needs_of, state_inputs};
 
 /// A decision to begin an attempt.
 pub struct Start {
@@ -189,6 +189,11 @@ impl Step<'_> {
             let is_stealable = job.graph.spec(tasks[0].task.stage).width == Width::Parts;
             let kept_back =
                 if is_stealable && !team.helpers.is_empty() { PARTS_KEPT_BACK * members.len() } else { 0 };
+            // Nor is a task queued ahead of one of an earlier stage that will soon be ready, which others may wait for.
+            let (stage, region) = (tasks[0].task.stage, tasks[0].region.expect("it has a team"));
+            let is_ahead =
+                needs_of(job, region).next().is_some_and(|first| !first.is_ready && first.task.stage < stage);
+            let kept_back = if is_ahead { usize::MAX } else { kept_back };
             let mut tasks = tasks.to_vec();
             for (level, &node) in (0..SLOTS).flat_map(|level| members.iter().map(move |node| (level, node))) {
                 if self.attempts(node) == level

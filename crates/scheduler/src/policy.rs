@@ -77,9 +77,9 @@ pub const LEND_SECONDS_MIN: f64 = 0.1;
 // The limit on replication.
 
 /// The bytes that are still unwritten may be wrong by this share, and by the second once the first pass has been
-/// counted. Chosen, as twice the forecast's usual error in `journal/forecast.md`, and as that error.
+/// counted. Chosen, to exceed the tenth by which a forecast has been short at the full load.
 pub const UNWRITTEN_MARGIN: f64 = 0.2;
-pub const UNWRITTEN_MARGIN_LATE: f64 = 0.1;
+pub const UNWRITTEN_MARGIN_LATE: f64 = 0.15;
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
 /// Room is kept for the loss of one host, but for at most this share of the nodes. It is what the documents promise.

@@ -130,7 +130,7 @@ pub fn parts_of(job: &Job, region: u32) -> impl Iterator<Item = &Need> {
 }
 
 /// All the needs of one region, in order.
-fn needs_of(job: &Job, region: u32) -> impl Iterator<Item = &Need> {
+pub fn needs_of(job: &Job, region: u32) -> impl Iterator<Item = &Need> {
     let stages = job.graph.stages().iter().filter(|spec| spec.is_regional());
     stages.flat_map(move |spec| job.needs.among(spec.stage, job.graph.tasks_of(spec.stage, region)))
 }

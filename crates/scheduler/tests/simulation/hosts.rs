@@ -84,8 +84,8 @@ fn print_the_cost_of_a_lost_host_at_the_full_load() {
         let report = world.run(&vec![forever(Trouble::Destroy, 17); losses]).unwrap();
         world.steps.sort_by(f64::total_cmp);
         let milliseconds =
-            [0.5, 0.9, 0.99].map(|at| 1e3 * world.steps[(at * world.steps.len() as f64) as usize]);
-        println!("median, 90th and 99th percentile of a step: {milliseconds:.1?} ms");
+            [0.5, 0.99, 0.999].map(|at| 1e3 * world.steps[(at * world.steps.len() as f64) as usize]);
+        println!("50th, 99th and 99.9th percentile of a step: {milliseconds:.1?} ms");
         print(&model, &format!("limit {limit}, {losses} hosts lost"), &report);
     });
 }

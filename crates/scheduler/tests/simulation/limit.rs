@@ -53,8 +53,9 @@ fn room_that_the_forecast_denied_is_found_and_used() {
     let mut world = World::new(&model, 1, 0);
     let report = world.run(&[]).unwrap();
     assert!(moved_bytes(&report) > 0 && report.replication < 1.95 && report.limit_out_of_reach_at.is_none());
-    let (_, late) = world.progress.iter().find(|(_, progress)| progress.round == 3).unwrap();
-    assert!((late.expected_replication.unwrap() - report.replication).abs() < 0.02);
+    for (_, late) in world.progress.iter().filter(|(_, progress)| progress.round >= 3) {
+        assert!((late.expected_replication.unwrap() - report.replication).abs() < 0.02);
+    }
 }
 
 #[test]

@@ -366,7 +366,11 @@ impl Model {
             bytes if kind == Kind::Support => bytes * self.forecast_errors[0],
             bytes => bytes * self.forecast_errors[0] * self.forecast_errors[1],
         };
-        kinds.iter().map(|&kind| (kind, bytes(kind))).collect()
+        let mut forecast = BTreeMap::from_iter(kinds.iter().map(|&kind| (kind, bytes(kind))));
+        // A real plan, too, may tell some kinds only as part of a later one.
+        let middle = [Kind::Refinements, Kind::Estimates, Kind::Requests].map(|kind| forecast.remove(&kind));
+        forecast.entry(Kind::Details).and_modify(|bytes| *bytes += middle.iter().flatten().sum::<f64>());
+        forecast
     }
 
     fn plan(&self) -> PlanSummary {
