@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Fits the planner's prices to real jobs on some datasets, and checks them on others.
+"""Fits the planner's prices of time to real jobs on some datasets, and checks them and its bytes on others.
 
     .venv/bin/python bench/fit_costs.py WORK --fit INPUT... --check INPUT... [--regions 4 24 128]
 
@@ -7,7 +7,7 @@ Each input is run by `kestrel knn` at each count of regions with the sketch exch
 direct one, and with another k. A report holds both the quantities that the planner forecast and what they really
 cost, so each group of prices is a non-negative least-squares fit of relative errors. The prices are printed for
 `crates/plan/src/tuning.rs`, and then each run's error under them. Reports are kept in WORK, and are not run again.
-Needs SciPy. Times are CPU times, so use a quiet machine.
+`forecast_shapes.py` writes inputs to fit on. Needs SciPy. Times are CPU times, so use a quiet machine.
 """
 
 import argparse
@@ -25,14 +25,13 @@ TUNING = Path(__file__).parents[1] / "crates/plan/src/tuning.rs"
 #: Doubling a price counts as much as this error in one run. Quantities rise together, so that without some pull
 #: towards the present prices (ridge regression) one of them takes the whole cost, and the fit fails on other data.
 PULL = 0.1
-SCORING_KINDS = {"fingerprints", "k-distances", "sightings", "reachabilities"}
 SCORING_STAGES = {f"score-{step}" for step in ("ask", "scale", "answer", "measure", "combine", "rank")} | {
     "scores"
 }
 HOME_STAGES = {"home", "index", "search"}
 ID_STAGES = {"check-ids", "resend-ids", "recheck-ids"}
 ID_KINDS = {"ids", "id-collisions", "whole-ids"}
-OTHER_STAGES = {"sample", "survey", "probe", "plan", "route", *ID_STAGES} | SCORING_STAGES
+OTHER_STAGES = {"sample", "survey", "probe", "limit", "scan", "plan", "route", *ID_STAGES} | SCORING_STAGES
 
 
 def run(source: Path, regions: int, options: tuple[str, ...], arguments: argparse.Namespace) -> dict:
@@ -61,14 +60,6 @@ def amounts(report: dict) -> dict:
     return report["plan"]["quantities"] | {"routed": points * (report["dim"] + 16) / 40}
 
 
-def sent(report: dict, kinds: set[str]) -> float:
-    return sum(traffic["replicated_bytes"] for kind, traffic in report["kinds"].items() if kind in kinds)
-
-
-def exchanged(report: dict) -> float:
-    return sent(report, set(report["kinds"]) - SCORING_KINDS - {"points", *ID_KINDS})
-
-
 def spent(report: dict, stages: set[str]) -> float:
     return sum(span["cpu_seconds"] for span in report["timeline"] if span["task"]["stage"] in stages)
 
@@ -86,34 +77,6 @@ def always(_report: dict) -> bool:
 
 
 #: Each group is: the runs that it applies to, what they measured, and each price with its quantity.
-BYTES = [
-    (
-        always,
-        lambda report: sent(report, {"points"}),
-        {"MOVED_BYTES_SHARE": "moved_bytes", "BYTES_PER_BLOCK": "blocks"},
-    ),
-    (always, lambda report: sent(report, ID_KINDS), {"ID_CHECK_BYTES_SHARE": "id_bytes"}),
-    (
-        is_sketch,
-        exchanged,
-        {
-            "SKETCH_BYTES_PER_VISIT": "visit_sketches",
-            "SKETCH_VECTORS_PER_HOLDER": "holder_vector_bytes",
-            "SKETCH_BYTES_PER_CROSSING": "crossings",
-            "BYTES_PER_BORDER": "borders",
-        },
-    ),
-    (
-        lambda report: not is_sketch(report),
-        exchanged,
-        {"DIRECT_VECTORS_PER_VISIT": "visit_vector_bytes", "DIRECT_BYTES_PER_CROSSING": "crossings"},
-    ),
-    (
-        lambda report: report["scores"],
-        lambda report: sent(report, SCORING_KINDS),
-        {"SCORING_BYTES_PER_CROSSING": "crossings", "SCORING_BYTES_PER_BORDER": "borders"},
-    ),
-]
 SECONDS = [
     (always, lambda report: spent(report, {"route", *ID_STAGES}), {"ROUTE_SECONDS_PER_POINT": "routed"}),
     (
@@ -185,16 +148,16 @@ def main() -> None:
     arguments = parser.parse_args()
     arguments.work.mkdir(parents=True, exist_ok=True)
     fitted, checked = runs(arguments.fit, arguments), runs(arguments.check, arguments)
-    prices = fit(BYTES, fitted) | fit(SECONDS, fitted)
+    prices = fit(SECONDS, fitted)
     for name, price in prices.items():
         print(f"{name} = {price:.3g}")
-    print(f"\n{'':50}replication  as built  refitted  CPU s  refitted")
+    print(f"\n{'':50}replication  forecast  CPU s  refitted")
     for role, reports in ("fit", fitted), ("check", checked):
         for report in reports:
             built = report["forecast_replication"] / report["replication"] - 1
             print(
                 f"{role:6}{report['name']:44}{report['replication']:11.3f}{built:+10.0%}"
-                f"{error(BYTES, prices, report):+10.0%}{report['cpu_seconds']:7.0f}{error(SECONDS, prices, report):+10.0%}"
+                f"{report['cpu_seconds']:7.0f}{error(SECONDS, prices, report):+10.0%}"
             )
 
 

@@ -1,12 +1,12 @@
-//! The cost model: what each quantity of a job costs, in bytes and in CPU seconds.
+//! The cost model: what each quantity of a job costs, in CPU seconds and in memory.
 //!
-//! Every cost is a sum of quantities times prices. The prices are in [`crate::tuning::prices`], and
+//! Every time is a sum of quantities times prices. The prices are in [`crate::tuning::prices`], and
 //! `bench/fit_costs.py` fits them to real jobs.
 
 use std::iter::Sum;
 use std::ops::{Add, Mul};
 
-use kestrel_task::{Exchange, JobSpec, Kind};
+use kestrel_task::{Exchange, JobSpec};
 
 use crate::tuning::prices::*;
 use crate::tuning::{CUT_VISITS, TASK_MEMORY_SHARE};
@@ -22,23 +22,12 @@ pub struct Traffic {
     /// For each point, the square root of its visits times its candidates. A search takes the square root of its
     /// candidates, and the visits share those.
     pub visit_depth: f64,
-    /// For each point, the other regions that hold one of its neighbours.
-    pub holders: f64,
-    /// Neighbours that lie in another region.
-    pub crossings: f64,
 }
 
 impl Traffic {
     /// The typical traffic of one point with so many candidates and visits, where no probe has measured it.
     pub fn guess(candidates: f64, visits: f64) -> Self {
-        let open = visits / (visits + 0.7);
-        Self {
-            open,
-            visits,
-            visit_depth: (visits * candidates).sqrt(),
-            holders: 0.2 * visits,
-            crossings: 0.6 * visits,
-        }
+        Self { open: visits / (visits + 0.7), visits, visit_depth: (visits * candidates).sqrt() }
     }
 
     /// Combines two traffics, quantity by quantity.
@@ -47,28 +36,6 @@ impl Traffic {
             open: combine(self.open, other.open),
             visits: combine(self.visits, other.visits),
             visit_depth: combine(self.visit_depth, other.visit_depth),
-            holders: combine(self.holders, other.holders),
-            crossings: combine(self.crossings, other.crossings),
-        }
-    }
-
-    /// The bytes that the exchange sends for it. `packed` is the bytes of one packed vector.
-    pub fn bytes(&self, spec: &JobSpec, exchange: Exchange, packed: f64) -> f64 {
-        self.kind_bytes(spec, exchange, packed).iter().map(|kind| kind.1).sum()
-    }
-
-    /// The same for each kind of file. Those of the middle pass count with the first.
-    pub fn kind_bytes(&self, spec: &JobSpec, exchange: Exchange, packed: f64) -> Vec<(Kind, f64)> {
-        match exchange {
-            Exchange::Sketch => vec![
-                (Kind::Support, SKETCH_BYTES_PER_VISIT * self.visits * sketch_width(spec)),
-                (Kind::Details, SKETCH_VECTORS_PER_HOLDER * self.holders * packed),
-                (Kind::Answers, SKETCH_BYTES_PER_CROSSING * self.crossings),
-            ],
-            Exchange::Direct => vec![
-                (Kind::Support, DIRECT_VECTORS_PER_VISIT * self.visits * packed),
-                (Kind::Answers, DIRECT_BYTES_PER_CROSSING * self.crossings),
-            ],
         }
     }
 
@@ -108,24 +75,9 @@ pub fn point_bytes(spec: &JobSpec) -> f64 {
     8.0 + 4.0 * spec.dim as f64
 }
 
-/// One of `count` ids that are sent in order. It costs this much if they are random, and less otherwise.
-pub fn sorted_id_bytes(count: f64) -> f64 {
-    (65.6 - libm::log2(count.max(1.0))).min(64.0) / 8.0
-}
-
-/// The check of one random id: 7.2 bits and one for each doubling of the shards, and 1.4 more for its share of the collisions.
-pub fn fingerprint_bytes(shards: f64) -> f64 {
-    (8.6 + libm::log2(shards)) / 8.0
-}
-
 /// The cost of handling a vector, against one of 24 dimensions.
 pub fn width(spec: &JobSpec) -> f64 {
     (spec.dim + 16) as f64 / 40.0
-}
-
-/// The size of a sketch, against one of 24 dimensions.
-pub fn sketch_width(spec: &JobSpec) -> f64 {
-    (spec.dim + 4) as f64 / 28.0
 }
 
 /// The memory that one task may use.

@@ -24,11 +24,12 @@ mod tuning;
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
 
 use choose::planner;
-use estimate::{survey, terrain};
+use estimate::{probes, survey, terrain};
 pub use partition::plan::Plan;
 pub use partition::separator::Separator;
 pub use partition::storage::read_layout;
 pub use partition::visits::{Visit, Walk};
+pub use tuning::{SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
@@ -36,11 +37,13 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
     match task.stage {
         Stage::Sample => survey::sample(task.index, spec, files)?,
         Stage::Survey => survey::survey(spec, files)?,
-        Stage::Probe => survey::probe(spec, files)?,
+        Stage::Probe => probes::probe(spec, files)?,
+        Stage::Limit => probes::limit(spec, files)?,
+        Stage::Scan => probes::scan(task.index, spec, files)?,
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
-            let hits = survey::read_hits(&survey, files)?;
-            let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, &hits))?;
+            let scanned = probes::Scanned::read(&survey, files)?;
+            let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, scanned))?;
             plan.write(&summary.chosen, files)?;
             facts.plan = Some(summary);
         }

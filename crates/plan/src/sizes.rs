@@ -56,3 +56,20 @@ pub fn regions_max(spec: &JobSpec) -> u32 {
     let wanted = u64::from(wanted).min(spec.points / REGION_POINTS_MIN) as u32;
     spec.regions.unwrap_or(wanted.max(regions_for(spec.points as f64, easy_capacity(spec)))).max(1)
 }
+
+/// The nodes of the largest host.
+pub fn host_workers(spec: &JobSpec) -> u32 {
+    spec.host_workers_max.max(spec.workers.div_ceil(spec.host_count()))
+}
+
+/// The most regions, up to this count, that give every host as many for each of its cores. Any more would make the
+/// busiest host slower, and copy more too.
+pub fn even_over_hosts(spec: &JobSpec, regions: u32) -> u32 {
+    let each = regions * host_workers(spec) / spec.workers;
+    if each == 0 { regions } else { (each * spec.workers).div_ceil(host_workers(spec)).min(regions) }
+}
+
+/// One region for each node. Where nodes cannot lend each other cores, one is left without, to take over from a lost one.
+pub fn regions_for_all_nodes(spec: &JobSpec) -> u32 {
+    spec.workers - u32::from(spec.hosts == spec.workers && spec.workers >= SPARE_NODE_WORKERS_MIN)
+}

@@ -11,6 +11,21 @@ pub const SAMPLED_ROWS_PER_LARGE_REGION: f64 = 900.0;
 /// Sampled points for each region of clustered data, which gives its size to about 7%.
 pub const SAMPLED_ROWS_PER_SMALL_REGION: f64 = 192.0;
 
+/// A job has one probe for this many points, which keeps what the scan returns to 2% of the input.
+pub const POINTS_PER_PROBE: usize = 2048;
+/// The fewest probes, where the sample has them to spare.
+pub const PROBES_MIN: usize = 256;
+/// The most probes. They count a job's sketches with a standard error of 1 to 3% (`journal/forecast.md`).
+pub const PROBES_MAX: usize = 4096;
+/// A probe lists this many times k of its nearest points. For 96 to 98% of probes, k of those lie in their own region.
+pub const LISTED_POINTS_PER_NEIGHBOUR: usize = 6;
+/// But at least this many, since the probe sample cannot set a limit for fewer.
+pub const LISTED_POINTS_MIN: usize = 64;
+/// For a k above this, the scan looks at only a share of the points, and counts each for several.
+pub const LISTED_K_MAX: usize = 50;
+/// The scan sorts points into districts of about this many probes, and tries only the probes that reach a point's district.
+pub const PROBES_PER_DISTRICT: usize = 24;
+
 // Cutting a connected cloud.
 
 /// The most parts in one diagram. Routing scores each point against every pivot, about 0.6 µs for a thousand.
@@ -51,10 +66,30 @@ pub const CUT_VISITS: f64 = 0.9;
 pub const STRAY_VISITS: f64 = 0.06;
 /// A region's few probes are pooled with this many that behave as the draft guessed.
 pub const PRIOR_PROBES: f64 = 12.0;
-/// The visits for each pair of regions that meet at all, while most pairs do not.
-pub const VISITS_PER_BORDER: f64 = 200.0;
+/// The points that cross each border that is crossed at all, while most pairs of regions have none.
+pub const ITEMS_PER_BORDER: f64 = 100.0;
+/// The support radii that the forecast tries, in typical radii of their borders.
+pub const SUPPORT_RADII: [f32; 8] = [0.8, 1.0, 1.15, 1.3, 1.5, 1.75, 2.1, 2.6];
+/// And the depths, as shares of the support radius.
+pub const SUPPORT_DEPTHS: [f32; 6] = [0.2, 0.28, 0.34, 0.4, 0.45, 0.5];
+/// The sketches of a real job, over those of its probes under their one best rule. Real rules are chosen from small
+/// samples, and for balance.
+pub const SKETCHES_OVER_POOLED: f64 = 1.04;
+/// The probes that are encoded to learn the bytes of each pass.
+pub const ENCODED_PROBES: usize = 256;
+/// What a lent core adds to a busy node, as a share of what it would do for its own. An estimate.
+pub const LENT_CORE_SHARE: f64 = 0.8;
 /// The busiest worker's time over the mean, at most, when idle workers can steal parts. A target, not a measurement.
 pub const STOLEN_STRAGGLER_RATIO: f64 = 1.15;
+
+// The exchange's own numbers, which the forecast must share.
+
+/// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
+/// from 0.08 to 0.18, and a finer sketch is searched faster.
+pub const SKETCH_ERROR_MAX: f64 = 0.11;
+/// No support radius exceeds this quantile of the radii near its border. At 0.9 the exchange sends 4% more, and at
+/// 0.995 under 1% less, for a slower search.
+pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 
 // Choosing a plan.
 
@@ -74,12 +109,20 @@ pub const PART_POINTS: f64 = 200_000.0;
 pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 /// The most parts in a region. Each is a task for the coordinator to schedule.
 pub const PARTS_MAX: u32 = 16;
+/// Beyond this many segments in a region, more regions are faster, if the limit allows them (`journal/forecast.md`).
+pub const SEGMENTS_CHEAP_MAX: u32 = 4;
 /// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
 pub const SEGMENTS_MAX: u32 = 64;
-/// Plans aim at this share of the limit on replication, which leaves room for the forecast's error and for a retry.
-pub const LIMIT_SHARE: f64 = 0.95;
-/// With few regions they aim lower, to cover the loss of one, but never below this share.
-pub const LIMIT_SHARE_MIN: f64 = 0.88;
+/// A cluster's plan keeps room under the limit for the loss of one host, of at most this share of the regions.
+pub const LOST_SHARE_MAX: f64 = 0.05;
+/// A loss repeats this many times the lost regions' share of the bytes: what they sent, and what they received.
+pub const LOST_BYTES_REPEATS: f64 = 2.0;
+/// The copies of each lost region's index that let other nodes share its search (`journal/stealing.md`).
+pub const LOST_INDEX_COPIES: f64 = 2.0;
+/// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/forecast.md`).
+pub const BORDER_BYTES_ERROR: f64 = 0.04;
+/// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/stealing.md`).
+pub const SPARE_NODE_WORKERS_MIN: u32 = 32;
 /// Bytes are spent on speed only up to this share of the limit. The rest is for spare copies and lost hosts.
 pub const DIRECT_LIMIT_SHARE: f64 = 0.725;
 /// The share of a direct exchange's replication that is saved by sizing a cluster's pieces by their home search alone
@@ -134,33 +177,64 @@ pub mod descent {
     pub const SMOOTHING: f32 = 0.1;
 }
 
+/// What the exchange sends, as shares of what the probes count. A pair of neighbours meets at only one of its ends, and
+/// which one depends on radii that no probe knows. Two figures are a base, and a slope for the share of pairs that are
+/// one-way. They were counted in real jobs on the shapes of `bench/forecast_shapes.py` (`journal/forecast.md`).
+pub mod shares {
+    /// Sketches that survive the first pass, for each other region with a point within a probe's home radius.
+    pub const SURVIVORS: [f64; 2] = [0.72, 0.62];
+    /// Rough distances, or a direct exchange's answers, for each such point.
+    pub const ESTIMATES: f64 = 0.64;
+    /// Points that go whole, for each other region that holds one of a probe's final neighbours.
+    pub const WHOLE: [f64; 2] = [0.58, 0.26];
+    /// Answers, for each such neighbour.
+    pub const ANSWERS: [f64; 2] = [0.59, 0.35];
+    /// In a job without a scan: the neighbours abroad, and the regions that hold them, for each remote query.
+    pub const UNSCANNED: [f64; 2] = [0.7, 0.2];
+    /// The share of whole points that take their ids along, because the receiver's points may list them.
+    pub const WANTED: f64 = 0.76;
+    /// The share of answers that name an id which their reader does not have yet.
+    pub const NEW_IDS: f64 = 0.28;
+}
+
+/// The bytes of the exchange's small fields, read from its files. The codec itself is asked about coordinates.
+pub mod bytes {
+    /// The framing and the headers of one block.
+    pub const BLOCK: f64 = 300.0;
+    /// The check of one scattered id: its fingerprint, less a bit for each doubling of the shards; and its share of the
+    /// collisions, as they are told and as they are settled.
+    pub const ID_CHECK: [f64; 3] = [0.9, 0.04, 0.13];
+    /// Of profiles, for each sketch, if every point were sampled for them.
+    pub const PROFILED: f64 = 8.0;
+    /// The most points that a region samples for its profiles.
+    pub const PROFILED_POINTS_MAX: f64 = 32_768.0;
+    /// The largest profile.
+    pub const PROFILE_MAX: f64 = 3072.0;
+    /// One coordinate of a sketch, for a probe that has too few listed points to encode.
+    pub const SKETCHED_COORDINATE: f64 = 0.42;
+    /// A sketch's error and radius.
+    pub const BESIDE_SKETCH: f64 = 1.15;
+    /// A refined sketch's error.
+    pub const BESIDE_REFINEMENT: f64 = 0.3;
+    /// One rough distance, with its share of the flags and counts.
+    pub const ESTIMATE: f64 = 0.55;
+    /// Of requests, for each whole point.
+    pub const REQUEST: f64 = 0.15;
+    /// A whole point's flags, and the shrinking of its radius.
+    pub const BESIDE_DETAILS: f64 = 0.9;
+    /// An answer's float32 distance, and its reference to an id.
+    pub const ROUNDED_ANSWER: f64 = 4.0;
+    /// The same with a float64 distance.
+    pub const EXACT_ANSWER: f64 = 7.6;
+    /// Of the scores' fingerprints, k-distances and sightings, for each neighbour in another region.
+    pub const SCORING: [f64; 3] = [0.28, 0.21, 0.03];
+}
+
 /// The cost model's prices. Seconds are CPU seconds of one recent server core, for vectors of 24 dimensions.
 /// [`crate::costs::Traffic`] defines the quantities, and `journal/forecast.md` says how well the prices hold.
 pub mod prices {
     // Fitted by `bench/fit_costs.py`, which prints these values.
 
-    /// Bytes of one block from a shard to a region, beside its points.
-    pub const BYTES_PER_BLOCK: f64 = 300.0;
-    /// The bytes of the move home, as a share of what packing the sample suggests.
-    pub const MOVED_BYTES_SHARE: f64 = 0.994;
-    /// The bytes of the check for repeated ids, as a share of what random ids would take.
-    pub const ID_CHECK_BYTES_SHARE: f64 = 1.0;
-    /// Bytes of sketches, refinements and estimates for each visit.
-    pub const SKETCH_BYTES_PER_VISIT: f64 = 7.16;
-    /// Packed vectors sent for each other region that holds a point's neighbour.
-    pub const SKETCH_VECTORS_PER_HOLDER: f64 = 0.663;
-    /// Bytes of answers for each neighbour in another region.
-    pub const SKETCH_BYTES_PER_CROSSING: f64 = 3.58;
-    /// Bytes of profiles and headers from one region to another.
-    pub const BYTES_PER_BORDER: f64 = 521.0;
-    /// In the direct exchange: packed vectors sent for each visit.
-    pub const DIRECT_VECTORS_PER_VISIT: f64 = 0.533;
-    /// Bytes of answers for each neighbour in another region.
-    pub const DIRECT_BYTES_PER_CROSSING: f64 = 13.6;
-    /// Bytes that scores add for each neighbour in another region.
-    pub const SCORING_BYTES_PER_CROSSING: f64 = 1.0;
-    /// And for each pair of regions that meet.
-    pub const SCORING_BYTES_PER_BORDER: f64 = 1010.0;
     /// Seconds to read, assign and pack a point.
     pub const ROUTE_SECONDS_PER_POINT: f64 = 9.03e-7;
     /// Seconds to unpack and index a point, and to start its search.
@@ -188,8 +262,8 @@ pub mod prices {
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.
     pub const DIRECT_TIME_SHARE: f64 = 0.67;
-    /// The share by which each doubling of a region's segments lengthens its searches (`journal/forecast.md`).
-    pub const SEGMENT_DOUBLING_TIME_SHARE: f64 = 0.1;
+    /// A region of 2ⁿ segments takes longer by n² times this share (`journal/forecast.md`).
+    pub const SEGMENTS_TIME_SHARE: f64 = 0.05;
     /// Seconds for each pair of a point's neighbours, which matters only if k is in the hundreds.
     pub const HOME_SECONDS_PER_NEIGHBOUR_PAIR: f64 = 0.1e-9;
     /// Seconds for one block from a shard to a region, whatever it holds.

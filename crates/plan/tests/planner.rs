@@ -227,7 +227,7 @@ fn plan_larger(spec: JobSpec, points: &Points) -> Planned {
     let glimpse = |shard: u32| {
         points.select(&Vec::from_iter((shard..points.len() as u32).step_by(spec.shards as usize)))
     };
-    support::run_round_zero(&spec, Source::Glimpses(&glimpse))
+    support::run_round_zero(&spec, Source::Glimpses(&glimpse, &|_| Points::with_capacity(DIM, 0)))
 }
 
 #[test]
@@ -303,8 +303,48 @@ fn the_limit_is_kept_by_using_fewer_regions() {
 }
 
 #[test]
+fn a_cluster_keeps_room_for_a_lost_host_and_gives_its_hosts_equal_shares() {
+    let points = points(400_000, |_, dice| cloud(9, dice));
+    let chosen = |hosts, limit| {
+        let spec =
+            JobSpec { hosts, host_workers_max: 40 / hosts, max_replication: Some(limit), ..job(&points, 40) };
+        plan_job(&spec, &points).summary.chosen
+    };
+    let ample = chosen(4, 3.9);
+    assert_eq!((ample.regions, chosen(40, 3.9).regions), (40, 39));
+    // The same plan would fit this limit, but not with a loss.
+    let tight = chosen(4, 1.1 * ample.replication);
+    assert!(
+        tight.regions < 40 && tight.regions % 4 == 0 && tight.replication < 0.95 * ample.replication,
+        "{tight:?}"
+    );
+}
+
+#[test]
+fn groups_that_a_sample_cannot_see_are_counted_as_they_are() {
+    // The same cloud twice. In one, each point has 29 twins so near that hardly any ball crosses a border.
+    let sketches = |group: usize| {
+        let points = points(600_000, |row, dice| {
+            cloud(8, &mut Dice::new((row % (600_000 / group)) as u64))
+                .iter()
+                .map(|x| x + 1e-3 * dice.normal())
+                .collect()
+        });
+        let Planned { plan, summary, .. } = plan_of(&points, 20, 16);
+        (summary.quantities["visits"] / 600_000.0, visits(&plan, &points))
+    };
+    let ((loose_forecast, loose), (tight_forecast, tight)) = (sketches(1), sketches(30));
+    assert!((loose_forecast / loose - 1.0).abs() < 0.15, "{loose_forecast} for {loose}");
+    assert!(tight_forecast < 0.05 * loose && tight < 0.05 * loose, "{tight_forecast} for {tight}");
+}
+
+#[test]
 fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
-    let points = points(400_000, |_, dice| cloud(4, dice));
+    // In all 24 coordinates, so that the points do not pack into less than the room that is kept for a lost host.
+    let points = points(400_000, |_, dice| {
+        let flat = cloud(4, dice);
+        (0..DIM).map(|axis| flat[axis % 4] * (1.0 + 0.1 * axis as f64) + 1e-3 * dice.normal()).collect()
+    });
     let chosen =
         |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 8) }, &points).summary.chosen;
     let free = chosen(None);
@@ -349,7 +389,10 @@ fn regions_larger_than_memory_get_few_segments_that_fit() {
             sizes.iter().all(|size| size * 2 * (8 + 4 * DIM) < 16 << 20) && sizes.len() < 10,
             "{sizes:?}"
         );
-        assert_eq!((plan.regions(), summary.warning), (regions.unwrap_or(1), None));
+        assert!(
+            regions.map_or(plan.regions() <= 2, |regions| regions == plan.regions())
+                && summary.warning.is_none()
+        );
     }
 }
 
@@ -405,8 +448,10 @@ fn every_kernel_gives_the_same_plan_cells_and_visits() {
         // Said to be larger than it is, so that its walls are refined.
         let spec = JobSpec { points: 50_000_000, regions: Some(8), ..job(&points, 1) };
         let glimpse = |shard: u32| points.select(&Vec::from_iter((shard..150_000).step_by(7)));
-        let Planned { plan, summary, .. } =
-            support::run_round_zero(&JobSpec { shards: 7, ..spec }, Source::Glimpses(&glimpse));
+        let Planned { plan, summary, .. } = support::run_round_zero(
+            &JobSpec { shards: 7, ..spec },
+            Source::Glimpses(&glimpse, &|_| Points::with_capacity(DIM, 0)),
+        );
         let bits = (summary, plan.assign(&points), plan.visits(0, &points, &vec![0.05; points.len()]));
         return println!("digest {}", xxhash_rust::xxh3::xxh3_64(format!("{bits:?}").as_bytes()));
     }

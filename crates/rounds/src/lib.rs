@@ -65,10 +65,12 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::ScoreCombine => scores::combine(context),
         Stage::ScoreRank => scores::rank(context),
         Stage::Scores => scores::scores(context),
-        Stage::Sample | Stage::Survey | Stage::Probe | Stage::Plan => match spec.queries {
-            Some(set) => queries::plan(task, context, set),
-            None => kestrel_plan::run(task, spec, files),
-        },
+        Stage::Sample | Stage::Survey | Stage::Probe | Stage::Limit | Stage::Scan | Stage::Plan => {
+            match spec.queries {
+                Some(set) => queries::plan(task, context, set),
+                None => kestrel_plan::run(task, spec, files),
+            }
+        }
     }
 }
 

@@ -19,6 +19,10 @@ pub enum Stage {
     Survey,
     /// Looks for the probes' nearest neighbours in a larger share of a shard.
     Probe,
+    /// Finds for each probe a distance within which the whole dataset has about a hundred points.
+    Limit,
+    /// Looks for those points in a whole shard.
+    Scan,
     /// Chooses pivots and regions, and forecasts.
     Plan,
     /// Sends each point of a shard to its region, and each id to its bucket.
@@ -104,6 +108,8 @@ pub enum Kind {
     Survey,
     Probes,
     Hits,
+    Limits,
+    Nearby,
     Plan,
     Points,
     Ids,
@@ -301,7 +307,9 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
         stage(S::Sample, 0, Shards,   &[Own(K::Shard)],                     &[K::Sample, K::Reserve]),
         stage(S::Survey, 0, Fixed(1), &[Every(K::Sample)],                  &[K::Survey, K::Probes]),
         stage(S::Probe,  0, Shards,   &[Own(K::Reserve), Every(K::Probes)], &[K::Hits]).idle_without(K::Reserve),
-        stage(S::Plan,   0, Fixed(1), &[Own(K::Survey), Every(K::Hits)],    &[K::Plan]),
+        stage(S::Limit,  0, Fixed(1), &[Own(K::Probes), Every(K::Hits)],    &[K::Limits]).idle_without(K::Probes),
+        stage(S::Scan,   0, Shards,   &[Own(K::Shard), Every(K::Probes), Every(K::Limits)], &[K::Nearby]).idle_without(K::Limits),
+        stage(S::Plan,   0, Fixed(1), &[Own(K::Survey), Own(K::Limits), Every(K::Nearby)],  &[K::Plan]),
     ];
     let Some(layout) = layout else { return stages };
     stages.extend([
@@ -624,7 +632,7 @@ impl Kind {
         match self {
             K::Shard => Class::Input,
             K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
-            K::Prices | K::Rules => Class::Control,
+            K::Limits | K::Nearby | K::Prices | K::Rules => Class::Control,
             K::Points
             | K::Ids
             | K::IdCollisions

@@ -37,7 +37,7 @@ pub struct Survey {
     pub neighbours: Vec<u32>,
 }
 
-/// From `survey` to every `probe`, under key 0. There is none if shards keep no reserve.
+/// From `survey` to `probe`, `limit` and `scan`, under key 0. A job that is sure to have one region has none.
 pub const PROBES: Channel<Probes> = Channel::new(Kind::Probes);
 
 /// The probes, in the coordinates `(x − centre) × scale`.
@@ -50,16 +50,18 @@ pub struct Probes {
     pub scale: f64,
     /// The probes' vectors.
     pub vectors: Vectors,
-    /// For each probe, the squared distance beyond which the sample already says enough.
+    /// For each probe, the squared distance within which, by the sample, the dataset has enough points.
     #[serde(with = "raw")]
     pub limits: Vec<f32>,
 }
 
-/// From `probe` to `plan`, under key 0.
+/// From `probe` to `limit`, under key 0.
 pub const HITS: Channel<Hits> = Channel::new(Kind::Hits);
+/// From `scan` to `plan`, under key 0.
+pub const NEARBY: Channel<Hits> = Channel::new(Kind::Nearby);
 
-/// The points of one shard's reserve that lie within a probe's limit.
-#[derive(Serialize, Deserialize)]
+/// The points of one shard, or of its share of the probe sample, that lie within a probe's limit.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Hits {
     /// For each such point, the number of its probe.
     #[serde(with = "raw")]
@@ -67,7 +69,19 @@ pub struct Hits {
     /// And its squared distance from that probe, in the probes' coordinates.
     #[serde(with = "raw")]
     pub squares: Vec<f32>,
+    /// From `scan` only: its direction from that probe, row by row, at any scale.
+    #[serde(with = "raw")]
+    pub directions: Vec<i8>,
+    /// From `scan` only: the shard's least and greatest id, which tell how many bytes an id will take.
+    pub id_range: [u64; 2],
 }
+
+/// From `limit` to `scan` and `plan`, under key 0.
+pub const LIMITS: Channel<Limits> = Channel::new(Kind::Limits);
+
+/// The same as [`Probes::limits`], shortened by what `probe` found.
+#[derive(Serialize, Deserialize)]
+pub struct Limits(#[serde(with = "raw")] pub Vec<f32>);
 
 /// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::LAYOUT`].
 pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);

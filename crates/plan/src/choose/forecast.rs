@@ -2,15 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Exchange, Forecast, JobSpec, Kind};
+use kestrel_task::{Exchange, Forecast, JobSpec, Kind, Layout};
 
-use super::simulate::simulate;
+use super::bytes::{Bytes, Ledger};
+use super::count::{Counted, count, typical_traveller};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, Traffic};
 use crate::estimate::terrain::{Site, Terrain};
-use crate::partition::plan::{Plan, grouped};
-use crate::sizes::{capacity, segments_max};
+use crate::partition::plan::grouped;
+use crate::sizes::{capacity, host_workers, segments_max};
+use crate::stats::median;
 use crate::tuning::prices::*;
 use crate::tuning::*;
 
@@ -22,6 +24,8 @@ pub struct Outlook {
     pub later_seconds: Vec<f64>,
     /// The bytes of each kind of exchange file.
     pub kind_bytes: BTreeMap<Kind, f64>,
+    /// The standard error of the replication.
+    pub replication_error: f64,
     /// The points that cross borders in the first pass.
     pub sketches: f64,
     /// The points of the region that needs the most memory.
@@ -51,13 +55,8 @@ struct Totals<'a> {
     loads: Vec<Load>,
     /// The points that move home.
     moved: f64,
-    /// The bytes of one packed vector.
-    packed: f64,
     traffic: Traffic,
-    /// The blocks that shards send to regions.
-    blocks: f64,
-    /// The ordered pairs of regions that have anything to say to each other.
-    borders: f64,
+    ledger: Ledger<'a>,
 }
 
 /// The outlooks of the sketch exchange and of the direct one.
@@ -72,55 +71,39 @@ pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2
         load.traffic =
             load.traffic + Traffic::guess(site.crowd, draft.visits[row] + STRAY_VISITS) * site.points;
     }
-    let probes = if loads.len() > 1 { simulate(spec, terrain, plan) } else { Vec::new() };
-    let traffic = share_out(&mut loads, &probes, spec.points as f64);
-    let (moved, used) = (terrain.points(), loads.iter().map(|load| load.points.min(1.0)).sum::<f64>());
-    let totals = Totals {
-        spec,
-        terrain,
-        loads,
-        moved,
-        packed: packed_bytes(spec, terrain, plan, &cells),
-        traffic,
-        blocks: (f64::from(spec.shards) * used).min(moved),
-        borders: 1.0 / (1.0 / (used * (used - 1.0)).max(0.0) + VISITS_PER_BORDER / traffic.visits),
-    };
-    [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.outlook(exchange))
+    let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
+    let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| terrain.sites[row].radius)).unwrap_or(0.0);
+    let scales = Vec::from_iter(members.iter().map(scale));
+    let counted = if loads.len() > 1 { count(spec, terrain, plan, &scales) } else { Vec::new() };
+    let traffic = share_out(&mut loads, &counted, spec.points as f64);
+    let regions = loads.iter().map(|load| load.points.min(1.0)).sum();
+    let ledger =
+        Ledger { spec, terrain, traveller: typical_traveller(spec, terrain, &counted), counted, regions };
+    let totals = Totals { spec, terrain, loads, moved: terrain.points(), traffic, ledger };
+
+    let fitting = (1..segments_max(spec)).find(|&segments| totals.peak_points(segments) <= capacity(spec));
+    let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
+    let parts = totals.parts(totals.peak_points(segments), segments);
+    let packed = packed_bytes(spec, terrain, members, totals.moved / totals.ledger.routed_blocks(segments));
+    [Exchange::Sketch, Exchange::Direct]
+        .map(|exchange| totals.outlook(Layout { regions: plan.regions(), segments, parts, exchange }, packed))
 }
 
 impl Totals<'_> {
-    fn outlook(&self, exchange: Exchange) -> Outlook {
-        let Self { spec, loads, traffic, .. } = self;
-        let input_bytes = spec.input_bytes().max(1) as f64;
-        let scored = SCORING_BYTES_PER_CROSSING * traffic.crossings + SCORING_BYTES_PER_BORDER * self.borders;
-        let crossing = traffic.bytes(spec, exchange, self.packed)
-            + BYTES_PER_BORDER * self.borders
-            + if spec.scores.is_some() { scored } else { 0.0 };
-        let written = MOVED_BYTES_SHARE * self.moved_bytes()
-            + BYTES_PER_BLOCK * self.blocks
-            + ID_CHECK_BYTES_SHARE * self.id_bytes()
-            + crossing;
-
-        let mut kind_bytes = BTreeMap::from_iter(traffic.kind_bytes(spec, exchange, self.packed));
-        kind_bytes.extend([
-            (Kind::Points, MOVED_BYTES_SHARE * self.moved_bytes() + BYTES_PER_BLOCK * self.blocks),
-            (Kind::Ids, ID_CHECK_BYTES_SHARE * self.id_bytes()),
-            (Kind::Profiles, BYTES_PER_BORDER * self.borders),
-            (Kind::KDistances, if spec.scores.is_some() { scored } else { 0.0 }),
-        ]);
-
-        let fitting = (1..segments_max(spec)).find(|&segments| self.peak_points(segments) <= capacity(spec));
-        let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
+    fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
+        let (Self { spec, loads, .. }, Layout { regions, segments, parts, exchange }) = (self, layout);
+        let Bytes { kinds, crossing, error } = self.ledger.bytes(layout, packed);
+        let (written, input_bytes) = (kinds.values().sum::<f64>(), spec.input_bytes().max(1) as f64);
         let peak_points = self.peak_points(segments) * f64::from(segments);
-        let parts = self.parts(peak_points / f64::from(segments), segments);
-        let slowdown = 1.0 + SEGMENT_DOUBLING_TIME_SHARE * libm::log2(segments.into());
+        let doublings = libm::log2(segments.into());
+        let slowdown = 1.0 + SEGMENTS_TIME_SHARE * doublings * doublings;
         let home_seconds = Vec::from_iter(loads.iter().map(|load| slowdown * load.home_seconds));
         let later_seconds =
             Vec::from_iter(loads.iter().map(|load| slowdown * load.traffic.seconds(spec, exchange)));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
         Outlook {
             forecast: Forecast {
-                regions: loads.len() as u32,
+                regions,
                 segments,
                 parts,
                 exchange,
@@ -130,8 +113,9 @@ impl Totals<'_> {
                     as u64,
                 disk_bytes: (written + self.kept_bytes(parts * segments)) as u64,
             },
-            kind_bytes,
-            sketches: DIRECT_VECTORS_PER_VISIT * traffic.visits,
+            kind_bytes: kinds,
+            replication_error: error / input_bytes,
+            sketches: self.ledger.sketches(),
             peak_points,
             boundary_replication: crossing / input_bytes,
             boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
@@ -149,25 +133,6 @@ impl Totals<'_> {
             load.points / segments * (1.0 + SIZE_STANDARD_ERRORS * error)
         };
         self.loads.iter().map(largest).fold(0.0, f64::max).min(self.spec.points as f64)
-    }
-
-    /// The points' vectors and ids on their way home.
-    fn moved_bytes(&self) -> f64 {
-        let is_plain = self.spec.stays_in_place(self.loads.len() as u32);
-        self.moved
-            * (self.packed
-                + if is_plain { 8.0 } else { costs::sorted_id_bytes(self.moved / self.blocks.max(1.0)) })
-    }
-
-    /// The ids on their way to be checked.
-    fn id_bytes(&self) -> f64 {
-        let count = self.spec.points as f64;
-        let shards = f64::from(self.spec.shards.max(1));
-        if self.spec.stays_in_place(self.loads.len() as u32) {
-            return count * costs::sorted_id_bytes(count / shards);
-        }
-        let blocks = 3.0 * shards * f64::from(self.spec.id_buckets());
-        count * costs::fingerprint_bytes(shards) + BYTES_PER_BLOCK * blocks
     }
 
     /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even
@@ -197,14 +162,17 @@ impl Totals<'_> {
         state + copies * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * k)
     }
 
-    /// Each round waits for its slowest worker, unless the others can take its parts.
+    /// Each round waits for its slowest host. A host's idle nodes lend their cores to its busy ones.
     fn seconds(&self, home: &[f64], later: &[f64], parts: u32) -> f64 {
         let spec = self.spec;
         let makespan = |seconds: &[f64]| {
             let longest =
                 deal_longest_first(seconds, spec.workers as usize).1.into_iter().fold(0.0, f64::max);
             let even = seconds.iter().sum::<f64>() / f64::from(spec.workers).min(seconds.len() as f64);
-            if parts > 1 { longest.min(STOLEN_STRAGGLER_RATIO * even) } else { longest }
+            let nodes = f64::from(host_workers(spec));
+            let busy = (seconds.len() as f64 * nodes / f64::from(spec.workers)).ceil().min(nodes);
+            let cores = 1.0 + LENT_CORE_SHARE * (nodes - busy) / busy;
+            (if parts > 1 { longest.min(STOLEN_STRAGGLER_RATIO * even) } else { longest }) / cores
         };
         let routing =
             spec.points as f64 * costs::route_seconds(spec) / f64::from(spec.workers.min(spec.shards).max(1));
@@ -241,18 +209,15 @@ impl Totals<'_> {
             ("neighbours", k * self.moved),
             ("home_depth", searched(f64::sqrt)),
             ("candidates", searched(|candidates| candidates)),
-            ("moved_bytes", self.moved_bytes()),
-            ("id_bytes", self.id_bytes()),
-            ("blocks", self.blocks),
-            ("borders", self.borders),
             ("open_neighbours", k * traffic.open),
             ("visits", traffic.visits),
-            ("visit_sketches", traffic.visits * costs::sketch_width(spec)),
-            ("visit_vector_bytes", traffic.visits * self.packed),
             ("visit_searches", traffic.visits * width),
             ("visit_depth", traffic.visit_depth * width),
-            ("holder_vector_bytes", traffic.holders * self.packed),
-            ("crossings", traffic.crossings),
+            ("one_way", self.ledger.traveller.one_way),
+            ("neighbours_abroad", self.ledger.total(|probe| probe.neighbours.points)),
+            ("neighbour_regions", self.ledger.total(|probe| probe.neighbours.regions)),
+            ("candidates_abroad", self.ledger.total(|probe| probe.candidates.points)),
+            ("candidate_regions", self.ledger.total(|probe| probe.candidates.regions)),
         ];
         quantities.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
@@ -260,8 +225,9 @@ impl Totals<'_> {
 
 /// Replaces each region's guessed traffic, and returns the job's. The probes together give that total. Each region's
 /// share of it comes from its own probes, of which a large job has only a few, and from the guess.
-fn share_out(loads: &mut [Load], probes: &[(u32, Traffic)], points: f64) -> Traffic {
-    let total = probes.iter().map(|probe| probe.1).sum::<Traffic>() * (points / probes.len().max(1) as f64);
+fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> Traffic {
+    let total =
+        probes.iter().map(|probe| probe.traffic).sum::<Traffic>() * (points / probes.len().max(1) as f64);
     let scale_to_total = |loads: &mut [Load]| {
         let sum: Traffic = loads.iter().map(|load| load.traffic).sum();
         let scale = total.zip(sum, |total, sum| if sum > 0.0 { total / sum } else { 0.0 });
@@ -270,7 +236,7 @@ fn share_out(loads: &mut [Load], probes: &[(u32, Traffic)], points: f64) -> Traf
             .for_each(|load| load.traffic = load.traffic.zip(scale, |value, scale| value * scale));
     };
     scale_to_total(loads);
-    let by_region = grouped(loads.len(), probes.iter().copied());
+    let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe.traffic)));
     for (load, own) in loads.iter_mut().zip(by_region) {
         let pooled = own.iter().copied().sum::<Traffic>() * load.points + load.traffic * PRIOR_PROBES;
         load.traffic = pooled * (1.0 / (own.len() as f64 + PRIOR_PROBES));
@@ -279,20 +245,17 @@ fn share_out(loads: &mut [Load], probes: &[(u32, Traffic)], points: f64) -> Traf
     total
 }
 
-/// The bytes of one packed vector, from packing sampled points as a shard would.
-fn packed_bytes(spec: &JobSpec, terrain: &Terrain, plan: &Plan, cells: &[u32]) -> f64 {
+/// The bytes of one vector on its way home, from packing each region's sampled rows in blocks of the real size.
+fn packed_bytes(spec: &JobSpec, terrain: &Terrain, mut regions: Vec<Vec<usize>>, block_points: f64) -> f64 {
     let whole = 4.0 * spec.dim as f64;
-    if spec.stays_in_place(plan.regions()) {
+    if spec.stays_in_place(regions.len() as u32) {
         return whole;
     }
-    let message = (spec.points / u64::from(spec.shards.max(1)) / u64::from(plan.regions())).clamp(1, 1024);
-    let mut regions =
-        grouped(plan.regions() as usize, cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     regions.retain(|rows| !rows.is_empty());
     let (mut bytes, mut weight, step) = (0.0, 0.0, regions.len() / 48 + 1);
     for mut rows in regions.into_iter().step_by(step) {
         let share = rows.len() as f64;
-        rows.truncate(message as usize);
+        rows.truncate((block_points as usize).clamp(1, 1024));
         let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| terrain.vectors.vector(row)));
         bytes += share * packed.len() as f64 / rows.len() as f64;
         weight += share;

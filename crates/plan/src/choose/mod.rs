@@ -1,5 +1,6 @@
-//! Forecasts drafts (`simulate`, `forecast`), and chooses among them (`planner`).
+//! Follows the probes through a draft (`count`), forecasts it (`bytes`, `forecast`), and chooses among drafts (`planner`).
 
+mod bytes;
+mod count;
 mod forecast;
 pub mod planner;
-mod simulate;

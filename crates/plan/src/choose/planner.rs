@@ -1,7 +1,8 @@
 //! The planner's rule.
 //!
-//! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast is under the limit on
-//! replication. If none is, take the one that copies least, and warn. If none fits memory and disk, refuse.
+//! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast stays under the limit on
+//! replication through the loss of a host. If none does, take the one that copies least, and warn. If none fits
+//! memory and disk, refuse. Regions that are larger than memory get segments, so memory seldom decides.
 //!
 //! Every node waits for each draft, so the search starts at the count that the data's shape suggests: several regions
 //! for each worker on clustered data, and one on connected data. It goes on only if that draft breaks a limit.
@@ -16,7 +17,7 @@ use crate::build::segments::cut_regions;
 use crate::costs::task_memory;
 use crate::estimate::terrain::Terrain;
 use crate::partition::plan::Plan;
-use crate::sizes::{capacity, easy_capacity, regions_for, regions_max, segments_for, segments_max};
+use crate::sizes::*;
 use crate::tuning::*;
 
 struct Candidate {
@@ -79,7 +80,8 @@ impl Planner<'_> {
     fn search(&mut self) {
         let spec = self.spec;
         let (points, most) = (self.terrain.points(), regions_max(spec));
-        let fewest = regions_for(points, capacity(spec) * f64::from(segments_max(spec)));
+        let [fewest, cheap] = [segments_max(spec), spec.segments.unwrap_or(SEGMENTS_CHEAP_MAX)]
+            .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
         let outline = Outline::new(spec, self.terrain, &self.request(most, true), &mut self.seams);
         let boundary_share_max =
             if spec.workers == 1 { SMALL_REGIONS_BOUNDARY_SHARE_MAX } else { CLUSTERED_BOUNDARY_SHARE_MAX };
@@ -88,7 +90,7 @@ impl Planner<'_> {
             self.is_clustered = true;
             let first = self.attempt(most);
             let is_cheap = first.boundary_share < boundary_share_max;
-            if is_cheap && is_lean(spec, &first.forecast) && fits_memory(spec, &first.forecast) {
+            if is_cheap && is_lean(spec, first) && fits_memory(spec, &first.forecast) {
                 return;
             }
             self.is_clustered = false;
@@ -96,14 +98,14 @@ impl Planner<'_> {
                 self.tried.clear();
             }
         }
-        let natural = self.fitting(fewest.next_multiple_of(spec.workers).min(most).max(fewest));
-        if is_lean(spec, &self.attempt(natural).forecast) {
+        let natural = self.fitting(cheap.next_multiple_of(regions_for_all_nodes(spec)).min(most).max(fewest));
+        if is_lean(spec, self.attempt(natural)) {
             return;
         }
         // Replication and disk rise with the count, and time falls.
         let lean = self.solve(fewest, natural, BOUNDARY_BYTES_ELASTICITY, |outlook| {
             let crossing = outlook.boundary_replication;
-            crossing / (crossing - excess(spec, &outlook.forecast)).max(0.0)
+            crossing / (crossing - excess(spec, outlook)).max(0.0)
         });
         let lean = self.fitting(lean);
         if let Some(deadline) = spec.deadline_seconds
@@ -153,6 +155,7 @@ impl Planner<'_> {
             // Aiming a little low makes it likely that the first guess is the last.
             let guess = last.0 * pow(last.1, -1.0 / power) * (1.0 - 0.3 * REGION_COUNT_TOLERANCE);
             let regions = (guess as u32).max(low + if is_low_tried { gap } else { 0 }).min(high - 1);
+            let regions = even_over_hosts(self.spec, regions).max(low);
             let next = (f64::from(regions), measure(self.attempt(regions)));
             let slope = log(next.1 / last.1) / log(next.0 / last.0);
             power = if slope.is_finite() { slope.clamp(0.5 * power, 3.0 * power) } else { power };
@@ -253,7 +256,7 @@ impl Planner<'_> {
         let rank = |at: usize| {
             let forecast = &self.tried[at].outlook.forecast;
             let (roomy, stored) = (fits_memory(spec, forecast), fits_disk(spec, forecast));
-            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, forecast));
+            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, &self.tried[at].outlook));
             let measure = match (roomy, stored, timely, lean) {
                 (false, ..) => forecast.task_memory_bytes as f64,
                 (true, false, ..) => forecast.disk_bytes as f64,
@@ -266,18 +269,24 @@ impl Planner<'_> {
     }
 }
 
-/// By how much a forecast's replication must fall, to keep to its limit and to the disks. A region that a cluster
-/// loses exchanges its share of the bytes again, so a plan with few regions needs more room.
-fn excess(spec: &JobSpec, forecast: &Forecast) -> f64 {
-    let regions = f64::from(forecast.regions);
-    let share = if spec.workers > 1 { 0.99 * regions / (regions + 1.0) } else { LIMIT_SHARE };
-    let limit = share.clamp(LIMIT_SHARE_MIN, LIMIT_SHARE) * spec.max_replication.unwrap_or(f64::INFINITY);
-    let overflow = (forecast.disk_bytes as f64 - disk(spec)) / spec.input_bytes().max(1) as f64;
-    (forecast.replication - limit).max(overflow)
+/// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for its own error
+/// and for a lost host.
+fn excess(spec: &JobSpec, outlook: &Outlook) -> f64 {
+    let Forecast { regions, replication, disk_bytes, .. } = outlook.forecast;
+    let lost_regions = (regions * host_workers(spec)).div_ceil(spec.workers);
+    let lost = if spec.workers > 1 {
+        (f64::from(lost_regions) / f64::from(regions)).min(LOST_SHARE_MAX)
+    } else {
+        0.0
+    };
+    let room = lost * (LOST_BYTES_REPEATS * replication + LOST_INDEX_COPIES)
+        + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
+    let overflow = (disk_bytes as f64 - disk(spec)) / spec.input_bytes().max(1) as f64;
+    (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
 }
 
-fn is_lean(spec: &JobSpec, forecast: &Forecast) -> bool {
-    excess(spec, forecast) <= 0.0
+fn is_lean(spec: &JobSpec, outlook: &Outlook) -> bool {
+    excess(spec, outlook) <= 0.0
 }
 
 /// The replication that the direct exchange may reach. Fixed regions override a limit, and so leave none to spare.

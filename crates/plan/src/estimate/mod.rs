@@ -1,5 +1,7 @@
-//! Samples the data (`survey`), and infers each sampled point's radius and cost at full scale (`terrain`).
+//! Samples the data (`survey`), finds the true neighbours of a few sampled points (`probes`), and infers
+//! each sampled point's radius and cost at full scale (`terrain`).
 
+pub mod probes;
 pub mod scan;
 pub mod survey;
 pub mod terrain;

@@ -1,14 +1,79 @@
-//! Brute force between a few thousand probes and a sample, for estimates only.
+//! Brute force between a few thousand probes and many points, for estimates only.
 
+use kestrel_search::Points;
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::partition::lanes::{Columns, dot, flat, padded, squares};
+use crate::partition::diagram::{Diagram, rounded, voronoi_biases};
+use crate::partition::frame::Frame;
+use crate::partition::lanes::{Columns, dot, flat, padded, square, squares};
+use crate::partition::plan::grouped;
+use crate::tuning::PROBES_PER_DISTRICT;
 
 /// Rows tried against a block of probes together.
 const ROWS: usize = 8;
 /// The screen subtracts large terms, so it gives way by this share of them.
 const LENIENCE: f32 = 1e-4;
+
+/// An inverted file over the probes: the Voronoi cells of a few of them, each with the probes whose balls reach it.
+pub struct Districts<'a> {
+    diagram: Diagram,
+    /// In the diagram's frame, row by row.
+    probes: &'a [f32],
+    limits: &'a [f32],
+    members: Vec<Vec<u32>>,
+}
+
+impl<'a> Districts<'a> {
+    /// `probes` are in the coordinates of `frame`, and in random order. `limits` are their squared radii.
+    pub fn new(frame: Frame, probes: &'a [f32], limits: &'a [f32]) -> Self {
+        let (dim, count) = (frame.centre.len(), limits.len().div_ceil(PROBES_PER_DISTRICT));
+        let pivots = rounded(&probes[..count * dim]);
+        let (diagram, mut members) =
+            (Diagram::new(frame, &pivots, &voronoi_biases(dim, &pivots)), vec![Vec::new(); count]);
+        for ((number, probe), limit) in (0..).zip(probes.chunks_exact(dim)).zip(limits) {
+            let squares = Vec::from_iter(pivots.chunks_exact(dim).map(|pivot| square(probe, pivot)));
+            let home = (0..count).min_by_key(|&at| squares[at].to_bits()).expect("there is a district");
+            for (at, span) in flat(diagram.spans(home))[..count].iter().enumerate() {
+                // The distance to a bisector is the difference of the squares, over twice the pivots' distance.
+                if squares[at] - squares[home] <= 2.0 * span * limit.sqrt() + LENIENCE * dot(probe, probe) {
+                    members[at].push(number);
+                }
+            }
+        }
+        Self { diagram, probes, limits, members }
+    }
+
+    /// As [`nearest`], among these rows of `points`, but in no order.
+    pub fn nearest(&self, points: &Points, rows: &[u32], count: usize) -> Vec<Vec<(f32, u32)>> {
+        let dim = points.dim;
+        let districts = rows.par_chunks(1 << 14).flat_map_iter(|rows| self.diagram.choose(points, rows));
+        let residents =
+            grouped(self.members.len(), Vec::from_par_iter(districts).into_iter().zip(rows.iter().copied()));
+        let search = |(members, rows): (&Vec<u32>, Vec<u32>)| {
+            let probes =
+                Vec::from_iter(members.iter().map(|&at| &self.probes[at as usize * dim..][..dim])).concat();
+            let limits = Vec::from_iter(members.iter().map(|&at| self.limits[at as usize]));
+            let mut hits = Vec::new();
+            // So many rows at a time stay in the second-level cache.
+            for rows in rows.chunks((1 << 17) / dim) {
+                let found =
+                    nearest(dim, &probes, &limits, &self.diagram.frame.place_rows(points, rows), count);
+                for (&probe, found) in members.iter().zip(found) {
+                    hits.extend(found.into_iter().map(|(square, at)| (probe, (square, rows[at as usize]))));
+                }
+            }
+            hits
+        };
+        let hits = Vec::from_par_iter(self.members.par_iter().zip(residents).flat_map_iter(search));
+        let mut found = grouped(self.limits.len(), hits);
+        for found in found.iter_mut().filter(|found| found.len() > count) {
+            found.sort_unstable_by_key(|&(square, row)| (square.to_bits(), row));
+            found.truncate(count);
+        }
+        found
+    }
+}
 
 /// Each probe's `count` nearest rows under its limit, as `(squared distance, row)`, nearest first.
 pub fn nearest(
@@ -18,14 +83,13 @@ pub fn nearest(
     rows: &[f32],
     count: usize,
 ) -> Vec<Vec<(f32, u32)>> {
-    // Most pairs are ruled out by their first half of the axes, at one operation for each.
-    let half = dim.div_ceil(2);
-    let half_square = |vector: &[f32]| (0.5 - LENIENCE) * dot(&vector[..half], &vector[..half]);
-    let mut screens = vec![[0.0; ROWS]; (rows.len() / dim).div_ceil(ROWS) * (half + 1)];
+    // Most pairs are ruled out by their dot product, at one operation for each axis.
+    let half_square = |vector: &[f32]| (0.5 - LENIENCE) * dot(vector, vector);
+    let mut screens = vec![[0.0; ROWS]; (rows.len() / dim).div_ceil(ROWS) * (dim + 1)];
     for (row, vector) in rows.chunks_exact(dim).enumerate() {
-        let screen = &mut screens[row / ROWS * (half + 1)..][..=half];
+        let screen = &mut screens[row / ROWS * (dim + 1)..][..=dim];
         screen.iter_mut().zip(vector).for_each(|(axis, &value)| axis[row % ROWS] = value);
-        screen[half][row % ROWS] = half_square(vector);
+        screen[dim][row % ROWS] = half_square(vector);
     }
 
     // As many probes as stay in the first-level cache.
@@ -40,7 +104,7 @@ pub fn nearest(
                 count,
             };
             with_simd!(Kernel::chosen(), simd => vectorised!(simd, {
-                for (at, screen) in screens.chunks_exact(half + 1).enumerate() {
+                for (at, screen) in screens.chunks_exact(dim + 1).enumerate() {
                     search.offer(simd, screen, rows, at * ROWS);
                 }
             }));

@@ -4,11 +4,12 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 
 use kestrel_search::{Points, squared_distance};
-use kestrel_task::{GLIMPSE_STRIDE, JobSpec};
+use kestrel_task::JobSpec;
 use libm::{exp, log};
 
+use super::probes::{Neighbourhood, Scanned, scan_stride, scanned_k};
 use super::scan;
-use super::survey::{HITS, Survey, reserve_stride};
+use super::survey::Survey;
 use crate::costs;
 use crate::partition::diagram::voronoi_biases;
 use crate::partition::plan::grouped;
@@ -16,16 +17,15 @@ use crate::stats::median;
 use crate::tuning::SEARCHED_RADII;
 
 const DISTRICT_PROBES: usize = 256;
+/// The nearest points from which a probe's dimension is estimated.
+const SLOPE_POINTS: usize = 24;
 
 /// A probe's neighbourhood among all the job's points.
 #[derive(Clone, Debug)]
 pub struct Probe {
     /// The distance to its k-th neighbour.
     pub radius: f64,
-    pub dimension: f64,
     pub is_repeat: bool,
-    /// The share of its copies that leave their shards.
-    pub moved: f64,
     /// How many points lie near enough that a search cannot prune them.
     pub crowd: f64,
 }
@@ -45,6 +45,7 @@ pub struct Site {
 pub struct Terrain {
     pub survey: Survey,
     pub probes: Vec<Probe>,
+    pub scanned: Scanned,
     /// The sample without its probes, and with each vector once.
     pub vectors: Points,
     pub sites: Vec<Site>,
@@ -79,7 +80,7 @@ impl Terrain {
         self.sites.iter().map(|site| site.points).sum()
     }
 
-    pub fn new(spec: &JobSpec, survey: Survey, hits: &[Vec<f64>]) -> Self {
+    pub fn new(spec: &JobSpec, survey: Survey, scanned: Scanned) -> Self {
         let sample = &survey.sample;
         let key = |row| Key(sample.vector(row));
         let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
@@ -91,17 +92,16 @@ impl Terrain {
             |others: f64| (f64::from(spec.shards) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0);
 
         let profiles: Vec<Profile> =
-            (0..survey.probes).map(|at| profile(spec, &survey, at, &hits[at])).collect();
+            (0..survey.probes).map(|at| profile(spec, &survey, at, &scanned.neighbourhoods[at])).collect();
         let slopes: Vec<Option<f64>> = profiles.iter().map(|profile| slope(profile)).collect();
         let typical = median(slopes.iter().flatten().copied()).unwrap_or(1.0).max(1.0 / (spec.dim as f64));
         let mut probes: Vec<Probe> = Vec::from_iter((0..survey.probes).map(|at| {
             let slope =
                 slopes[at].map_or(typical, |slope| 0.6 * slope + 0.4 * typical).max(1.0 / spec.dim as f64);
+            let listed = scanned.neighbourhoods[at].distances.get(scanned_k(spec) - 1).copied();
             Probe {
-                radius: radius(&profiles[at], spec.list_length() as f64, slope),
-                dimension: 1.0 / slope,
-                is_repeat: profiles[at][0].0 == 0.0,
-                moved: moved(firsts.get(&key(at)).map_or(0.0, |first| first.1)),
+                radius: listed.unwrap_or_else(|| radius(&profiles[at], spec.list_length() as f64, slope)),
+                is_repeat: profiles[at].first().is_some_and(|near| near.0 == 0.0),
                 crowd: 0.0,
             }
         }));
@@ -127,24 +127,20 @@ impl Terrain {
                 / probes.len().max(1) as f64,
             survey,
             probes,
+            scanned,
         }
     }
 }
 
-fn profile(spec: &JobSpec, survey: &Survey, probe: usize, hits: &[f64]) -> Profile {
+/// What the scan found within its limit, and the sample beyond that.
+fn profile(spec: &JobSpec, survey: &Survey, probe: usize, listed: &Neighbourhood) -> Profile {
     let distance =
         |&row: &u32| squared_distance(survey.sample.vector(probe), survey.sample.vector(row as usize)).sqrt();
-    let (sampled, mass) = (survey.neighbours[probe].iter().map(distance), survey.pool_mass(spec));
-    let (Some(stride), Some(handover)) = (reserve_stride(spec), survey.handover(spec)) else {
-        return sampled.map(|distance| (distance, mass)).collect();
-    };
-    // Inside the handover the sample and the reserve are one larger sample. Both come from the glimpse.
-    let inner = 1.0 / (1.0 / stride + (1.0 - GLIMPSE_STRIDE as f64 / stride) / mass);
-    let sampled =
-        sampled.enumerate().map(|(at, distance)| (distance, if at <= handover { inner } else { mass }));
-    let mut profile: Profile = hits.iter().map(|&distance| (distance, inner)).chain(sampled).collect();
-    profile.sort_by(|a, b| a.0.total_cmp(&b.0));
-    profile
+    // The limit was computed in float32, and may be the distance of one of these.
+    let beyond =
+        survey.neighbours[probe].iter().map(distance).filter(|&distance| distance >= 0.9999 * listed.limit);
+    let listed = listed.distances.iter().map(|&distance| (distance, scan_stride(spec) as f64));
+    listed.chain(beyond.map(|distance| (distance, survey.pool_mass(spec)))).collect()
 }
 
 /// The nearest few observations that are not repeats of the probe, as logarithms of distance and of rank.
@@ -159,13 +155,13 @@ fn near_logs(profile: &[(f64, f64)], count: usize) -> impl Iterator<Item = (f64,
 
 /// How fast distance grows with rank, on logarithmic axes: one over the intrinsic dimension (Hill's estimator).
 fn slope(profile: &[(f64, f64)]) -> Option<f64> {
-    let logs: Vec<(f64, f64)> = near_logs(profile, HITS).collect();
+    let logs: Vec<(f64, f64)> = near_logs(profile, SLOPE_POINTS).collect();
     let last = *logs.last().filter(|_| logs.len() > 2)?;
     let rises = logs.iter().fold((0.0, 0.0), |sum, near| (sum.0 + last.0 - near.0, sum.1 + last.1 - near.1));
     Some((rises.0 / rises.1).min(1.0))
 }
 
-/// The distance within which `rank` points lie.
+/// The distance within which `rank` points lie, extrapolated for a probe that has no list.
 fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
     let repeats: f64 = profile.iter().take_while(|near| near.0 == 0.0).map(|near| near.1).sum();
     let logs: Vec<(f64, f64)> = near_logs(profile, usize::MAX).collect();

@@ -64,6 +64,12 @@ impl Plan {
     /// For each region, its plane with `home` as `home` sees it: the bisector that parts their principal cells.
     /// Two regions get the same plane, reversed.
     pub fn separators(&self, home: u32) -> Vec<Separator> {
+        let separator = self.separator_between();
+        (0..self.regions).map(|other| separator(home, other)).collect()
+    }
+
+    /// Returns the way to find one of [`Plan::separators`], given `home` and the other region.
+    pub(crate) fn separator_between(&self) -> impl Fn(u32, u32) -> Separator {
         let (mut parents, mut leaves) = (vec![None; self.nodes.len()], vec![None; self.regions as usize]);
         for (at, node) in self.nodes.iter().enumerate() {
             for (index, &child) in node.children.iter().enumerate() {
@@ -77,15 +83,14 @@ impl Plan {
                 }
             }
         }
-        let separator = |other| {
+        move |home, other| {
             let path = |region: u32| {
                 let leaf = leaves[region as usize].map(|leaf| leaf.1);
                 Vec::from_iter(std::iter::successors(leaf, |step| parents[step.0])).into_iter().rev()
             };
             let fork = path(home).zip(path(other)).find(|(own, other)| own != other);
             fork.and_then(|((node, own), (_, other))| self.bisector(node, own, other)).unwrap_or_default()
-        };
-        (0..self.regions).map(separator).collect()
+        }
     }
 
     fn bisector(&self, node: usize, inner: usize, outer: usize) -> Option<Separator> {

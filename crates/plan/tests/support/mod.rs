@@ -21,8 +21,8 @@ pub type Shelf = BTreeMap<(Kind, u32), Vec<(u32, RecordBatch)>>;
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     Shards(&'a (dyn Fn(u32) -> Points + Sync)),
-    /// For a job too large to hold, of which round 0 reads only this much.
-    Glimpses(&'a (dyn Fn(u32) -> Points + Sync)),
+    /// For a job too large to hold: what is sampled of each shard, and what is scanned.
+    Glimpses(&'a (dyn Fn(u32) -> Points + Sync), &'a (dyn Fn(u32) -> Points + Sync)),
 }
 
 struct Task<'a> {
@@ -34,14 +34,14 @@ struct Task<'a> {
 
 impl Files for Task<'_> {
     fn shard(&self) -> Result<Points> {
-        let Source::Shards(shard) = self.source else { panic!("the job is too small for glimpses alone") };
+        let (Source::Shards(shard) | Source::Glimpses(_, shard)) = self.source;
         Ok(shard(self.id.index))
     }
 
     fn glimpse(&self) -> Result<Points> {
         match self.source {
             Source::Shards(shard) => Ok(glimpse_of(shard(self.id.index))),
-            Source::Glimpses(glimpse) => Ok(glimpse(self.id.index)),
+            Source::Glimpses(glimpse, _) => Ok(glimpse(self.id.index)),
         }
     }
 
@@ -96,7 +96,10 @@ fn try_round_zero(spec: &JobSpec, source: Source) -> Result<Planned> {
     let task = |stage, index| Task { id: TaskId { stage, index }, graph: &graph, shelf: &shelf, source };
     let (mut summary, mut seconds) = (None, Vec::new());
     for &StageSpec { stage, idle_without, .. } in graph.stages() {
-        let has = |kind, index| shelf.lock().unwrap().contains_key(&(kind, index));
+        let has = |kind, index| {
+            let mut sources = graph.sources(TaskId { stage, index }, graph.spec(stage).input(kind).unwrap());
+            sources.any(|source| shelf.lock().unwrap().contains_key(&(kind, source)))
+        };
         let width = graph.tasks(stage);
         let busy: Vec<u32> = (0..width).filter(|&at| idle_without.is_none_or(|kind| has(kind, at))).collect();
         let start = ProcessTime::now();

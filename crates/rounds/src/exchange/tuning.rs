@@ -1,16 +1,11 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
 //! the measurements behind them.
 
+pub use kestrel_plan::{SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 use kestrel_task::{JobSpec, Layout};
 
-/// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
-/// from 0.08 to 0.18, and a finer sketch is searched faster.
-pub const SKETCH_ERROR_MAX: f64 = 0.11;
 /// The typical radius of the points that support is sent for, as a share of the support radius. Bytes hardly depend on it.
 pub const SUPPORT_RADIUS_TYPICAL: f64 = 0.7;
-/// No support radius exceeds this quantile of the radii near its border. At 0.9 the exchange sends 4% more, and at
-/// 0.995 under 1% less, for a slower search.
-pub const SUPPORT_RADIUS_QUANTILE: f64 = 0.97;
 /// The support radii that two regions try, as shares of the largest allowed.
 pub const SUPPORT_RADIUS_SHARES: [f64; 8] = [1.0, 0.92, 0.84, 0.76, 0.68, 0.58, 0.45, 0.3];
 

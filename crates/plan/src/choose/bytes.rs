@@ -1,0 +1,163 @@
+//! The bytes of each kind of exchange file: counts of items and of blocks, times what each takes.
+
+use std::collections::BTreeMap;
+
+use kestrel_task::{Exchange, JobSpec, Kind, Layout};
+
+use super::count::{Counted, Traveller};
+use crate::estimate::terrain::Terrain;
+use crate::tuning::{ITEMS_PER_BORDER, SKETCHES_OVER_POOLED, bytes, shares};
+
+/// A plan's probes, and the sizes that its bytes are reckoned from.
+pub struct Ledger<'a> {
+    /// The job.
+    pub spec: &'a JobSpec,
+    /// Its sample and probes.
+    pub terrain: &'a Terrain,
+    /// What each probe would send. Empty with one region.
+    pub counted: Vec<Counted>,
+    /// What a point that crosses a border is like.
+    pub traveller: Traveller,
+    /// The regions that have any points.
+    pub regions: f64,
+}
+
+/// A forecast of the bytes that count as replication.
+pub struct Bytes {
+    /// For each kind of file.
+    pub kinds: BTreeMap<Kind, f64>,
+    /// The part of their sum that crosses borders.
+    pub crossing: f64,
+    /// The standard error of their sum that comes of having few probes.
+    pub error: f64,
+}
+
+impl Ledger<'_> {
+    /// Some quantity of the probes, scaled up to all the job's points.
+    pub fn total(&self, quantity: impl Fn(&Counted) -> f64) -> f64 {
+        self.counted.iter().map(quantity).sum::<f64>() * self.spec.points as f64
+            / self.counted.len().max(1) as f64
+    }
+
+    /// How many points cross borders in the first pass.
+    pub fn sketches(&self) -> f64 {
+        SKETCHES_OVER_POOLED * self.total(|probe| probe.sketches)
+    }
+
+    /// The blocks that shards send to the regions' segments.
+    pub fn routed_blocks(&self, segments: u32) -> f64 {
+        (f64::from(self.spec.shards * segments) * self.regions).min(self.terrain.points()).max(1.0)
+    }
+
+    /// The forecast for a layout. `packed` is the bytes of one vector on its way home.
+    pub fn bytes(&self, layout: Layout, packed: f64) -> Bytes {
+        let (each, probes) = (self.probe_bytes(layout, packed), self.counted.len().max(1) as f64);
+        let (mut kinds, mut sums) = (BTreeMap::<Kind, f64>::new(), Vec::new());
+        for probe in &self.counted {
+            let scaled =
+                each(probe).into_iter().map(|(kind, bytes)| (kind, bytes * self.spec.points as f64 / probes));
+            sums.push(
+                scaled
+                    .inspect(|&(kind, bytes)| *kinds.entry(kind).or_default() += bytes)
+                    .map(|kind| kind.1)
+                    .sum(),
+            );
+        }
+        let mean = sums.iter().sum::<f64>() / probes;
+        let error = sums.iter().map(|sum| (sum - mean) * (sum - mean)).sum::<f64>().sqrt();
+
+        // While most pairs of regions have nothing to say to each other, blocks grow in number with their items.
+        let (pairs, segments) = (self.regions * (self.regions - 1.0).max(0.0), f64::from(layout.segments));
+        let borders = |items: f64| 1.0 / (1.0 / pairs + ITEMS_PER_BORDER / items);
+        let [first, later] = [self.sketches(), self.total(|probe| probe.neighbours.regions)].map(borders);
+        for (kind, bytes) in &mut kinds {
+            let blocks = match kind {
+                Kind::Profiles => first,
+                Kind::Support => first * segments,
+                Kind::Requests | Kind::Fingerprints | Kind::KDistances | Kind::Sightings => {
+                    later * segments * segments
+                }
+                _ => later * segments,
+            };
+            let most = if *kind == Kind::Profiles { bytes::PROFILE_MAX * blocks } else { f64::INFINITY };
+            *bytes = bytes.min(most) + bytes::BLOCK * blocks;
+        }
+        let crossing = kinds.values().sum();
+        kinds.extend(self.routed_bytes(layout, packed));
+        Bytes { kinds, crossing, error }
+    }
+
+    /// The move home, and the check for repeated ids.
+    fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
+        let (spec, moved, blocks) = (self.spec, self.terrain.points(), self.routed_blocks(layout.segments));
+        let (count, shards, is_plain) =
+            (spec.points as f64, f64::from(spec.shards.max(1)), spec.stays_in_place(layout.regions));
+        let id = if is_plain { 8.0 } else { self.sorted_id_bytes(moved / blocks) };
+        let (whole, [short, collision, resent]) = (self.sorted_id_bytes(count / shards), bytes::ID_CHECK);
+        let checks = match short + libm::log2(shards) / 8.0 {
+            short if !is_plain && short + 1.0 < whole => {
+                vec![(Kind::Ids, short), (Kind::IdCollisions, collision), (Kind::WholeIds, resent)]
+            }
+            _ => vec![(Kind::Ids, whole)],
+        };
+        let headers = bytes::BLOCK * shards * f64::from(spec.id_buckets());
+        let checks = checks.into_iter().map(|(kind, each)| (kind, count * each + headers));
+        checks.chain([(Kind::Points, moved * (packed + id) + bytes::BLOCK * blocks)]).collect()
+    }
+
+    /// Returns what one probe adds to each kind of file.
+    fn probe_bytes(&self, layout: Layout, packed: f64) -> impl Fn(&Counted) -> Vec<(Kind, f64)> {
+        let (Traveller { pass_bytes: [sketch, refinement, details], one_way }, id) =
+            (self.traveller, self.id_bytes());
+        let answer = shares::NEW_IDS * (id + libm::log2(layout.segments.into()) / 8.0);
+        let share = move |[base, slope]: [f64; 2]| base + slope * one_way;
+        let profiled = bytes::PROFILED
+            * (bytes::PROFILED_POINTS_MAX * self.regions / self.terrain.points()).min(1.0 / 32.0);
+        let has_scores = self.spec.scores.is_some();
+        move |Counted { neighbours, candidates, sketches, .. }| {
+            let sketches = SKETCHES_OVER_POOLED * sketches;
+            let mut kinds = vec![(Kind::Profiles, profiled * sketches)];
+            if layout.exchange == Exchange::Direct {
+                let answers = shares::ESTIMATES * candidates.points;
+                kinds.extend([
+                    (Kind::Support, sketches * (packed + id + bytes::BESIDE_SKETCH)),
+                    (Kind::Answers, answers * (answer + bytes::EXACT_ANSWER)),
+                ]);
+            } else {
+                let survivors = share(shares::SURVIVORS) * candidates.regions;
+                let whole = share(shares::WHOLE) * neighbours.regions;
+                kinds.extend([
+                    (Kind::Support, sketches * (sketch + bytes::BESIDE_SKETCH)),
+                    // A cluster stores these twice.
+                    (Kind::Survivors, sketches / if self.spec.workers > 1 { 4.0 } else { 8.0 }),
+                    (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
+                    (Kind::Estimates, shares::ESTIMATES * candidates.points * bytes::ESTIMATE),
+                    (Kind::Requests, whole * bytes::REQUEST),
+                    (Kind::Details, whole * (details + shares::WANTED * id + bytes::BESIDE_DETAILS)),
+                    (
+                        Kind::Answers,
+                        share(shares::ANSWERS) * neighbours.points * (answer + bytes::ROUNDED_ANSWER),
+                    ),
+                ]);
+            }
+            let scoring =
+                [Kind::Fingerprints, Kind::KDistances, Kind::Sightings].into_iter().zip(bytes::SCORING);
+            kinds.extend(scoring.filter(|_| has_scores).map(|(kind, each)| (kind, each * neighbours.points)));
+            kinds
+        }
+    }
+
+    /// One id in a list of any order.
+    fn id_bytes(&self) -> f64 {
+        let greatest = self.terrain.scanned.id_ranges.iter().map(|range| range[1]).max().unwrap_or(u64::MAX);
+        f64::from((u64::BITS - greatest.leading_zeros()).div_ceil(8))
+    }
+
+    /// One of `count` ids of a shard that are sent in order, if they lie at random within the shard's range.
+    fn sorted_id_bytes(&self, count: f64) -> f64 {
+        let spans =
+            self.terrain.scanned.id_ranges.iter().map(|range| range[1].saturating_sub(range[0]) as f64);
+        let span = crate::stats::median(spans).unwrap_or(u64::MAX as f64);
+        (1.6 + libm::log2((span / count.max(1.0)).max(1.0))).min(64.0) / 8.0
+    }
+}

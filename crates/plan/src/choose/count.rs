@@ -1,0 +1,194 @@
+//! Follows the probes through a draft's exchange, and counts what they would send.
+//!
+//! A probe's true neighbours tell its home radius and the regions that hold its list, and the plan's own bounds tell
+//! which borders it would cross. What no probe can tell is its neighbours' radii, which decide which end of a pair
+//! travels. [`crate::tuning::shares`] stands in for those, given how many of a probe's pairs are one-way.
+
+use kestrel_codec::{Grid, write_details, write_refinements, write_sketches};
+use kestrel_search::Points;
+use kestrel_task::JobSpec;
+use rayon::prelude::*;
+
+use crate::costs::Traffic;
+use crate::estimate::probes::{scan_stride, scanned_k};
+use crate::estimate::terrain::Terrain;
+use crate::partition::lanes::square;
+use crate::partition::plan::Plan;
+use crate::partition::visits::Walk;
+use crate::tuning::*;
+
+/// What one probe would do.
+#[derive(Clone, Default)]
+pub struct Counted {
+    /// Its region.
+    pub home: u32,
+    /// Its search work in other regions.
+    pub traffic: Traffic,
+    /// The borders that it crosses in the first pass.
+    pub sketches: f64,
+    /// Its final neighbours in other regions.
+    pub neighbours: Abroad,
+    /// The points of other regions within its home radius.
+    pub candidates: Abroad,
+    /// The distance to its k-th neighbour in its own region.
+    radius: f64,
+    /// The share of it that travels, since a repeated vector does so once.
+    weight: f64,
+    /// For each region nearby: its depth, its bound and its radius, in units of a typical radius at that border.
+    borders: Vec<[f32; 3]>,
+}
+
+/// Some points near a probe that lie in other regions.
+#[derive(Clone, Copy, Default)]
+pub struct Abroad {
+    /// How many there are.
+    pub points: f64,
+    /// How many regions hold them.
+    pub regions: f64,
+}
+
+/// What a typical point that crosses a border is like.
+#[derive(Clone, Copy)]
+pub struct Traveller {
+    /// The bytes that the codec writes for its coordinates, in each of the three passes.
+    pub pass_bytes: [f64; 3],
+    /// The share of its neighbours that surely do not list it in turn.
+    pub one_way: f64,
+}
+
+/// Counts every probe. `scales` has a typical radius for each region.
+pub fn count(spec: &JobSpec, terrain: &Terrain, plan: &Plan, scales: &[f64]) -> Vec<Counted> {
+    let sample = &terrain.survey.sample;
+    let cells = plan.assign(&sample.select(&Vec::from_iter(0..terrain.probes.len() as u32)));
+    let separator = plan.separator_between();
+    let follow = |walk: &mut Walk, (at, cell): (usize, u32)| {
+        let (home, vector) = (plan.region_of(cell), sample.vector(at));
+        let mut counted = search_at_home(spec, terrain, plan, walk, at, home);
+        let reach = counted.radius.max(SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize]);
+        for &(region, bound) in walk.reach(vector, reach, &(home..home + 1)) {
+            let scale = scales[home as usize].min(scales[region as usize]).max(1e-6 * reach);
+            let lengths = [separator(home, region).depth(vector), bound.into(), counted.radius];
+            counted.borders.push(lengths.map(|length| (length / scale) as f32));
+        }
+        let visits = counted.borders.iter().filter(|border| is_query(border)).count() as f64;
+        let visit_depth = (visits * terrain.probes[at].crowd).sqrt();
+        counted.traffic = Traffic { open: visits.min(1.0), visits, visit_depth } * counted.weight;
+        if terrain.scanned.id_ranges.is_empty() {
+            let [points, regions] = shares::UNSCANNED.map(|share| share * counted.traffic.visits);
+            (counted.neighbours, counted.candidates) =
+                (Abroad { points, regions }, Abroad { points: 2.0 * points, regions });
+        }
+        counted
+    };
+    let probes = cells.into_par_iter().enumerate().with_min_len(256);
+    let mut counted: Vec<Counted> = probes.map_init(|| Walk::new(plan, spec.dim), follow).collect();
+    let rule = cheapest_rule(&counted);
+    counted.iter_mut().for_each(|probe| probe.sketches = probe.sent(rule));
+    counted
+}
+
+/// Assigns a probe's listed points to regions, nearest first, until k of them lie at home.
+fn search_at_home(
+    spec: &JobSpec,
+    terrain: &Terrain,
+    plan: &Plan,
+    walk: &mut Walk,
+    at: usize,
+    home: u32,
+) -> Counted {
+    let (probe, listed) = (&terrain.probes[at], &terrain.scanned.neighbourhoods[at]);
+    let (vector, stride) = (terrain.survey.sample.vector(at), scan_stride(spec));
+    let twins = listed.distances.iter().take_while(|&&distance| distance == 0.0).count();
+    let weight = if probe.radius > 0.0 { 1.0 / (1 + twins * stride) as f64 } else { 0.0 };
+    let mut counted = Counted { home, radius: probe.radius, weight, ..Counted::default() };
+    if weight == 0.0 || !walk.reaches_any(vector, probe.radius, &(home..home + 1)) {
+        return counted;
+    }
+    let (k, mut regions) = (scanned_k(spec), Vec::new());
+    let kth_at_home = |regions: &[u32]| (0..regions.len()).filter(|&rank| regions[rank] == home).nth(k - 1);
+    while regions.len() < listed.distances.len() && kth_at_home(&regions).is_none() {
+        let mut points = Points::with_capacity(spec.dim, 0);
+        let ranks = (regions.len()..listed.distances.len()).take(regions.len().max(k).next_multiple_of(32));
+        ranks.for_each(|rank| listed.push_point(rank, vector, &mut points));
+        regions.extend(plan.assign(&points).into_iter().map(|cell| plan.region_of(cell)));
+    }
+    // For the few whose list is too short, its limit is a better guess than any extrapolation.
+    let last = kth_at_home(&regions);
+    counted.radius = last.map_or(listed.limit.max(probe.radius), |rank| listed.distances[rank]);
+    let abroad = |count: usize| {
+        let mut others = Vec::from_iter(regions.iter().take(count).filter(|&&region| region != home));
+        let points = (others.len() * stride) as f64;
+        others.sort_unstable();
+        others.dedup();
+        Abroad { points: weight * points, regions: weight * others.len() as f64 }
+    };
+    Counted { neighbours: abroad(k), candidates: abroad(last.unwrap_or(usize::MAX)), ..counted }
+}
+
+fn is_query(&[_, bound, radius]: &[f32; 3]) -> bool {
+    bound <= radius && radius > 0.0
+}
+
+impl Counted {
+    /// The borders that it crosses under a rule: the support radius and the two depths, as in the exchange itself.
+    /// It is as likely to lie on either side.
+    fn sent(&self, [support_radius, first, second]: [f32; 3]) -> f64 {
+        let sent = |border @ &[depth, bound, radius]: &[f32; 3], own: f32, other: f32| {
+            let is_support = support_radius > 0.0 && depth <= own && bound <= support_radius;
+            u32::from(is_support || is_query(border) && (radius > support_radius || depth + other <= radius))
+        };
+        let both =
+            self.borders.iter().map(|border| sent(border, first, second) + sent(border, second, first));
+        self.weight * f64::from(both.sum::<u32>()) / 2.0
+    }
+}
+
+/// The one rule that would send the fewest probes. Each real border has its own, but a border has too few probes to tell.
+fn cheapest_rule(counted: &[Counted]) -> [f32; 3] {
+    let borders = counted.iter().flat_map(|probe| &probe.borders);
+    let mut radii = Vec::from_iter(borders.filter(|border| is_query(border)).map(|border| border[2]));
+    let rank = (radii.len() as f64 * SUPPORT_RADIUS_QUANTILE) as usize;
+    let most = if rank < radii.len() { *radii.select_nth_unstable_by(rank, f32::total_cmp).1 } else { 0.0 };
+    let mut rules = vec![[0.0; 3]];
+    for radius in SUPPORT_RADII.map(|radius| radius.min(most)) {
+        rules.extend(SUPPORT_DEPTHS.map(|share| [radius, share * radius, share * radius]));
+        rules.push([radius, f32::MAX, 0.0]);
+    }
+    let sent = |rule: &[f32; 3]| counted.iter().map(|probe| probe.sent(*rule)).sum::<f64>().to_bits();
+    rules.into_par_iter().min_by_key(sent).expect("there are rules")
+}
+
+/// The mean of some probes that travel. Each is encoded on its own grid, and its listed points stand for its block.
+pub fn typical_traveller(spec: &JobSpec, terrain: &Terrain, counted: &[Counted]) -> Traveller {
+    // A vector is written this often, so that the padding of its block does not count.
+    const REPEATS: usize = 8;
+    let (sample, k) = (&terrain.survey.sample, scanned_k(spec));
+    let examine = |at: usize| {
+        let (vector, listed) = (sample.vector(at), &terrain.scanned.neighbourhoods[at]);
+        let mut block = Points::with_capacity(spec.dim, listed.distances.len());
+        (0..listed.distances.len()).for_each(|rank| listed.push_point(rank, vector, &mut block));
+        let is_one_way = |rank: &usize| {
+            let (neighbour, limit) = (block.vector(*rank), square(block.vector(*rank), vector));
+            block.coords.chunks_exact(spec.dim).filter(|other| square(neighbour, other) < limit).count() > k
+        };
+        let one_way = (0..block.len().min(k)).filter(is_one_way).count() as f64 / k as f64;
+        let Some(grid) = Grid::with_error(vector, SKETCH_ERROR_MAX * counted[at].radius) else {
+            return [4.0 * spec.dim as f64, 0.0, 0.0, one_way];
+        };
+        let sketch = match block.len() {
+            rows if rows < LISTED_POINTS_MIN / 2 => bytes::SKETCHED_COORDINATE * spec.dim as f64,
+            rows => write_sketches(spec.dim, grid, &block.coords).len() as f64 / rows as f64,
+        };
+        let refinement = write_refinements([(vector, grid); REPEATS].into_iter()).len();
+        let details = write_details([(vector, grid.refined()); REPEATS].into_iter()).len();
+        [sketch, refinement as f64 / REPEATS as f64, details as f64 / REPEATS as f64, one_way]
+    };
+    let (mut sums, mut total) = ([0.0; 4], f64::MIN_POSITIVE);
+    for at in (0..counted.len()).filter(|&at| counted[at].traffic.visits > 0.0).take(ENCODED_PROBES) {
+        let weight = counted[at].traffic.visits;
+        sums.iter_mut().zip(examine(at)).for_each(|(sum, value)| *sum += weight * value);
+        total += weight;
+    }
+    let [pass_bytes @ .., one_way] = sums.map(|sum| sum / total);
+    Traveller { pass_bytes, one_way }
+}
