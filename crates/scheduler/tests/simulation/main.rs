@@ -143,7 +143,16 @@ fn large_results_on_ample_disks_do_not_make_a_late_death_repeat_round_one() {
         let was_on_it = |task| report.timeline.iter().any(|span| span.task == task && span.node == name);
         let late = report.timeline.iter().filter(|span| span.start >= report.faults[0].time);
         let redone: Vec<_> = late.map(|span| span.task).filter(|task| task.stage <= Stage::Home).collect();
-        assert!(redone.iter().all(|task| was_on_it(*task)), "without {name}: {redone:?}");
+        // The id check runs at leisure, so the loss may cut short a first attempt elsewhere, which has done no work yet.
+        let was_cut_short = |task: kestrel_task::TaskId| {
+            let mut early =
+                report.timeline.iter().filter(|span| span.task == task && span.start < report.faults[0].time);
+            task.stage == Stage::RecheckIds && early.all(|span| span.ending == Ending::Failed)
+        };
+        assert!(
+            redone.iter().all(|&task| was_on_it(task) || was_cut_short(task)),
+            "without {name}: {redone:?}"
+        );
         redone.len()
     };
     // A node whose region has no open points leaves nothing to redo, so each node is lost in turn.
