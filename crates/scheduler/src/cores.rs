@@ -83,6 +83,8 @@ pub struct Loads {
     nodes: Vec<(f64, usize, f64)>,
     /// For each host: its seconds of work, and its nodes that can work.
     hosts: Vec<(f64, f64)>,
+    /// The share of that work that borrowed cores cannot speed up.
+    pub serial_share: f64,
 }
 
 impl Loads {
@@ -93,6 +95,7 @@ impl Loads {
         let workers =
             |mates: &[NodeId]| mates.iter().filter(|node| job.nodes.can_work(**node)).count().max(1);
         Loads {
+            serial_share: SERIAL_SHARE,
             nodes: job.nodes.ids().map(|node| (0.0, job.nodes[node].host as usize, width(node))).collect(),
             // A node that has never been up is listed under the first host, even if there is none.
             hosts: job.nodes.hosts().chain([&[][..]]).map(|mates| (0.0, workers(mates) as f64)).collect(),
@@ -112,7 +115,7 @@ impl Loads {
         let (own, host, width) = self.nodes[node as usize];
         let (own, (all, workers)) = (own + more, self.hosts[host]);
         let shared = if width > 1.0 { (all + more) / workers } else { 0.0 };
-        SERIAL_SHARE * own + (1.0 - SERIAL_SHARE) * shared.max(own / width)
+        self.serial_share * own + (1.0 - self.serial_share) * shared.max(own / width)
     }
 
     /// The node that would end last, and when.

@@ -42,7 +42,7 @@ pub const BROADCAST_PATIENCE_SECONDS: f64 = 0.5;
 pub const DISPATCH_SECONDS: f64 = 0.01;
 /// Until stages have been timed, those that are cut into parts are taken to be this share of their rounds'
 /// forecast. Measured; see `journal/stealing.md`.
-pub const SEARCH_SHARE: f64 = 0.85;
+pub const SEARCH_SHARE: f64 = 0.8;
 /// A stage of scoring gets this share of another light stage's forecast. Measured: on connected data the five
 /// of them together took about as long as `finish` alone.
 pub const SCORING_STAGE_WEIGHT: f64 = 0.2;
@@ -61,8 +61,10 @@ pub const COPY_GUESS_BYTES: f64 = 150e6;
 
 // Lending cores.
 
-/// The share of a task's work that more threads do not speed up. Measured; see `journal/lending-cores.md`.
+/// The share of a part's work that more threads do not speed up, and the same for a region's other tasks. Measured
+/// roughly; see `journal/lending-cores.md`.
 pub const SERIAL_SHARE: f64 = 0.15;
+pub const SERIAL_SHARE_UNDIVIDED: f64 = 0.5;
 /// The most nodes whose cores one node borrows. Beyond this, its serial work leaves little to gain. Chosen.
 pub const LENDERS_MAX: usize = 7;
 /// The memory that each borrowed thread adds to a task: its searches, its wave of remote points, its row group.

@@ -10,7 +10,7 @@ use crate::budget::Budget;
 use crate::cores::Loads;
 use crate::job::Job;
 use crate::needs::{LAST_ROUND, Need};
-use crate::policy::{NAMES_SHOWN_MAX, OVERRUN_SHARE};
+use crate::policy::{NAMES_SHOWN_MAX, OVERRUN_SHARE, SERIAL_SHARE_UNDIVIDED};
 use crate::protocol::NodeId;
 use crate::regions::Regions;
 use crate::stealing::outlook;
@@ -110,7 +110,9 @@ pub fn seconds_left(job: &Job, regions: &Regions, budget: &Budget) -> Option<f64
     for needs in
         job.needs.all().chunk_by(|a, b| a.task.stage == b.task.stage).filter(|needs| !overlaps(&needs[0]))
     {
-        let (even, last) = phase(&mut needs.iter(), Loads::new(job), &|_| false);
+        let mut loads = Loads::new(job);
+        loads.serial_share = SERIAL_SHARE_UNDIVIDED;
+        let (even, last) = phase(&mut needs.iter(), loads, &|_| false);
         total += even.max(last);
     }
     let is_part = |need: &Need| job.graph.spec(need.task.stage).width == Width::Parts;
