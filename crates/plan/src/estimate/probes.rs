@@ -100,9 +100,9 @@ impl Neighbourhood {
     pub fn push_point(&self, rank: usize, centre: &[f32], points: &mut Points) {
         let direction = &self.directions[rank * centre.len()..][..centre.len()];
         let square: i32 = direction.iter().map(|&along| i32::from(along).pow(2)).sum();
-        let step = (self.distances[rank] / f64::from(square.max(1)).sqrt()) as f32;
+        let step = (self.distances[rank] / f64::from(square.max(1)).sqrt()).min(f32::MAX.into()) as f32;
         let moved = centre.iter().zip(direction).map(|(centre, &along)| centre + step * f32::from(along));
-        points.coords.extend(moved.map(|value| value.max(f32::MIN).min(f32::MAX)));
+        points.coords.extend(moved.map(|value| value.clamp(f32::MIN, f32::MAX)));
         points.ids.push(0);
     }
 }

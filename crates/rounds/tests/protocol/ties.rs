@@ -27,7 +27,7 @@ fn every_division_of_a_lattice_gives_the_lists_of_one_region() {
         let random = &mut Random(seed);
         let (dim, repeats_max) = (1 + random.below(3), [1, 1, 3, 8][random.below(4)]);
         let (points, regions) = (lattice(random, dim, repeats_max), [1, 7, 40][random.below(3)]);
-        let exchange = if seed % 4 == 0 { Exchange::Direct } else { Exchange::Sketch };
+        let exchange = if seed.is_multiple_of(4) { Exchange::Direct } else { Exchange::Sketch };
         let division = [(1, 1), (1, 2), (3, 1), (4, 2)][random.below(4)];
         let job = run_in_segments(exchange, &points, regions, division);
         assert_eq!(job.digest(), run(&points, 1).digest(), "seed {seed}");
