@@ -46,8 +46,9 @@ pub const REFINING_ROWS_PER_PART_MIN: usize = 1500;
 pub const REFINED_SAMPLE_PER_PART_MIN: usize = 150;
 /// The share of the time spent on a cloud's crossings that may go to refining its walls, which saves about 8% of it.
 pub const REFINING_TIME_SHARE: f64 = 0.08;
-/// The share of the work after the home search that a region's own crossings predict. The rest goes by its points.
-pub const CROSSING_WORK_SHARE: f64 = 0.6;
+/// The share of the work after the home search that is charged to a region's own crossings. The rest goes by its points.
+/// Crossings predict twice this share, but `balance` moves that work between neighbours (`journal/forecast.md`).
+pub const CROSSING_WORK_SHARE: f64 = 0.3;
 /// A part of a refined diagram is cut again only if its load is above this.
 pub const REFINED_LOAD_MAX: f64 = 1.6;
 /// A cloud of at least this load is first searched for small dense cores, which one diagram could not balance.

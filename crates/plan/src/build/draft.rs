@@ -60,8 +60,10 @@ impl Outline {
         let cuts = grow(terrain, request, seams, &weights).cuts;
         level_clouds(terrain, &cuts, &mut seconds);
         let half = 0.5 * seconds.iter().sum::<f64>();
+        let mut later_seconds = later_seconds(spec, terrain, request, &cuts, &seconds);
+        level_clouds(terrain, &cuts, &mut later_seconds);
         Self {
-            later_seconds: later_seconds(spec, terrain, request, &cuts, &seconds),
+            later_seconds,
             is_connected: cuts.iter().any(|cut| sum(&seconds, &cut.rows) > half),
             seconds,
         }
