@@ -71,7 +71,10 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [scheduling](scheduling.md) | How is any order of failures handled? | Each step works out afresh what is still needed. | Yes. The rule for slow nodes changed in [many-nodes](many-nodes.md). |
 | [recovery](recovery.md) | What does a late death cost? | A serial chain, which pings, correspondents and spare copies shorten. | The means do. The figures are of the earlier exchange. |
-| [stealing](stealing.md) | What evens out one region on each node? | Copies of its index, so that idle nodes can take parts. | Yes. A death still costs more than the aim. |
+| [stealing](stealing.md) | What evens out one region on each node? | Copies of its index, so that idle nodes can take parts. | The copies do. The next three entries replaced its allowance and its keepers. |
+| [lending-cores](lending-cores.md) | How can idle nodes help without a copy? | They lend their cores to their host's busy nodes, even in the middle of a task. | Yes. |
+| [replication-budget](replication-budget.md) | How much may a job copy to save time? | What a projection from its measured bytes leaves under the limit. | Yes. |
+| [owners-and-helpers](owners-and-helpers.md) | How is the scheduler divided, and what makes a death cheap? | A region's task runs only where all its state is. Lost regions go to different hosts. | Yes. With one node to a host, a death still costs more than the aim. |
 
 ## Storage and the cluster
 

@@ -1,5 +1,7 @@
 # One region on each node: stealing, moving and rebuilding
 
+[Owners and helpers](owners-and-helpers.md) and [the budget](replication-budget.md) have since replaced the keepers, the anchors and the allowance.
+
 **The problem.** To stay under 2x, connected data gets one large region for each node. Then nothing evens out by itself.
 On 160 nodes the busiest worked 3.5 times the mean, the nodes were busy 24% of the time, and `status` said that 0.92 s
 were left with a minute and a half to go. On 24 nodes, one death in round three added 47%.

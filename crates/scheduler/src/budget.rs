@@ -10,7 +10,8 @@ use kestrel_task::{Class, Kind};
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
-    FORECAST_MARGIN_MIN, HOST_SHARE_MAX, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE,
+    FORECAST_MARGIN_MIN, HOST_SHARE_MAX, RESERVE_REPLICATION, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN,
+    UNWRITTEN_MARGIN_LATE,
 };
 
 /// A projection of the job's replication, in bytes.
@@ -61,7 +62,9 @@ impl Budget {
         let input_bytes = spec.input_bytes() as f64;
         let host_share = job.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
         let lost_share = host_share.max(1.0 / f64::from(plan.chosen.regions)).min(HOST_SHARE_MAX);
-        self.reserve = lost_share * (ordinary + RESERVED_COPIES_PER_REGION * input_bytes);
+        let [least, most] =
+            RESERVED_COPIES_PER_REGION.map(|copies| lost_share * (ordinary + copies * input_bytes));
+        self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
         // A fixed number of regions overrides the limit.
         self.limit = spec.max_replication.filter(|_| spec.regions.is_none()).map(|limit| limit * input_bytes);
         // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.

@@ -86,8 +86,11 @@ pub const UNWRITTEN_MARGIN_LATE: f64 = 0.15;
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
 /// Room is kept for the loss of one host, but for at most this share of the nodes. It is what the documents promise.
 pub const HOST_SHARE_MAX: f64 = 0.05;
-/// That room is for the lost regions' own bytes again, and for this many copies of their state. Simulated.
-pub const RESERVED_COPIES_PER_REGION: f64 = 1.0;
+/// That room is for the lost regions' own bytes again, and for the first of these numbers of copies of their state; or
+/// for up to the second, within [`RESERVE_REPLICATION`]. Simulated: a byte saves more time after a loss than before.
+pub const RESERVED_COPIES_PER_REGION: [f64; 2] = [1.0, 5.0];
+/// The replication that the loss of a host is meant to cost. Chosen.
+pub const RESERVE_REPLICATION: f64 = 0.1;
 
 // Work stealing.
 
