@@ -54,7 +54,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
 | [regions](regions.md) | Where should borders run? | Around dense cores, then along gaps, then between balanced pivots. | The tree and its bounds do. Tiles and the polish are gone. |
-| [forecast](forecast.md) | Can replication be known before any point moves? | Yes, from a sample, and probes into a 32nd of the data. | The design does. Its prices and errors are older than the next entry's. |
+| [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
 | [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes. |
 
 ## The search inside a region

@@ -24,7 +24,7 @@ mod tuning;
 use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
 
 use choose::planner;
-use estimate::{probes, survey, terrain};
+use estimate::{density, probes, survey};
 pub use partition::plan::Plan;
 pub use partition::separator::Separator;
 pub use partition::storage::read_layout;
@@ -43,7 +43,7 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
             let scanned = probes::Scanned::read(&survey, files)?;
-            let (plan, summary) = planner::choose(spec, &terrain::Terrain::new(spec, survey, scanned))?;
+            let (plan, summary) = planner::choose(spec, &density::DensityModel::new(spec, survey, scanned))?;
             plan.write(&summary.chosen, files)?;
             facts.plan = Some(summary);
         }

@@ -184,7 +184,7 @@ fn a_negative_radius_skips_its_row_and_an_infinite_one_visits_everything() {
 }
 
 #[test]
-fn hostile_data_large_enough_for_a_reserve_has_a_finite_forecast() {
+fn hostile_data_large_enough_for_a_probe_sample_has_a_finite_forecast() {
     for (shape, scale) in
         [(Shape::AnyBits, 1.0), (Shape::MixedScales, 1.0), (Shape::Lattice, 1e-44), (Shape::Cloud, 3e38)]
     {

@@ -104,7 +104,7 @@ pub enum Kind {
     /// A piece of the job's input. No task writes it.
     Shard,
     Sample,
-    Reserve,
+    ProbeSample,
     Survey,
     Probes,
     Hits,
@@ -304,10 +304,10 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
     use {Kind as K, Stage as S};
     let stage = StageSpec::new;
     let mut stages = vec![
-        stage(S::Sample, 0, Shards,   &[Own(K::Shard)],                     &[K::Sample, K::Reserve]),
-        stage(S::Survey, 0, Fixed(1), &[Every(K::Sample)],                  &[K::Survey, K::Probes]),
-        stage(S::Probe,  0, Shards,   &[Own(K::Reserve), Every(K::Probes)], &[K::Hits]).idle_without(K::Reserve),
-        stage(S::Limit,  0, Fixed(1), &[Own(K::Probes), Every(K::Hits)],    &[K::Limits]).idle_without(K::Probes),
+        stage(S::Sample, 0, Shards,   &[Own(K::Shard)],                                     &[K::Sample, K::ProbeSample]),
+        stage(S::Survey, 0, Fixed(1), &[Every(K::Sample)],                                  &[K::Survey, K::Probes]),
+        stage(S::Probe,  0, Shards,   &[Own(K::ProbeSample), Every(K::Probes)],             &[K::Hits]).idle_without(K::ProbeSample),
+        stage(S::Limit,  0, Fixed(1), &[Own(K::Probes), Every(K::Hits)],                    &[K::Limits]).idle_without(K::Probes),
         stage(S::Scan,   0, Shards,   &[Own(K::Shard), Every(K::Probes), Every(K::Limits)], &[K::Nearby]).idle_without(K::Limits),
         stage(S::Plan,   0, Fixed(1), &[Own(K::Survey), Own(K::Limits), Every(K::Nearby)],  &[K::Plan]),
     ];
@@ -631,7 +631,9 @@ impl Kind {
         use Kind as K;
         match self {
             K::Shard => Class::Input,
-            K::Sample | K::Reserve | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => Class::Control,
+            K::Sample | K::ProbeSample | K::Survey | K::Probes | K::Hits | K::Plan | K::Settled => {
+                Class::Control
+            }
             K::Limits | K::Nearby | K::Prices | K::Rules => Class::Control,
             K::Points
             | K::Ids

@@ -18,7 +18,7 @@ pub const fn lane_key(lane: u32, number: u32) -> u32 {
 pub const SAMPLE: Channel<Vectors> = Channel::new(Kind::Sample);
 
 /// From `sample` to the same shard's `probe`, under key 0: a share about thirty times larger, with none of those rows.
-pub const RESERVE: Channel<Vectors> = Channel::new(Kind::Reserve);
+pub const PROBE_SAMPLE: Channel<Vectors> = Channel::new(Kind::ProbeSample);
 
 /// Vectors without their ids, row by row.
 #[derive(Serialize, Deserialize)]

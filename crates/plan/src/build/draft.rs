@@ -5,7 +5,7 @@ use kestrel_task::{Exchange, JobSpec};
 use super::bundles::{LOAD_MAX, deal_longest_first, taper};
 use super::grow::{Cut, Seams, Tree, Weights, grow};
 use crate::costs::{self, Traffic};
-use crate::estimate::terrain::Terrain;
+use crate::estimate::density::DensityModel;
 use crate::partition::plan::{Child, Plan};
 
 /// Of one worker's work. A cluster may cost twice its forecast, and its worker has another region queued.
@@ -38,15 +38,15 @@ impl Request {
 
 pub struct Draft {
     pub plan: Plan,
-    /// The work of each site at home.
+    /// The work of each sampled point at home.
     pub seconds: Vec<f64>,
-    /// A guess at each site's visits, from the cuts that it lies in.
+    /// A guess at each sampled point's visits, from the cuts that it lies in.
     pub visits: Vec<f64>,
 }
 
 /// Where a plan's cuts would be and what they would cost, which is known for a small share of the work of making them.
 pub struct Outline {
-    /// The work of each site at home, and after that.
+    /// The work of each sampled point at home, and after that.
     seconds: Vec<f64>,
     later_seconds: Vec<f64>,
     /// Whether one connected cloud holds most of the work.
@@ -54,19 +54,15 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn new(spec: &JobSpec, terrain: &Terrain, request: &Request, seams: &mut Seams) -> Self {
-        let mut seconds = Vec::from_iter(terrain.sites.iter().map(|site| site.seconds));
-        let weights = Weights { loads: loads(terrain, request, &seconds), later_seconds: Vec::new() };
-        let cuts = grow(terrain, request, seams, &weights).cuts;
-        level_clouds(terrain, &cuts, &mut seconds);
+    pub fn new(spec: &JobSpec, density: &DensityModel, request: &Request, seams: &mut Seams) -> Self {
+        let mut seconds = Vec::from_iter(density.sample.iter().map(|sampled| sampled.seconds));
+        let weights = Weights { loads: loads(density, request, &seconds), later_seconds: Vec::new() };
+        let cuts = grow(density, request, seams, &weights).cuts;
+        level_clouds(density, &cuts, &mut seconds);
         let half = 0.5 * seconds.iter().sum::<f64>();
-        let mut later_seconds = later_seconds(spec, terrain, request, &cuts, &seconds);
-        level_clouds(terrain, &cuts, &mut later_seconds);
-        Self {
-            later_seconds,
-            is_connected: cuts.iter().any(|cut| sum(&seconds, &cut.rows) > half),
-            seconds,
-        }
+        let mut later_seconds = later_seconds(spec, density, request, &cuts, &seconds);
+        level_clouds(density, &cuts, &mut later_seconds);
+        Self { later_seconds, is_connected: cuts.iter().any(|cut| sum(&seconds, &cut.rows) > half), seconds }
     }
 
     /// The share of all work that the cuts would cause.
@@ -77,15 +73,15 @@ impl Outline {
 }
 
 /// Regions carry equal work, as nearly as the data's shape allows.
-pub fn draft(spec: &JobSpec, terrain: &Terrain, request: &Request, seams: &mut Seams) -> Draft {
-    let Outline { seconds, later_seconds, is_connected } = Outline::new(spec, terrain, request, seams);
+pub fn draft(spec: &JobSpec, density: &DensityModel, request: &Request, seams: &mut Seams) -> Draft {
+    let Outline { seconds, later_seconds, is_connected } = Outline::new(spec, density, request, seams);
     let loads = match request.small_pieces || is_connected {
         true => {
-            loads(terrain, request, &Vec::from_iter(seconds.iter().zip(&later_seconds).map(|(a, b)| a + b)))
+            loads(density, request, &Vec::from_iter(seconds.iter().zip(&later_seconds).map(|(a, b)| a + b)))
         }
-        false => loads(terrain, request, &seconds),
+        false => loads(density, request, &seconds),
     };
-    let tree = grow(terrain, request, seams, &Weights { loads, later_seconds });
+    let tree = grow(density, request, seams, &Weights { loads, later_seconds });
     let mut visits = vec![0.0; seconds.len()];
     for cut in &tree.cuts {
         let each = costs::cut_visits(cut.reach, cut.parts as f64);
@@ -99,10 +95,10 @@ fn sum(values: &[f64], rows: &[u32]) -> f64 {
 }
 
 /// Draws the cost of each point of a cut cloud towards their mean. Its probes differ more by chance than its parts do.
-fn level_clouds(terrain: &Terrain, cuts: &[Cut], seconds: &mut [f64]) {
-    let points = |row: u32| terrain.sites[row as usize].points;
+fn level_clouds(density: &DensityModel, cuts: &[Cut], seconds: &mut [f64]) {
+    let points = |row: u32| density.sample[row as usize].points;
     for Cut { rows, .. } in cuts {
-        let probes = (rows.len() * terrain.probes.len()) as f64 / terrain.sites.len() as f64;
+        let probes = (rows.len() * density.probes.len()) as f64 / density.sample.len() as f64;
         let trust = PROBE_TRUST_MAX * probes / (probes + HALF_TRUSTED_PROBES);
         let each = sum(seconds, rows) / rows.iter().copied().map(points).sum::<f64>();
         for &row in rows {
@@ -111,11 +107,11 @@ fn level_clouds(terrain: &Terrain, cuts: &[Cut], seconds: &mut [f64]) {
     }
 }
 
-/// Each site's work after the home search. The pieces of a dense cluster owe more then than at home, and that
+/// Each sampled point's work after the home search. The pieces of a dense cluster owe more then than at home, and that
 /// part is tied to their node and repeated if it is lost, so they must be smaller than other regions.
 fn later_seconds(
     spec: &JobSpec,
-    terrain: &Terrain,
+    density: &DensityModel,
     request: &Request,
     cuts: &[Cut],
     home: &[f64],
@@ -125,33 +121,33 @@ fn later_seconds(
     for _ in 0..3 {
         let unit = home.iter().chain(&later).sum::<f64>() / f64::from(request.regions);
         for Cut { rows, reach, .. } in cuts {
-            let points = rows.iter().map(|&row| terrain.sites[row as usize].points).sum();
+            let points = rows.iter().map(|&row| density.sample[row as usize].points).sum();
             let parts = ((sum(home, rows) + sum(&later, rows)) / unit).max(2.0);
             let is_whole =
                 request.may_stay_whole(sum(home, rows) / unit, points) && points <= request.region_points;
             let visits = if is_whole { 0.0 } else { costs::cut_visits(*reach, parts) };
             for &row in rows {
-                let site = &terrain.sites[row as usize];
-                later[row as usize] =
-                    site.points * Traffic::guess(site.crowd, visits).seconds(spec, Exchange::Sketch);
+                let sampled = &density.sample[row as usize];
+                later[row as usize] = sampled.points
+                    * Traffic::guess(sampled.candidates, visits).seconds(spec, Exchange::Sketch);
             }
         }
     }
     later
 }
 
-/// Each site's share of a region's work or of a region's memory, whichever is larger.
+/// Each sampled point's share of a region's work or of a region's memory, whichever is larger.
 /// The work of a region is what makes the loads add up to the number of regions.
-fn loads(terrain: &Terrain, request: &Request, seconds: &[f64]) -> Vec<f64> {
+fn loads(density: &DensityModel, request: &Request, seconds: &[f64]) -> Vec<f64> {
     let regions = f64::from(request.regions);
-    let points: f64 = terrain.sites.iter().map(|site| site.points).sum();
+    let points: f64 = density.sample.iter().map(|sampled| sampled.points).sum();
     let footprint = 1.0 / request.region_points.max(points / regions);
     let loads = |rate: f64| {
-        terrain
-            .sites
+        density
+            .sample
             .iter()
             .zip(seconds)
-            .map(move |(site, seconds)| (seconds * rate).max(site.points * footprint))
+            .map(move |(sampled, seconds)| (seconds * rate).max(sampled.points * footprint))
     };
     let (mut low, mut high) = (0.0f64, regions / seconds.iter().sum::<f64>());
     for _ in 0..18 {

@@ -13,7 +13,7 @@ use super::draft::Request;
 use super::gaps::{Clusters, ROWS_MAX, find_clusters};
 use super::refine::{Goal, refine};
 use super::spheres::{fence, find_knot, find_shell};
-use crate::estimate::terrain::Terrain;
+use crate::estimate::density::DensityModel;
 use crate::partition::diagram::Diagram;
 use crate::partition::plan::{Child, Node, Rule, grouped};
 use crate::partition::sphere::Sphere;
@@ -22,12 +22,12 @@ use crate::{costs, tuning};
 
 const DEPTH_MAX: usize = 64;
 /// Fewer say too little about how far a cluster extends.
-const FENCED_SITES_MIN: usize = 64;
+const FENCED_ROWS_MIN: usize = 64;
 /// The rows searched for a knot of a twelfth of a cloud, and for a dense core of a two-hundredth.
 const KNOT_ROWS: usize = 256;
 const CORE_ROWS: usize = 4096;
 
-/// What each site weighs.
+/// What each sampled point weighs.
 pub struct Weights {
     /// Its share of a region's work or of a region's memory, whichever is larger.
     pub loads: Vec<f64>,
@@ -62,7 +62,7 @@ pub struct Seams {
 }
 
 struct Grower<'a> {
-    terrain: &'a Terrain,
+    density: &'a DensityModel,
     request: &'a Request,
     seams: &'a mut Seams,
     weights: &'a Weights,
@@ -80,8 +80,8 @@ struct Parting {
     settled: Vec<Option<f64>>,
 }
 
-pub fn grow(terrain: &Terrain, request: &Request, seams: &mut Seams, weights: &Weights) -> Tree {
-    let mut grower = Grower { terrain, request, seams, weights, is_fenced: false, tree: Tree::default() };
+pub fn grow(density: &DensityModel, request: &Request, seams: &mut Seams, weights: &Weights) -> Tree {
+    let mut grower = Grower { density, request, seams, weights, is_fenced: false, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
         grower.tree.nodes.push(Node { rule: Rule::Whole, children: vec![root] });
@@ -103,7 +103,7 @@ impl Grower<'_> {
 
     /// The load and the points of these rows.
     fn weigh(&self, rows: &[u32]) -> (f64, f64) {
-        let points = rows.iter().map(|&row| self.terrain.sites[row as usize].points).sum();
+        let points = rows.iter().map(|&row| self.density.sample[row as usize].points).sum();
         (rows.iter().map(|&row| self.weights.loads[row as usize]).sum(), points)
     }
 
@@ -112,10 +112,10 @@ impl Grower<'_> {
     /// such a ball seldom touches, and one of its regions takes whatever lies outside.
     fn grow_fenced(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
         let (load, points) = self.weigh(&rows);
-        if self.request.may_stay_whole(load, points) || rows.len() < FENCED_SITES_MIN {
+        if self.request.may_stay_whole(load, points) || rows.len() < FENCED_ROWS_MIN {
             return self.grow(rows, depth);
         }
-        let (at, sphere) = (self.new_node(), fence(&self.terrain.vectors, &rows));
+        let (at, sphere) = (self.new_node(), fence(&self.density.vectors, &rows));
         self.is_fenced = true;
         let (inside, bundles) = self.grow(rows, depth);
         self.is_fenced = false;
@@ -128,7 +128,7 @@ impl Grower<'_> {
     }
 
     fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
-        let (vectors, count, (load, points)) = (&self.terrain.vectors, rows.len(), self.weigh(&rows));
+        let (vectors, count, (load, points)) = (&self.density.vectors, rows.len(), self.weigh(&rows));
         if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
             return self.leaf(load);
         }
@@ -159,7 +159,7 @@ impl Grower<'_> {
 
     /// Parts these rows around a knot, along gaps, or between scales, which costs next to nothing.
     fn seam(&mut self, rows: &[u32]) -> Option<Parting> {
-        let vectors = &self.terrain.vectors;
+        let vectors = &self.density.vectors;
         let along_gaps = || {
             let frame = frame_around(vectors, rows);
             let local = frame.place_rows(vectors, &rows[..rows.len().min(ROWS_MAX)]);
@@ -180,7 +180,7 @@ impl Grower<'_> {
         if load < tuning::CORED_LOAD_MIN || rows.len() < 2 * CORE_ROWS {
             return None;
         }
-        let vectors = &self.terrain.vectors;
+        let vectors = &self.density.vectors;
         let find =
             || find_knot(vectors, rows, CORE_ROWS).map(|sphere| Parting::around(sphere, vectors, rows));
         let core = self.seams.cores.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone();
@@ -189,15 +189,16 @@ impl Grower<'_> {
 
     /// Cuts a connected cloud with one diagram, or only notes that it would.
     fn cut(&mut self, rows: &[u32]) -> Option<Parting> {
-        let Terrain { vectors, sites, .. } = self.terrain;
+        let DensityModel { vectors, sample, .. } = self.density;
         let loads = Vec::from_iter(rows.iter().map(|&row| self.weights.loads[row as usize]));
         let targets = self.targets(loads.iter().sum(), rows.len());
         let (frame, is_dry) = (frame_around(vectors, rows), self.weights.later_seconds.is_empty());
         let local =
             frame.place_rows(vectors, &rows[..rows.len().min(if is_dry { CORE_ROWS } else { usize::MAX })]);
         let cloud = Cloud { dim: vectors.dim, local: &local, loads: &loads[..local.len() / vectors.dim] };
-        let radii = Vec::from_iter(rows.iter().map(|&row| (sites[row as usize].radius * frame.scale) as f32));
-        // A site's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
+        let radii =
+            Vec::from_iter(rows.iter().map(|&row| (sample[row as usize].radius * frame.scale) as f32));
+        // A sampled point's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
         let radius = median(radii.iter().map(|&radius| radius.into())).unwrap_or(0.0).min(cloud.spacing());
         let reach = (radius / cloud.spread()).min(tuning::REFINED_RADII.end * 2.0);
         self.tree.cuts.push(Cut { rows: rows.to_vec(), reach, parts: targets.len() });
@@ -213,7 +214,7 @@ impl Grower<'_> {
         });
         let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
         let mut parting = Parting::new(rule, biases.len(), false, vectors, rows);
-        // The descent knows where the crossings are, which the sites' own loads do not.
+        // The descent knows where the crossings are, which the sampled points' own loads do not.
         let is_settled = |load: f64, rows: &[u32]| {
             load <= tuning::REFINED_LOAD_MAX
                 && self.weigh(rows).1 <= tuning::REFINED_LOAD_MAX * self.request.region_points
@@ -235,7 +236,7 @@ impl Grower<'_> {
         targets: &[f64],
         start: &Pivots,
     ) -> Option<(Pivots, Vec<f64>)> {
-        let (parts, sites) = (targets.len(), || rows.iter().map(|&row| &self.terrain.sites[row as usize]));
+        let (parts, sample) = (targets.len(), || rows.iter().map(|&row| &self.density.sample[row as usize]));
         let later: f64 = rows.iter().map(|&row| self.weights.later_seconds[row as usize]).sum();
         let patience = tuning::REFINING_TIME_SHARE * later / f64::from(self.request.cores);
         let effort = (patience / costs::refining_seconds(cloud.dim, parts)) as usize;
@@ -246,10 +247,10 @@ impl Grower<'_> {
         }
         let goal = Goal {
             radii,
-            footprints: &Vec::from_iter(sites().map(|site| site.points / self.request.region_points)),
+            footprints: &Vec::from_iter(sample().map(|sampled| sampled.points / self.request.region_points)),
             targets,
             crossing_share: tuning::CROSSING_WORK_SHARE * later
-                / (later + sites().map(|site| site.seconds).sum::<f64>()),
+                / (later + sample().map(|sampled| sampled.seconds).sum::<f64>()),
             effort: effort.min(tuning::REFINING_ROWS_FEW_PARTS.max(tuning::REFINING_ROWS_PER_PART * parts)),
         };
         let (mut pivots, mut biases) = start.clone();

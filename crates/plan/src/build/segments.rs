@@ -6,34 +6,34 @@
 use kestrel_search::Points;
 use rayon::prelude::*;
 
-use crate::estimate::terrain::Terrain;
+use crate::estimate::density::DensityModel;
 use crate::partition::plan::{Cut, Plan, along, grouped};
 
 /// Steps of the power method. Any direction is safe, and one that is nearly the widest does as well.
 const POWER_STEPS: usize = 8;
 
 /// The planes that cut every region of the plan into this many segments.
-pub fn cut_regions(terrain: &Terrain, plan: &Plan, segments: u32) -> Vec<Cut> {
+pub fn cut_regions(density: &DensityModel, plan: &Plan, segments: u32) -> Vec<Cut> {
     if segments == 1 {
         return Vec::new();
     }
-    let regions = plan.assign(&terrain.vectors).into_iter().map(|cell| plan.region_of(cell));
+    let regions = plan.assign(&density.vectors).into_iter().map(|cell| plan.region_of(cell));
     let members = grouped(plan.regions() as usize, regions.zip(0usize..));
     let mut cuts = vec![Cut::default(); members.len() * (segments as usize - 1)];
     let regions = cuts.par_chunks_mut(segments as usize - 1).zip(members);
-    regions.for_each(|(cuts, mut rows)| divide(terrain, &mut rows, cuts));
+    regions.for_each(|(cuts, mut rows)| divide(density, &mut rows, cuts));
     cuts
 }
 
 /// Fills `cuts`, so that they part these rows of the sample into one more segment than there are cuts.
-fn divide(terrain: &Terrain, rows: &mut [usize], cuts: &mut [Cut]) {
+fn divide(density: &DensityModel, rows: &mut [usize], cuts: &mut [Cut]) {
     if cuts.is_empty() || rows.is_empty() {
         return;
     }
-    let (segments, direction) = (cuts.len() + 1, widest_direction(&terrain.vectors, rows));
-    let place = |row: usize| along(&direction, terrain.vectors.vector(row));
+    let (segments, direction) = (cuts.len() + 1, widest_direction(&density.vectors, rows));
+    let place = |row: usize| along(&direction, density.vectors.vector(row));
     rows.sort_by(|&a, &b| place(a).total_cmp(&place(b)));
-    let points = |&row: &usize| terrain.sites[row].points;
+    let points = |&row: &usize| density.sample[row].points;
     let mut room = rows.iter().map(points).sum::<f64>() * (segments / 2) as f64 / segments as f64;
     let fits = |row: &&usize| {
         room -= points(row);
@@ -44,8 +44,8 @@ fn divide(terrain: &Terrain, rows: &mut [usize], cuts: &mut [Cut]) {
     let ((earlier_cuts, rest), (earlier, later)) =
         (cuts.split_at_mut(segments / 2 - 1), rows.split_at_mut(count));
     rest[0] = Cut { direction, threshold };
-    divide(terrain, earlier, earlier_cuts);
-    divide(terrain, later, &mut rest[1..]);
+    divide(density, earlier, earlier_cuts);
+    divide(density, later, &mut rest[1..]);
 }
 
 /// About the first principal axis of the rows. Its largest coordinate is 1, unless the rows are all equal.

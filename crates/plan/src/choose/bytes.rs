@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kestrel_task::{Exchange, JobSpec, Kind, Layout};
 
 use super::count::{Counted, Traveller};
-use crate::estimate::terrain::Terrain;
+use crate::estimate::density::DensityModel;
 use crate::tuning::{ITEMS_PER_BORDER, SKETCHES_OVER_POOLED, bytes, shares};
 
 /// A plan's probes, and the sizes that its bytes are reckoned from.
@@ -13,7 +13,7 @@ pub struct Ledger<'a> {
     /// The job.
     pub spec: &'a JobSpec,
     /// Its sample and probes.
-    pub terrain: &'a Terrain,
+    pub density: &'a DensityModel,
     /// What each probe would send. Empty with one region.
     pub counted: Vec<Counted>,
     /// What a point that crosses a border is like.
@@ -46,7 +46,7 @@ impl Ledger<'_> {
 
     /// The blocks that shards send to the regions' segments.
     pub fn routed_blocks(&self, segments: u32) -> f64 {
-        (f64::from(self.spec.shards * segments) * self.regions).min(self.terrain.points()).max(1.0)
+        (f64::from(self.spec.shards * segments) * self.regions).min(self.density.points()).max(1.0)
     }
 
     /// The forecast for a layout. `packed` is the bytes of one vector on its way home.
@@ -89,7 +89,7 @@ impl Ledger<'_> {
 
     /// The move home, and the check for repeated ids.
     fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
-        let (spec, moved, blocks) = (self.spec, self.terrain.points(), self.routed_blocks(layout.segments));
+        let (spec, moved, blocks) = (self.spec, self.density.points(), self.routed_blocks(layout.segments));
         let (count, shards, is_plain) =
             (spec.points as f64, f64::from(spec.shards.max(1)), spec.stays_in_place(layout.regions));
         let id = if is_plain { 8.0 } else { self.sorted_id_bytes(moved / blocks) };
@@ -112,26 +112,26 @@ impl Ledger<'_> {
         let answer = shares::NEW_IDS * (id + libm::log2(layout.segments.into()) / 8.0);
         let share = move |[base, slope]: [f64; 2]| base + slope * one_way;
         let profiled = bytes::PROFILED
-            * (bytes::PROFILED_POINTS_MAX * self.regions / self.terrain.points()).min(1.0 / 32.0);
+            * (bytes::PROFILED_POINTS_MAX * self.regions / self.density.points()).min(1.0 / 32.0);
         let has_scores = self.spec.scores.is_some();
-        move |Counted { neighbours, candidates, sketches, .. }| {
+        move |Counted { neighbours, within_radius, sketches, .. }| {
             let sketches = SKETCHES_OVER_POOLED * sketches;
             let mut kinds = vec![(Kind::Profiles, profiled * sketches)];
             if layout.exchange == Exchange::Direct {
-                let answers = shares::ESTIMATES * candidates.points;
+                let answers = shares::ESTIMATES * within_radius.points;
                 kinds.extend([
                     (Kind::Support, sketches * (packed + id + bytes::BESIDE_SKETCH)),
                     (Kind::Answers, answers * (answer + bytes::EXACT_ANSWER)),
                 ]);
             } else {
-                let survivors = share(shares::SURVIVORS) * candidates.regions;
+                let survivors = share(shares::SURVIVORS) * within_radius.regions;
                 let whole = share(shares::WHOLE) * neighbours.regions;
                 kinds.extend([
                     (Kind::Support, sketches * (sketch + bytes::BESIDE_SKETCH)),
                     // A cluster stores these twice.
                     (Kind::Survivors, sketches / if self.spec.workers > 1 { 4.0 } else { 8.0 }),
                     (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
-                    (Kind::Estimates, shares::ESTIMATES * candidates.points * bytes::ESTIMATE),
+                    (Kind::Estimates, shares::ESTIMATES * within_radius.points * bytes::ESTIMATE),
                     (Kind::Requests, whole * bytes::REQUEST),
                     (Kind::Details, whole * (details + shares::WANTED * id + bytes::BESIDE_DETAILS)),
                     (
@@ -149,14 +149,14 @@ impl Ledger<'_> {
 
     /// One id in a list of any order.
     fn id_bytes(&self) -> f64 {
-        let greatest = self.terrain.scanned.id_ranges.iter().map(|range| range[1]).max().unwrap_or(u64::MAX);
+        let greatest = self.density.scanned.id_ranges.iter().map(|range| range[1]).max().unwrap_or(u64::MAX);
         f64::from((u64::BITS - greatest.leading_zeros()).div_ceil(8))
     }
 
     /// One of `count` ids of a shard that are sent in order, if they lie at random within the shard's range.
     fn sorted_id_bytes(&self, count: f64) -> f64 {
         let spans =
-            self.terrain.scanned.id_ranges.iter().map(|range| range[1].saturating_sub(range[0]) as f64);
+            self.density.scanned.id_ranges.iter().map(|range| range[1].saturating_sub(range[0]) as f64);
         let span = crate::stats::median(spans).unwrap_or(u64::MAX as f64);
         (1.6 + libm::log2((span / count.max(1.0)).max(1.0))).min(64.0) / 8.0
     }

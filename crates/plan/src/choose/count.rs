@@ -10,8 +10,8 @@ use kestrel_task::JobSpec;
 use rayon::prelude::*;
 
 use crate::costs::Traffic;
+use crate::estimate::density::DensityModel;
 use crate::estimate::probes::{scan_stride, scanned_k};
-use crate::estimate::terrain::Terrain;
 use crate::partition::lanes::square;
 use crate::partition::plan::Plan;
 use crate::partition::visits::Walk;
@@ -29,7 +29,7 @@ pub struct Counted {
     /// Its final neighbours in other regions.
     pub neighbours: Abroad,
     /// The points of other regions within its home radius.
-    pub candidates: Abroad,
+    pub within_radius: Abroad,
     /// The distance to its k-th neighbour in its own region.
     radius: f64,
     /// The share of it that travels, since a repeated vector does so once.
@@ -57,13 +57,13 @@ pub struct Traveller {
 }
 
 /// Counts every probe. `scales` has a typical radius for each region.
-pub fn count(spec: &JobSpec, terrain: &Terrain, plan: &Plan, scales: &[f64]) -> Vec<Counted> {
-    let sample = &terrain.survey.sample;
-    let cells = plan.assign(&sample.select(&Vec::from_iter(0..terrain.probes.len() as u32)));
+pub fn count(spec: &JobSpec, density: &DensityModel, plan: &Plan, scales: &[f64]) -> Vec<Counted> {
+    let sample = &density.survey.sample;
+    let cells = plan.assign(&sample.select(&Vec::from_iter(0..density.probes.len() as u32)));
     let separator = plan.separator_between();
     let follow = |walk: &mut Walk, (at, cell): (usize, u32)| {
         let (home, vector) = (plan.region_of(cell), sample.vector(at));
-        let mut counted = search_at_home(spec, terrain, plan, walk, at, home);
+        let mut counted = search_at_home(spec, density, plan, walk, at, home);
         let reach = counted.radius.max(SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize]);
         for &(region, bound) in walk.reach(vector, reach, &(home..home + 1)) {
             let scale = scales[home as usize].min(scales[region as usize]).max(1e-6 * reach);
@@ -71,11 +71,11 @@ pub fn count(spec: &JobSpec, terrain: &Terrain, plan: &Plan, scales: &[f64]) -> 
             counted.borders.push(lengths.map(|length| (length / scale) as f32));
         }
         let visits = counted.borders.iter().filter(|border| is_query(border)).count() as f64;
-        let visit_depth = (visits * terrain.probes[at].crowd).sqrt();
+        let visit_depth = (visits * density.probes[at].candidates).sqrt();
         counted.traffic = Traffic { open: visits.min(1.0), visits, visit_depth } * counted.weight;
-        if terrain.scanned.id_ranges.is_empty() {
+        if density.scanned.id_ranges.is_empty() {
             let [points, regions] = shares::UNSCANNED.map(|share| share * counted.traffic.visits);
-            (counted.neighbours, counted.candidates) =
+            (counted.neighbours, counted.within_radius) =
                 (Abroad { points, regions }, Abroad { points: 2.0 * points, regions });
         }
         counted
@@ -90,14 +90,14 @@ pub fn count(spec: &JobSpec, terrain: &Terrain, plan: &Plan, scales: &[f64]) -> 
 /// Assigns a probe's listed points to regions, nearest first, until k of them lie at home.
 fn search_at_home(
     spec: &JobSpec,
-    terrain: &Terrain,
+    density: &DensityModel,
     plan: &Plan,
     walk: &mut Walk,
     at: usize,
     home: u32,
 ) -> Counted {
-    let (probe, listed) = (&terrain.probes[at], &terrain.scanned.neighbourhoods[at]);
-    let (vector, stride) = (terrain.survey.sample.vector(at), scan_stride(spec));
+    let (probe, listed) = (&density.probes[at], &density.scanned.neighbourhoods[at]);
+    let (vector, stride) = (density.survey.sample.vector(at), scan_stride(spec));
     let twins = listed.distances.iter().take_while(|&&distance| distance == 0.0).count();
     let weight = if probe.radius > 0.0 { 1.0 / (1 + twins * stride) as f64 } else { 0.0 };
     let mut counted = Counted { home, radius: probe.radius, weight, ..Counted::default() };
@@ -122,7 +122,7 @@ fn search_at_home(
         others.dedup();
         Abroad { points: weight * points, regions: weight * others.len() as f64 }
     };
-    Counted { neighbours: abroad(k), candidates: abroad(last.unwrap_or(usize::MAX)), ..counted }
+    Counted { neighbours: abroad(k), within_radius: abroad(last.unwrap_or(usize::MAX)), ..counted }
 }
 
 fn is_query(&[_, bound, radius]: &[f32; 3]) -> bool {
@@ -159,12 +159,12 @@ fn cheapest_rule(counted: &[Counted]) -> [f32; 3] {
 }
 
 /// The mean of some probes that travel. Each is encoded on its own grid, and its listed points stand for its block.
-pub fn typical_traveller(spec: &JobSpec, terrain: &Terrain, counted: &[Counted]) -> Traveller {
+pub fn typical_traveller(spec: &JobSpec, density: &DensityModel, counted: &[Counted]) -> Traveller {
     // A vector is written this often, so that the padding of its block does not count.
     const REPEATS: usize = 8;
-    let (sample, k) = (&terrain.survey.sample, scanned_k(spec));
+    let (sample, k) = (&density.survey.sample, scanned_k(spec));
     let examine = |at: usize| {
-        let (vector, listed) = (sample.vector(at), &terrain.scanned.neighbourhoods[at]);
+        let (vector, listed) = (sample.vector(at), &density.scanned.neighbourhoods[at]);
         let mut block = Points::with_capacity(spec.dim, listed.distances.len());
         (0..listed.distances.len()).for_each(|rank| listed.push_point(rank, vector, &mut block));
         let is_one_way = |rank: &usize| {

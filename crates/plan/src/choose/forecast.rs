@@ -9,7 +9,7 @@ use super::count::{Counted, count, typical_traveller};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, Traffic};
-use crate::estimate::terrain::{Site, Terrain};
+use crate::estimate::density::{DensityModel, Sampled};
 use crate::partition::plan::grouped;
 use crate::sizes::{capacity, host_workers, segments_max};
 use crate::stats::median;
@@ -43,7 +43,7 @@ pub struct Outlook {
 struct Load {
     points: f64,
     /// The sampled points that stand for them.
-    sites: f64,
+    sample: f64,
     home_seconds: f64,
     traffic: Traffic,
 }
@@ -51,7 +51,7 @@ struct Load {
 /// What a plan's regions add up to, whichever exchange they use.
 struct Totals<'a> {
     spec: &'a JobSpec,
-    terrain: &'a Terrain,
+    density: &'a DensityModel,
     loads: Vec<Load>,
     /// The points that move home.
     moved: f64,
@@ -60,31 +60,31 @@ struct Totals<'a> {
 }
 
 /// The outlooks of the sketch exchange and of the direct one.
-pub fn forecast(spec: &JobSpec, terrain: &Terrain, draft: &Draft) -> [Outlook; 2] {
+pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlook; 2] {
     let plan = &draft.plan;
-    let cells = plan.assign(&terrain.vectors);
+    let cells = plan.assign(&density.vectors);
     let mut loads = vec![Load::default(); plan.regions() as usize];
-    for (row, (&cell, site)) in cells.iter().zip(&terrain.sites).enumerate() {
+    for (row, (&cell, sampled)) in cells.iter().zip(&density.sample).enumerate() {
         let load = &mut loads[plan.region_of(cell) as usize];
-        (load.points, load.sites) = (load.points + site.points, load.sites + 1.0);
+        (load.points, load.sample) = (load.points + sampled.points, load.sample + 1.0);
         load.home_seconds += draft.seconds[row];
-        load.traffic =
-            load.traffic + Traffic::guess(site.crowd, draft.visits[row] + STRAY_VISITS) * site.points;
+        load.traffic = load.traffic
+            + Traffic::guess(sampled.candidates, draft.visits[row] + STRAY_VISITS) * sampled.points;
     }
     let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
-    let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| terrain.sites[row].radius)).unwrap_or(0.0);
+    let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
     let scales = Vec::from_iter(members.iter().map(scale));
-    let counted = if loads.len() > 1 { count(spec, terrain, plan, &scales) } else { Vec::new() };
+    let counted = if loads.len() > 1 { count(spec, density, plan, &scales) } else { Vec::new() };
     let traffic = share_out(&mut loads, &counted, spec.points as f64);
     let regions = loads.iter().map(|load| load.points.min(1.0)).sum();
     let ledger =
-        Ledger { spec, terrain, traveller: typical_traveller(spec, terrain, &counted), counted, regions };
-    let totals = Totals { spec, terrain, loads, moved: terrain.points(), traffic, ledger };
+        Ledger { spec, density, traveller: typical_traveller(spec, density, &counted), counted, regions };
+    let totals = Totals { spec, density, loads, moved: density.points(), traffic, ledger };
 
     let fitting = (1..segments_max(spec)).find(|&segments| totals.peak_points(segments) <= capacity(spec));
     let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
     let parts = totals.parts(totals.peak_points(segments), segments);
-    let packed = packed_bytes(spec, terrain, members, totals.moved / totals.ledger.routed_blocks(segments));
+    let packed = packed_bytes(spec, density, members, totals.moved / totals.ledger.routed_blocks(segments));
     [Exchange::Sketch, Exchange::Direct]
         .map(|exchange| totals.outlook(Layout { regions: plan.regions(), segments, parts, exchange }, packed))
 }
@@ -129,7 +129,7 @@ impl Totals<'_> {
     fn peak_points(&self, segments: u32) -> f64 {
         let (segments, regions) = (f64::from(segments), self.loads.len() as f64);
         let largest = |load: &Load| {
-            let error = ((segments - 1.0 / regions) / load.sites.max(1.0)).sqrt();
+            let error = ((segments - 1.0 / regions) / load.sample.max(1.0)).sqrt();
             load.points / segments * (1.0 + SIZE_STANDARD_ERRORS * error)
         };
         self.loads.iter().map(largest).fold(0.0, f64::max).min(self.spec.points as f64)
@@ -198,10 +198,10 @@ impl Totals<'_> {
         let searched = |cost: fn(f64) -> f64| {
             width
                 * self
-                    .terrain
-                    .sites
+                    .density
+                    .sample
                     .iter()
-                    .map(|&Site { searches, crowd, .. }| searches * cost(crowd))
+                    .map(|&Sampled { searches, candidates, .. }| searches * cost(candidates))
                     .sum::<f64>()
         };
         let quantities = [
@@ -216,8 +216,8 @@ impl Totals<'_> {
             ("one_way", self.ledger.traveller.one_way),
             ("neighbours_abroad", self.ledger.total(|probe| probe.neighbours.points)),
             ("neighbour_regions", self.ledger.total(|probe| probe.neighbours.regions)),
-            ("candidates_abroad", self.ledger.total(|probe| probe.candidates.points)),
-            ("candidate_regions", self.ledger.total(|probe| probe.candidates.regions)),
+            ("candidates_abroad", self.ledger.total(|probe| probe.within_radius.points)),
+            ("candidate_regions", self.ledger.total(|probe| probe.within_radius.regions)),
         ];
         quantities.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
@@ -246,7 +246,12 @@ fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> Traffic {
 }
 
 /// The bytes of one vector on its way home, from packing each region's sampled rows in blocks of the real size.
-fn packed_bytes(spec: &JobSpec, terrain: &Terrain, mut regions: Vec<Vec<usize>>, block_points: f64) -> f64 {
+fn packed_bytes(
+    spec: &JobSpec,
+    density: &DensityModel,
+    mut regions: Vec<Vec<usize>>,
+    block_points: f64,
+) -> f64 {
     let whole = 4.0 * spec.dim as f64;
     if spec.stays_in_place(regions.len() as u32) {
         return whole;
@@ -256,7 +261,7 @@ fn packed_bytes(spec: &JobSpec, terrain: &Terrain, mut regions: Vec<Vec<usize>>,
     for mut rows in regions.into_iter().step_by(step) {
         let share = rows.len() as f64;
         rows.truncate((block_points as usize).clamp(1, 1024));
-        let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| terrain.vectors.vector(row)));
+        let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| density.vectors.vector(row)));
         bytes += share * packed.len() as f64 / rows.len() as f64;
         weight += share;
     }

@@ -15,7 +15,7 @@ use crate::build::draft::{Outline, Request, draft};
 use crate::build::grow::Seams;
 use crate::build::segments::cut_regions;
 use crate::costs::task_memory;
-use crate::estimate::terrain::Terrain;
+use crate::estimate::density::DensityModel;
 use crate::partition::plan::Plan;
 use crate::sizes::*;
 use crate::tuning::*;
@@ -31,7 +31,7 @@ struct Candidate {
 
 struct Planner<'a> {
     spec: &'a JobSpec,
-    terrain: &'a Terrain,
+    density: &'a DensityModel,
     seams: Seams,
     /// Whether the data's boundaries are so cheap that a cluster should take several regions for each worker.
     is_clustered: bool,
@@ -39,9 +39,9 @@ struct Planner<'a> {
 }
 
 /// The best plan, or the reason why the job is refused.
-pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> {
+pub fn choose(spec: &JobSpec, density: &DensityModel) -> Result<(Plan, PlanSummary)> {
     let mut planner =
-        Planner { spec, terrain, seams: Seams::default(), is_clustered: false, tried: Vec::new() };
+        Planner { spec, density, seams: Seams::default(), is_clustered: false, tried: Vec::new() };
     match spec.regions {
         Some(regions) => drop(planner.attempt(regions.max(1))),
         None => planner.search(),
@@ -56,7 +56,7 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
         }
     }
     let Candidate { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
-    plan.cuts = cut_regions(terrain, &plan, outlook.forecast.segments);
+    plan.cuts = cut_regions(density, &plan, outlook.forecast.segments);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.regions);
@@ -69,8 +69,8 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
         region_later_seconds: outlook.later_seconds.iter().map(|&seconds| seconds as f32).collect(),
         kind_bytes: outlook.kind_bytes,
         sketches: outlook.sketches,
-        intrinsic_dimension: terrain.dimension,
-        repeat_share: terrain.repeat_share,
+        intrinsic_dimension: density.dimension,
+        repeat_share: density.repeat_share,
         quantities: outlook.quantities,
     };
     Ok((plan, summary))
@@ -79,10 +79,10 @@ pub fn choose(spec: &JobSpec, terrain: &Terrain) -> Result<(Plan, PlanSummary)> 
 impl Planner<'_> {
     fn search(&mut self) {
         let spec = self.spec;
-        let (points, most) = (self.terrain.points(), regions_max(spec));
+        let (points, most) = (self.density.points(), regions_max(spec));
         let [fewest, cheap] = [segments_max(spec), spec.segments.unwrap_or(SEGMENTS_CHEAP_MAX)]
             .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
-        let outline = Outline::new(spec, self.terrain, &self.request(most, true), &mut self.seams);
+        let outline = Outline::new(spec, self.density, &self.request(most, true), &mut self.seams);
         let boundary_share_max =
             if spec.workers == 1 { SMALL_REGIONS_BOUNDARY_SHARE_MAX } else { CLUSTERED_BOUNDARY_SHARE_MAX };
         // An outline knows only the cuts, so it can rule small regions out, but only a draft can rule them in.
@@ -117,7 +117,7 @@ impl Planner<'_> {
 
     /// The most regions whose sizes the sample can tell.
     fn regions_known(&self) -> u32 {
-        (self.terrain.sites.len() / 16) as u32
+        (self.density.sample.len() / 16) as u32
     }
 
     /// This count, or the first higher one that fits memory. Uneven regions can overflow although their mean fits.
@@ -186,7 +186,7 @@ impl Planner<'_> {
     fn request(&self, regions: u32, is_clustered: bool) -> Request {
         let spec = self.spec;
         let is_tapered = is_clustered && spec.workers > 1 && regions > spec.workers;
-        let mean = self.terrain.points() / f64::from(regions);
+        let mean = self.density.points() / f64::from(regions);
         let full = capacity(spec) * f64::from(segments_for(spec, mean));
         let easy = if is_clustered { easy_capacity(spec) } else { full };
         Request {
@@ -201,11 +201,11 @@ impl Planner<'_> {
     /// Drafts a plan, and gives it the faster exchange that it can afford.
     fn make(&mut self, request: Request) -> Candidate {
         let spec = self.spec;
-        let mut draft = draft(spec, self.terrain, &request, &mut self.seams);
+        let mut draft = draft(spec, self.density, &request, &mut self.seams);
         if spec.regions.is_some() {
             draft.plan.regions = request.regions;
         }
-        let [sketch, direct] = forecast(spec, self.terrain, &draft);
+        let [sketch, direct] = forecast(spec, self.density, &draft);
         let direct_replication = direct.forecast.replication;
         let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct.forecast)
@@ -241,7 +241,7 @@ impl Planner<'_> {
             (request, made) = coarser;
         }
         // Regions of more equal size may fit where regions of equal work do not.
-        let mean = self.terrain.points() / f64::from(request.regions);
+        let mean = self.density.points() / f64::from(request.regions);
         let overflow =
             made.outlook.peak_points / capacity(self.spec) / f64::from(segments_for(self.spec, mean));
         if overflow > 1.0 && mean < made.outlook.peak_points / overflow && mean < request.region_points {

@@ -1,7 +1,7 @@
 //! Samples the data (`survey`), finds the true neighbours of a few sampled points (`probes`), and infers
-//! each sampled point's radius and cost at full scale (`terrain`).
+//! each sampled point's radius and cost at full scale (`density`).
 
+pub mod density;
 pub mod probes;
 pub mod scan;
 pub mod survey;
-pub mod terrain;

@@ -6,7 +6,7 @@
 //! point in 32, finds that limit.
 
 use kestrel_search::Points;
-use kestrel_task::messages::{HITS, Hits, LIMITS, Limits, NEARBY, PROBES, Probes, RESERVE, Vectors};
+use kestrel_task::messages::{HITS, Hits, LIMITS, Limits, NEARBY, PROBE_SAMPLE, PROBES, Probes, Vectors};
 use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
 
 use super::scan::Districts;
@@ -28,10 +28,10 @@ pub fn scanned_k(spec: &JobSpec) -> usize {
 /// The `Probe` stage.
 pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let probes = PROBES.read_one(files, 0)?.ok_or_else(|| PROBES.malformed())?;
-    let Vectors(coords) = RESERVE.read_one(files, 0)?.ok_or_else(|| RESERVE.malformed())?;
-    let reserve = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
-    let rows = Vec::from_iter(0..reserve.len() as u32);
-    HITS.write(files, [(0, find(probes, &reserve, &rows, limiting_hit(spec) + 1, false))])
+    let Vectors(coords) = PROBE_SAMPLE.read_one(files, 0)?.ok_or_else(|| PROBE_SAMPLE.malformed())?;
+    let share = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
+    let rows = Vec::from_iter(0..share.len() as u32);
+    HITS.write(files, [(0, find(probes, &share, &rows, limiting_hit(spec) + 1, false))])
 }
 
 /// The `Limit` stage.

@@ -1,7 +1,7 @@
 //! The two stages that sample the data, and pick the *probes*: sampled points whose neighbourhoods stand for everyone's.
 
 use kestrel_search::Points;
-use kestrel_task::messages::{self, PROBES, Probes, RESERVE, SAMPLE, SURVEY, Vectors};
+use kestrel_task::messages::{self, PROBE_SAMPLE, PROBES, Probes, SAMPLE, SURVEY, Vectors};
 use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
 
 use super::scan::nearest;
@@ -66,9 +66,9 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let sampled = draw(points.len(), stride / thinning, 2 * u64::from(shard));
     SAMPLE.write(files, [(0, Vectors(points.select(&sampled).coords))])?;
     if has_probe_sample(spec) {
-        let mut reserve = draw(points.len(), GLIMPSE_STRIDE as f64 / thinning, 2 * u64::from(shard) + 1);
-        reserve.retain(|row| sampled.binary_search(row).is_err());
-        RESERVE.write(files, [(0, Vectors(points.select(&reserve).coords))])?;
+        let mut share = draw(points.len(), GLIMPSE_STRIDE as f64 / thinning, 2 * u64::from(shard) + 1);
+        share.retain(|row| sampled.binary_search(row).is_err());
+        PROBE_SAMPLE.write(files, [(0, Vectors(points.select(&share).coords))])?;
     }
     Ok(())
 }

@@ -27,28 +27,30 @@ pub struct Probe {
     pub radius: f64,
     pub is_repeat: bool,
     /// How many points lie near enough that a search cannot prune them.
-    pub crowd: f64,
+    pub candidates: f64,
 }
 
 /// A distinct sampled vector, and the job's points that it stands for.
 #[derive(Clone, Debug)]
-pub struct Site {
+pub struct Sampled {
     /// Those that reach a region.
     pub points: f64,
     /// The distinct vectors among them.
     pub searches: f64,
     pub seconds: f64,
     pub radius: f64,
-    pub crowd: f64,
+    pub candidates: f64,
 }
 
-pub struct Terrain {
+/// The weighted sample, and the probes from which its radii and costs come.
+pub struct DensityModel {
     pub survey: Survey,
     pub probes: Vec<Probe>,
     pub scanned: Scanned,
     /// The sample without its probes, and with each vector once.
     pub vectors: Points,
-    pub sites: Vec<Site>,
+    /// The weights of those vectors.
+    pub sample: Vec<Sampled>,
     pub dimension: f64,
     pub repeat_share: f64,
 }
@@ -74,10 +76,10 @@ impl Hash for Key<'_> {
     }
 }
 
-impl Terrain {
+impl DensityModel {
     /// The points that reach a region: all but the surplus of repeats.
     pub fn points(&self) -> f64 {
-        self.sites.iter().map(|site| site.points).sum()
+        self.sample.iter().map(|sampled| sampled.points).sum()
     }
 
     pub fn new(spec: &JobSpec, survey: Survey, scanned: Scanned) -> Self {
@@ -102,26 +104,26 @@ impl Terrain {
             Probe {
                 radius: listed.unwrap_or_else(|| radius(&profiles[at], spec.list_length() as f64, slope)),
                 is_repeat: profiles[at].first().is_some_and(|near| near.0 == 0.0),
-                crowd: 0.0,
+                candidates: 0.0,
             }
         }));
-        count_crowds(spec, &survey, &profiles, &mut probes);
+        count_candidates(spec, &survey, &profiles, &mut probes);
 
         let mut distinct: Vec<(u32, f64)> = firsts.into_values().collect();
         distinct.sort_unstable_by_key(|first| first.0);
         let rows: Vec<u32> = distinct.iter().map(|first| first.0).collect();
-        let sites = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
-            |(&(_, copies), (radius, crowd))| {
+        let weighted = distinct.iter().zip(interpolate(&survey, &probes, &rows)).map(
+            |(&(_, copies), (radius, candidates))| {
                 let points = copies * mass * moved(copies - 1.0);
                 let searches = if copies > 1.0 { 1.0 } else { mass };
                 let seconds =
-                    points * costs::home_seconds(spec) + searches * costs::search_seconds(spec, crowd);
-                Site { points, searches, seconds, radius, crowd }
+                    points * costs::home_seconds(spec) + searches * costs::search_seconds(spec, candidates);
+                Sampled { points, searches, seconds, radius, candidates }
             },
         );
         Self {
             vectors: sample.select(&rows),
-            sites: sites.collect(),
+            sample: weighted.collect(),
             dimension: if slopes.iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
             repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64
                 / probes.len().max(1) as f64,
@@ -180,7 +182,7 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
 }
 
 /// A search costs what it cannot prune: about the points within a few radii.
-fn count_crowds(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
+fn count_candidates(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
     let reaches: Vec<f64> = probes.iter().map(|probe| SEARCHED_RADII * probe.radius).collect();
     let wide: Vec<u32> = (0..probes.len() as u32)
         .filter(|&at| profiles[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
@@ -193,17 +195,20 @@ fn count_crowds(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &
         .collect();
     let counts =
         scan::count(&survey.frame.place_columns(&survey.sample, &wide), &limits, &survey.local(pool.clone()));
-    let mut crowds: Vec<f64> = (profiles.iter().zip(&reaches))
+    let mut totals: Vec<f64> = (profiles.iter().zip(&reaches))
         .map(|(profile, &reach)| profile.iter().take_while(|near| near.0 < reach).map(|near| near.1).sum())
         .collect();
     for (&at, count) in wide.iter().zip(counts) {
-        crowds[at as usize] =
-            crowds[at as usize].max(f64::from(count) * spec.points as f64 / pool.len() as f64);
+        totals[at as usize] =
+            totals[at as usize].max(f64::from(count) * spec.points as f64 / pool.len() as f64);
     }
-    probes.iter_mut().zip(crowds).for_each(|(probe, crowd)| probe.crowd = crowd.max(spec.k as f64));
+    probes
+        .iter_mut()
+        .zip(totals)
+        .for_each(|(probe, candidates)| probe.candidates = candidates.max(spec.k as f64));
 }
 
-/// The radius and crowd at each of these rows: those of its two nearest probes, if they are near.
+/// The radius and candidates at each of these rows: those of its two nearest probes, if they are near.
 fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64)> {
     let sample = &survey.sample;
     let searching: Vec<u32> =
@@ -211,7 +216,7 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
     let typical = |value: fn(&Probe) -> f64| {
         median(searching.iter().map(|&at| value(&probes[at as usize]))).unwrap_or(0.0)
     };
-    let typical = (typical(|probe| probe.radius), typical(|probe| probe.crowd));
+    let typical = (typical(|probe| probe.radius), typical(|probe| probe.candidates));
     if searching.is_empty() {
         return vec![typical; rows.len()];
     }
@@ -222,8 +227,8 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
     let blend = |(near, &row): ([u32; 2], &u32)| {
         let near = near.map(|at| (square(at, row) <= ranges[at as usize]).then(|| &probes[at as usize]));
         match near {
-            [Some(a), Some(b)] => ((a.radius * b.radius).sqrt(), (a.crowd * b.crowd).sqrt()),
-            [Some(only), None] | [None, Some(only)] => (only.radius, only.crowd),
+            [Some(a), Some(b)] => ((a.radius * b.radius).sqrt(), (a.candidates * b.candidates).sqrt()),
+            [Some(only), None] | [None, Some(only)] => (only.radius, only.candidates),
             [None, None] => typical,
         }
     };

@@ -1,0 +1,27 @@
+"""The forecast of replication, against what a job then sends."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+ROWS, DIM = 600_000, 16
+
+
+@pytest.mark.parametrize("group", [1, 30])
+def test_the_forecast_holds_whether_or_not_a_sample_can_see_the_neighbours(tmp_path, group):
+    """In groups of 30 a point's neighbours are all in its own group, of which a sample holds at most one."""
+    rng = np.random.default_rng(group)
+    centres = rng.standard_normal((ROWS // group, 7)) @ rng.standard_normal((7, DIM))
+    vectors = (np.tile(centres, (group, 1)) + 0.01 * rng.standard_normal((ROWS, DIM))).astype(np.float32)
+    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), DIM)
+    pq.write_table(pa.table({"id": np.arange(ROWS), "vector": column}), tmp_path / "in.parquet")
+    command = ["knn", tmp_path / "in.parquet", tmp_path / "out", "--regions=16", "--threads=2", "--quiet"]
+    subprocess.run([sys.executable, "-m", "kestrel", *command], check=True)
+
+    report = json.loads((tmp_path / "out/_report.json").read_text())
+    assert report["forecast_replication"] == pytest.approx(report["replication"], rel=0.1)
