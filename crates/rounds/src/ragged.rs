@@ -37,8 +37,8 @@ impl<T> Ragged<T> {
     }
 
     /// All the rows, end to end.
-    pub fn values(&self) -> &[T] {
-        &self.values
+    pub fn into_values(self) -> Vec<T> {
+        self.values
     }
 
     /// The values of one row.

@@ -492,9 +492,9 @@ pub struct CandidateLists {
     /// Numbers: one more than each point's count, or zero if there were too many to keep and it must be searched for again.
     #[serde(with = "raw")]
     pub counts: Vec<u8>,
-    /// Steps: the candidates' positions.
+    /// The candidates' positions, end to end. Coding them would halve their bytes, for 2% of a job's time.
     #[serde(with = "raw")]
-    pub steps: Vec<u8>,
+    pub positions: Vec<u32>,
 }
 
 /// One point of [`Candidates`].

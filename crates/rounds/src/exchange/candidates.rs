@@ -292,7 +292,7 @@ impl<'a> Receiver<'a> {
                     } else {
                         Extent::Unknown
                     });
-                    searched.matches.push(joined.row(at).into_iter().flat_map(pairs));
+                    searched.matches.push(pairs(joined.row(at).unwrap_or_default()));
                     continue;
                 };
                 let forward =

@@ -1,10 +1,9 @@
 //! Another region's points at their receiver, and their form between its tasks.
 //!
-//! They are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
+//! Their vectors are stored as tightly as they were sent, since a node that took a part must hand them back, and that counts as replication.
 
 use kestrel_codec::{
-    Grid, pack, read_ids, read_numbers, read_sketches, read_steps, unpack, write_ids, write_numbers,
-    write_sketches, write_steps,
+    Grid, pack, read_ids, read_numbers, read_sketches, unpack, write_ids, write_numbers, write_sketches,
 };
 use kestrel_search::Points;
 use kestrel_task::messages::{CandidateLists, Candidates, Identities, RemotePoint};
@@ -37,7 +36,10 @@ impl Shortlists {
     #[inline]
     pub fn push(&mut self, positions: Option<impl IntoIterator<Item = u32>>) {
         self.are_known.push(positions.is_some());
-        self.positions.push(positions.into_iter().flatten());
+        match positions {
+            Some(positions) => self.positions.push(positions),
+            None => self.positions.push([]),
+        }
     }
 
     /// `None` if the point must be searched for.
@@ -46,21 +48,19 @@ impl Shortlists {
         self.are_known[at].then(|| self.positions.row(at))
     }
 
-    fn store(&self) -> CandidateLists {
-        let lists = || (0..self.are_known.len()).map(|at| self.of(at));
-        let counts = Vec::from_iter(lists().map(|list| list.map_or(0, |list| list.len() as u32 + 1)));
+    fn store(self) -> CandidateLists {
+        let counts = (0..self.are_known.len()).map(|at| self.of(at).map_or(0, |list| list.len() as u32 + 1));
         CandidateLists {
-            counts: write_numbers(&counts),
-            steps: write_steps(lists().flatten().flatten().copied()),
+            counts: write_numbers(&Vec::from_iter(counts)),
+            positions: self.positions.into_values(),
         }
     }
 
     fn load(&mut self, stored: &CandidateLists, count: usize) -> Option<()> {
-        let counts = read_numbers(&stored.counts, count)?;
-        let total = counts.iter().map(|count| count.saturating_sub(1) as usize).sum();
-        let mut positions = read_steps(&stored.steps, total)?;
-        for count in counts {
-            self.push(count.checked_sub(1).map(|count| positions.by_ref().take(count as usize)));
+        let mut rest = &stored.positions[..];
+        for count in read_numbers(&stored.counts, count)? {
+            let positions = rest.split_off(..count.saturating_sub(1) as usize)?;
+            self.push((count > 0).then_some(positions.iter().copied()));
         }
         Some(())
     }
@@ -100,7 +100,11 @@ impl Incoming {
             write_vectors(dim, run[0].grid, rest.split_off(..run.len() * dim).expect("each has a vector"))
         };
         let vectors = self.points.chunk_by(|a, b| a.grid == b.grid).map(write).collect();
-        Candidates { points: self.points, vectors, lanes: self.lanes.iter().map(Shortlists::store).collect() }
+        Candidates {
+            points: self.points,
+            vectors,
+            lanes: self.lanes.into_iter().map(Shortlists::store).collect(),
+        }
     }
 
     /// Appends what [`Incoming::store`] made. `None` if it is malformed.

@@ -299,7 +299,7 @@ fn answer_whole<M: Sync>(
             (block.sender, SENT_IDS.read_one(context.files, block.sender)?.unwrap_or_default());
         let (told, reverse) = reply(context.spec.list_length(), precision, &block, &known.0, lanes);
         let told = told.map(|(answers, exact)| ((sender, answers), (sender, exact)));
-        Ok((told, reverse, (sender, Ids(block.incoming.ids.values().to_vec()))))
+        Ok((told, reverse, (sender, Ids(block.incoming.ids.into_values()))))
     };
     let (told, reverse, ids): (Vec<_>, Vec<_>, Vec<_>) =
         receive(segment, pass, messages, open, close)?.into_iter().collect::<Result<_>>()?;
