@@ -30,21 +30,9 @@ impl Tag {
     }
 }
 
-/// Gives the limits of a tile of probes for the group in hand.
-pub(super) trait Limits: Copy {
-    fn of<S: Simd>(self, simd: S, probes: &Probes, tile: usize) -> Ints;
-}
-
-/// The limits that the probes have for the whole cell.
-#[derive(Clone, Copy)]
-pub(super) struct CellLimits;
-
-impl Limits for CellLimits {
-    #[inline(always)]
-    fn of<S: Simd>(self, _: S, probes: &Probes, tile: usize) -> Ints {
-        probes.limits.tile(tile)
-    }
-}
+/// Gives the limits of a tile of probes for the group in hand. It must be `#[inline(always)]`.
+pub(super) trait Limits: Fn(&Probes, usize) -> Ints + Copy {}
+impl<F: Fn(&Probes, usize) -> Ints + Copy> Limits for F {}
 
 /// The queries that may reach one group, packed together.
 pub(super) struct Visitors {
@@ -98,7 +86,7 @@ impl Visitors {
             let (mut rest, mut count) = (&probes.near[start..end], 0);
             while let Some(&(tile, near)) = rest.split_off_first() {
                 let [gaps] = squared_gaps(simd, &probes.words, tile, boxes, lane);
-                let mask = near & simd.at_most(gaps, limits.of(simd, probes, tile));
+                let mask = near & simd.at_most(gaps, limits(probes, tile));
                 self.tiles[reached] = (tile, mask);
                 reached += usize::from(mask != 0);
                 count += mask.count_ones();
@@ -129,7 +117,7 @@ impl Visitors {
             self.queries.append(simd, count, mask, queries);
             self.reaches.append(simd, count, mask, probes.reaches.tile(tile));
             if let Some(limits) = limits {
-                self.limits.append(simd, count, mask, limits.of(simd, probes, tile));
+                self.limits.append(simd, count, mask, limits(probes, tile));
             }
             if BOTH_WAYS {
                 self.errors.append(simd, count, mask, probes.errors.tile(tile));

@@ -10,7 +10,6 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
-use super::boxes::Limits;
 use super::far::{self, Seeker};
 use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
@@ -18,7 +17,7 @@ use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
 use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{GROUP, Matrix};
-use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
+use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
 
 /// A query's candidates are checked once it has this many, so that one that overflows is soon abandoned.
@@ -265,7 +264,13 @@ impl<'a> Worker<'a> {
     #[inline(always)]
     fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &CellRadii, group: usize) {
         let Self { join, probes, scanner, rows, balls, found, .. } = self;
-        let limits = GroupLimits { balls, longest: radii.groups[group] };
+        let (balls, longest) = (&balls[..], radii.groups[group]);
+        let limits = std::convert::identity(
+            #[inline(always)]
+            |probes: &Probes, tile: usize| {
+                probes.ruler.limits(simd, reaches(simd, balls[tile], simd.splat(longest)))
+            },
+        );
         if !scanner.approach(simd, tiles, (probes, limits), group) {
             return;
         }
@@ -330,20 +335,6 @@ fn measure<S: Simd>(
 fn reaches<S: Simd>(simd: S, [radius, error, reverse]: [Floats; 3], point_radii: Floats) -> Floats {
     let longer = simd.max(radius, simd.min(reverse, point_radii));
     simd.mul(simd.add(longer, error), simd.splat(1.0 + 2.0 * f32::EPSILON))
-}
-
-/// The limits of a batch's queries for a group, given the longest radius in it.
-#[derive(Clone, Copy)]
-struct GroupLimits<'a> {
-    balls: &'a [[Floats; 3]],
-    longest: f32,
-}
-
-impl Limits for GroupLimits<'_> {
-    #[inline(always)]
-    fn of<S: Simd>(self, simd: S, probes: &Probes, tile: usize) -> Ints {
-        probes.ruler.limits(simd, reaches(simd, self.balls[tile], simd.splat(self.longest)))
-    }
 }
 
 /// A query on its way through a cell that is too far off for its frame.

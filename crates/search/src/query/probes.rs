@@ -205,6 +205,11 @@ impl Probes {
         )
     }
 
+    #[inline(always)]
+    pub fn limits_of(&self, tile: usize) -> Ints {
+        self.limits.tile(tile)
+    }
+
     /// A query's words, padded to whole vectors.
     #[inline(always)]
     pub fn row(&self, query: usize, width: usize) -> &[Ints] {

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use super::boxes::{CellLimits, Limits, Tag, Visitors, nearest_groups};
+use super::boxes::{Limits, Tag, Visitors, nearest_groups};
 use super::column::{BATCH_MAX, Column};
 use super::planes::Planes;
 use super::probes::{Probes, WIDE_WORDS};
@@ -129,10 +129,13 @@ impl Scanner {
     ) {
         self.enter(simd, tiles, probes);
         while let Some(group) = self.next_group() {
-            if !self.approach(simd, tiles, (probes, CellLimits), group) {
+            if !self.approach(simd, tiles, (probes, Probes::limits_of), group) {
                 continue;
             }
-            vectorised!(simd, self.sieve::<S, false>(simd, tiles, (probes, CellLimits), group, (&[], 0.0)));
+            vectorised!(
+                simd,
+                self.sieve::<S, false>(simd, tiles, (probes, Probes::limits_of), group, (&[], 0.0))
+            );
             let (mut hits, is_wide) = (0..self.hit_count, tiles.width >= WIDE_WORDS);
             if is_wide {
                 self.group_hits_by_tile();
