@@ -64,6 +64,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [search](search.md) | How can an exact search be fast? | Batches of queries, local axes, and integer arithmetic with a proved margin. | In outline. The next two rebuilt much of it. |
 | [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
+| [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
 
 ## Scheduling and recovery
 

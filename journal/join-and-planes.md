@@ -5,6 +5,8 @@ the query. There are two to four times as many queries as the region has points,
 data. The aims were a join at 1.3 times the region's own search, and that search at two thirds of its old cost. **Both were missed.** The join
 got 1.5 to 1.7 times faster than its first version. The search gained up to an eighth on `ledger`, and lost about 6% on `cards` with AVX-512 and on noise.
 
+A [second round](planes-for-groups.md) later took the join to about 0.6 of these times in a large region.
+
 Times are CPU µs for each query on one thread of a heavily shared Xeon, so compare them only within a row. Variants ran at once.
 
 - `small` is one of 64 regions of `ledger` at 20M: 320,000 points, with a sixth of the queries that a real job sent it.
