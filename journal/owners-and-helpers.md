@@ -23,12 +23,12 @@ Simulated, with regions within 25% of their forecast, a replication of 1.6 witho
 
 | Nodes | To a host | Undisturbed | Lost, limit 2 | Lost, limit 1.72 |
 |---|---|---|---|---|
-| 400 | 6 | 362 s | 394 s, 1.96 | 417 s, 1.68 |
+| 400 | 6 | 369 s | 401 s, 1.94 | 426 s, 1.66 |
 | 132 | 6 | 363 s | 408 s, 1.94 | 442 s, 1.68 |
 | 128 | 1 | 397 s | 470 s, 1.93 | 591 s, 1.66 |
 | 24 | 1 | 82 s | 105 s, 1.92 | 126 s, 1.65 |
 
-These were taken before the reserve for a loss was raised to 0.1. So the aim of 10% is met at 400 nodes, and missed at 132. **With one node to a host both aims are missed:** one node indexes and sketches the lost
+The last three rows were taken before the reserve for a loss was raised to 0.1. So the aim of 10% is met at 400 nodes, and missed at 132. **With one node to a host both aims are missed:** one node indexes and sketches the lost
 region, and then runs two regions through every closing stage. Those are a quarter of a region's work in the model. Only a node without a region would cure that.
 
 On a real cluster of 12 nodes on 12 hosts, `ledger` 4M took 21.1 s, and 25.2 s with a node killed in round three, at a replication of 1.89. Those are single runs, under a load of 60.

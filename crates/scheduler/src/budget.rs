@@ -110,8 +110,10 @@ fn unwritten_bytes(job: &Job) -> BTreeMap<Kind, f64> {
         let busy = (all - job.lineage.idle_count(stage)).max(1) as f64;
         let (open, mean) =
             ((all - ran) as f64 / busy, written as f64 / job.metrics.successes(stage).max(1) as f64);
-        // The tasks that have run speak for the rest in proportion to their number.
+        // The tasks that have run speak for the rest in proportion to their number. But the first to end are the
+        // lightest, so only a whole stage can lower its forecast.
         let rest = open * (open * prior + (1.0 - open) * busy * mean);
+        let rest = if ran < all { rest.max(prior - written as f64) } else { 0.0 };
         unwritten.insert(kind, rest);
         unlisted += if has_begun { written as f64 + rest } else { 0.0 };
         if has_begun && forecast > 0.0 {

@@ -108,6 +108,13 @@ fn random_faults_during_thefts_and_rebuilding_break_no_promise() {
 }
 
 #[test]
+fn light_regions_that_send_first_do_not_make_room_that_is_not_there() {
+    for seed in [706, 843] {
+        simulate(seed);
+    }
+}
+
+#[test]
 fn random_faults_in_regions_of_several_segments_break_no_promise() {
     check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32));
 }
