@@ -58,7 +58,7 @@ about 12 MiB, so that is now set aside, and a small budget gets fewer threads.
 | 200k points of 1,024 dimensions | 512 MiB | 37 | 627 MiB |
 | 150k points at k = 1,000 | 512 MiB | 17 | 700 MiB |
 
-It is a budget and not a hard limit. The last row is the worst that we found. Freeing memory sooner did not
+[memory](memory.md) has the later work. At the time it was a budget and not a hard limit. The last row is the worst that we found. Freeing memory sooner did not
 lower its peak, so the allocator is not the cause.
 
 ## OUT is renamed, and not synced

@@ -75,8 +75,7 @@ impl Nodes {
     }
 
     fn assignment(&self, stage: Stage, inputs: &[(Kind, u32, &[NodeId])]) -> Assignment {
-        let spec =
-            r#"{"k":1,"dim":1,"points":2,"shards":1,"workers":3,"worker_threads":1,"worker_memory_bytes":0}"#;
+        let spec = r#"{"k":1,"dim":1,"points":2,"shards":1,"workers":3,"worker_threads":1,"worker_memory_bytes":1000000000}"#;
         let mut sources = BTreeMap::<_, Vec<_>>::new();
         for &(kind, index, holders) in inputs {
             sources.entry(kind).or_default().push(Source(index, holders.to_vec()));

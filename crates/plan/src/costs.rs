@@ -85,10 +85,14 @@ pub fn task_memory(spec: &JobSpec) -> f64 {
     TASK_MEMORY_SHARE * spec.worker_memory_bytes as f64
 }
 
-/// The peak memory of a region's tasks for each of its points: the index while it is built, the positions in every
-/// list, and the lists of one part with their distances. Blocks from other regions are read one at a time.
-pub fn memory_per_point(spec: &JobSpec, parts: u32) -> f64 {
-    3.0 * point_bytes(spec) + spec.list_length() as f64 * (4.0 + 12.0 / f64::from(parts))
+/// The peak memory of a segment's tasks for each of its points. `journal/memory.md` holds it against each stage.
+///
+/// The first sum is the index with its tables, what a receiver has in hand or what other regions have found, and one part's
+/// lists. The second is the search of other segments, if nearly all of a part's neighbours lie there.
+pub fn memory_per_point(spec: &JobSpec, segments: u32, parts: u32) -> f64 {
+    let (point, k, parts) = (point_bytes(spec), spec.list_length() as f64, f64::from(parts));
+    let across_segments = if segments > 1 { 2.1 * point + (point + 40.0 * k) / parts } else { 0.0 };
+    (3.0 * point + k * (4.0 + 12.0 / parts)).max(across_segments)
 }
 
 /// Reading, assigning and packing one point.

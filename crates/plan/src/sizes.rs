@@ -5,16 +5,19 @@ use kestrel_task::JobSpec;
 use crate::costs::{self, task_memory};
 use crate::tuning::*;
 
-/// The most points that fit in one segment, if it is searched in as many parts as may be.
+/// The most points that fit in one segment, without cutting it into many parts.
 pub fn capacity(spec: &JobSpec) -> f64 {
-    (task_memory(spec) / costs::memory_per_point(spec, spec.parts.unwrap_or(PARTS_MAX))).max(1.0)
+    (task_memory(spec)
+        / costs::memory_per_point(spec, segments_max(spec), spec.parts.unwrap_or(PARTS_FOR_MEMORY)))
+    .max(1.0)
 }
 
 /// The same for a region that is searched whole. In a cluster, regions of half that size let a worker fetch for one
 /// task while it computes another.
 pub fn easy_capacity(spec: &JobSpec) -> f64 {
     let tasks = if spec.workers == 1 { 1.0 } else { 2.0 };
-    (task_memory(spec) / tasks / costs::memory_per_point(spec, spec.parts.unwrap_or(1))).max(1.0)
+    (task_memory(spec) / tasks / costs::memory_per_point(spec, 1, spec.parts.unwrap_or(1)))
+        .clamp(1.0, capacity(spec))
 }
 
 /// The fewest regions of this capacity that hold so many points. One region's size is certain, so it may be full.

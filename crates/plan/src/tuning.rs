@@ -112,6 +112,9 @@ pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 pub const PARTS_MAX: u32 = 16;
 /// Beyond this many segments in a region, more regions are faster, if the limit allows them (`journal/forecast.md`).
 pub const SEGMENTS_CHEAP_MAX: u32 = 4;
+/// Segments are sized to fit memory in this many parts. Every part reads every segment: on `ledger` in four segments,
+/// 16 parts took a third more time than two.
+pub const PARTS_FOR_MEMORY: u32 = 4;
 /// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
 pub const SEGMENTS_MAX: u32 = 64;
 /// A cluster's plan keeps room under the limit for the loss of one host, of at most this share of the regions.

@@ -1,5 +1,6 @@
 //! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
 
+mod allocator;
 mod buffers;
 mod call;
 mod certificates;

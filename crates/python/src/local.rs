@@ -47,15 +47,10 @@ fn run_local(
         let matrices = arrays
             .map(|(ids, neighbours, distances)| Matrices::new(ids, neighbours, distances))
             .transpose()?;
-        let report = run(
-            &input.0,
-            queries.map(|queries| &queries.0),
-            &options,
-            &folder,
-            matrices.as_ref(),
-            &tell,
-            cancelled,
-        )?;
+        let queries = queries.map(|queries| &queries.0);
+        let report = crate::allocator::within(options.memory_bytes, || {
+            run(&input.0, queries, &options, &folder, matrices.as_ref(), &tell, cancelled)
+        })?;
         Ok(serde_json::to_string(&report).expect("plain data"))
     });
     raised.into_inner().map_or(report, Err)

@@ -9,6 +9,7 @@ use kestrel_task::TaskError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::allocator::set_retention;
 use crate::store::{Blob, StoreClient, on_disk};
 
 /// Long enough for the next task to reuse the last one's memory. Faulting it in again took a tenth of the CPU.
@@ -31,7 +32,7 @@ impl Worker {
         host_cores: Vec<usize>,
         load_shard: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
+        set_retention(FREED_MEMORY_KEPT_MS, false);
         let folder = on_disk(py, || Folder::open(path))?;
         Ok(Self(
             kestrel_job::worker::Worker::new(node, folder, client.0.clone(), threads, kestrel_rounds::run)
@@ -58,9 +59,10 @@ impl Worker {
         self.0.is_waiting()
     }
 
-    /// Returns to the system the memory that has long been free, or with `at_once` all that is free.
+    /// Returns to the system the memory that has long been free, or with `at_once` all that is free,
+    /// and until the next call all that is freed.
     fn trim(&self, py: Python<'_>, at_once: bool) {
-        py.detach(|| mimalloc::collect(at_once));
+        py.detach(|| set_retention(FREED_MEMORY_KEPT_MS, at_once));
     }
 
     /// Drops what was cached for the job in `folder`, or with `None` all that an idle worker has cached, and

@@ -2,15 +2,16 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::vec::Drain;
 
+use kestrel_task::messages::RemoteNeighbours;
 use kestrel_task::{Facts, Kind, Result};
 use rayon::prelude::*;
 
 use crate::Context;
 use crate::exchange::load_found;
-use crate::ragged::Ragged;
-use crate::region::{OpenLists, Segment};
-use crate::rows::{Group, group_rows, write_groups};
+use crate::region::Segment;
+use crate::rows::{Group, GroupWriter, group_rows};
 use crate::scores::Wants;
 
 /// The `Finish` stage.
@@ -20,57 +21,70 @@ pub fn finish(context: Context) -> Result<Facts> {
         (segment.unsearched_index()?, context.spec.list_length(), load_found(segment)?);
     let points = index.points();
 
-    // A list holds *slots* of one dictionary: the segment's own ids, and then those of each sender in turn.
+    // A list holds *slots* of one dictionary: the segment's own ids, those of each sender in turn, and last those
+    // that the part in hand found in other segments.
     let (mut dictionary, mut owners) = (points.ids.clone(), Vec::new());
-    for found in &mut found {
-        let first = dictionary.len();
-        dictionary.append(&mut found.ids);
-        assert!(u32::try_from(dictionary.len()).is_ok(), "a region has fewer than 2^32 neighbours");
-        found.pairs.iter_mut().for_each(|pair| pair[1] += first as u32);
-        owners.append(&mut found.owners);
-    }
-    let pairs = found.iter().flat_map(|found| found.pairs.iter().zip(&found.squared));
-    let remote =
-        Ragged::grouped(points.len(), pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
-    drop(found);
+    found.iter_mut().for_each(|found| enter(found, &mut dictionary, &mut owners));
+    let (shared, mut is_listed, mut wants) = (dictionary.len(), Vec::new(), Wants::default());
 
-    let lists = segment.open_lists().collect::<Result<Vec<_>>>()?;
-    let groups = lists
-        .iter()
-        .flat_map(|lists| (0..lists.rows().len()).step_by(group_rows(k)).map(move |first| (lists, first)));
-    let (groups, is_listed) =
-        (Vec::from_iter(groups), Vec::from_iter(dictionary.iter().map(|_| AtomicBool::new(false))));
-    let merge = |&(lists, first): &(&OpenLists, usize)| {
-        let rows = first..lists.rows().len().min(first + group_rows(k));
-        let (mut group, mut near, mut squared) =
-            (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
-        for at in rows {
-            let position = lists.rows()[at];
-            near.clear();
-            let positions = lists.list(at, &index, &mut squared);
-            near.extend(squared.iter().copied().zip(positions.iter().copied()));
-            // A vector with more than k copies has no neighbour elsewhere.
-            for &found in remote.row(points.first_copy(position as usize, k)) {
-                insert(&mut near, k, found, &dictionary);
+    // Only one part's lists are in memory at a time, and only its pairs are held twice.
+    let mut writer = GroupWriter::new(context, Kind::FinishRows);
+    for lists in segment.open_lists() {
+        let mut lists = lists?;
+        enter(&mut lists.siblings, &mut dictionary, &mut owners);
+        is_listed.resize_with(owners.len(), AtomicBool::default);
+        let pairs =
+            found.iter().chain([&lists.siblings]).flat_map(|found| found.pairs.iter().zip(&found.squared));
+        let remote = lists.group(k, pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
+        lists.siblings = RemoteNeighbours::default();
+        let merge = |&first: &usize| {
+            let rows = first..lists.rows().len().min(first + group_rows(k));
+            let (mut group, mut near, mut squared) =
+                (Group::with_capacity(rows.len(), k, context.spec.metric), Vec::new(), Vec::new());
+            for at in rows {
+                let position = lists.rows()[at];
+                near.clear();
+                let positions = lists.list(at, &index, &mut squared);
+                near.extend(squared.iter().copied().zip(positions.iter().copied()));
+                // A vector with more than k copies has no neighbour elsewhere.
+                for &found in remote.of(points.first_copy(position as usize, k) as u32) {
+                    insert(&mut near, k, found, &dictionary);
+                }
+                let foreign = near.iter().filter_map(|near| (near.1 as usize).checked_sub(points.len()));
+                foreign.for_each(|place| is_listed[place].store(true, Relaxed));
+                group.push(points.ids[position as usize], k, near.iter().copied());
             }
-            near.iter()
-                .filter(|near| near.1 as usize >= points.len())
-                .for_each(|near| is_listed[near.1 as usize].store(true, Relaxed));
-            group.push(points.ids[position as usize], k, near.iter().copied());
+            group
+        };
+        let groups = Vec::from_iter((0..lists.rows().len()).step_by(group_rows(k)));
+        writer.write(&dictionary, &groups, merge)?;
+        if !context.files.wants(Kind::FinishRows) {
+            groups.par_iter().for_each(|group| drop(merge(group)));
         }
-        group
-    };
-    let facts = write_groups(context, Kind::FinishRows, &dictionary, &groups, merge)?;
-    if !context.files.wants(Kind::FinishRows) {
-        groups.par_iter().for_each(|group| drop(merge(group)));
+        let kept = shared - points.len();
+        note_listed(&mut wants, dictionary.drain(shared..), owners.drain(kept..), is_listed.drain(kept..));
     }
-
-    let mut wants = Wants::default();
-    for (slot, owner) in (points.len()..).zip(owners).filter(|&(slot, _)| is_listed[slot].load(Relaxed)) {
-        wants.add(owner, dictionary[slot]);
-    }
+    let facts = writer.finish()?;
+    drop(found);
+    note_listed(&mut wants, dictionary.drain(points.len()..), owners.drain(..), is_listed.drain(..));
     wants.send(context)?;
     Ok(facts)
+}
+
+/// Moves the ids of `found` to the dictionary, and makes its pairs name their slots.
+fn enter(found: &mut RemoteNeighbours, dictionary: &mut Vec<u64>, owners: &mut Vec<u32>) {
+    let first = dictionary.len();
+    dictionary.extend(std::mem::take(&mut found.ids));
+    assert!(u32::try_from(dictionary.len()).is_ok(), "a region has fewer than 2^32 neighbours");
+    found.pairs.iter_mut().for_each(|pair| pair[1] += first as u32);
+    owners.extend(std::mem::take(&mut found.owners));
+}
+
+/// Notes the owners of those foreign points that are in some list.
+fn note_listed(wants: &mut Wants, ids: Drain<u64>, owners: Drain<u32>, is_listed: Drain<AtomicBool>) {
+    for ((id, owner), _) in ids.zip(owners).zip(is_listed).filter(|(_, is_listed)| is_listed.load(Relaxed)) {
+        wants.add(owner, id);
+    }
 }
 
 /// Lets a squared distance and a slot compete for a place in an ascending list of at most `k`.

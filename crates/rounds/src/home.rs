@@ -110,40 +110,45 @@ pub fn search(context: Context) -> Result<Facts> {
     let mut nearest = Nearest::from(lists);
     if own.layout.segments > 1 {
         let vectors = points.coords[start * points.dim..end * points.dim].to_vec();
-        let positions =
-            Vec::from_iter((start..end).map(|row| points.is_first_copy(row).then_some(row as u32)));
+        // A part is finished by itself, so it keeps the matches of a vector whose first copy is in the part before.
+        let first_copy =
+            |row| (row == start || points.is_first_copy(row)).then(|| points.first_copy(row, k) as u32);
+        let positions = Vec::from_iter((start..end).map(first_copy));
         drop(index);
-        search_siblings(own, &vectors, &positions, &mut nearest)?;
+        let matches = search_siblings(own, vectors, &positions, &mut nearest)?;
+        SEGMENT_MATCHES.write(context.files, [(part, matches)])?;
     }
     PART_RADII.write(context.files, [(0, nearest.radii())])?;
     Ok(Facts::default())
 }
 
-/// Searches the region's other segments, one at a time, and stores what they add to the lists. `positions` has
+/// Searches the region's other segments, one at a time, and returns what they add to the lists. `positions` has
 /// that of each vector which is a first copy. The others share its matches.
 fn search_siblings(
     own: Segment,
-    vectors: &[f32],
+    vectors: Vec<f32>,
     positions: &[Option<u32>],
     nearest: &mut Nearest,
-) -> Result<()> {
+) -> Result<RemoteNeighbours> {
     let mut siblings = Vec::from_iter(own.siblings().filter(|other| other.lane != own.lane));
     // Lanes are the leaves of a tree, so those with near numbers tend to be near, and shorten the radii soonest.
     siblings.sort_by_key(|other| other.lane.abs_diff(own.lane));
     let mut found = Vec::new();
     for other in siblings {
         let (index, mut matches) = (other.index()?, Vec::new());
-        nearest.search(own.context, &index, vectors, |row, position, squared| {
+        nearest.search(own.context, &index, &vectors, |row, position, squared| {
             matches.push((row as u32, index.points().ids[position as usize], squared));
         })?;
         found.push((other.number(), matches));
-        found
-            .iter_mut()
-            .for_each(|(_, matches)| matches.retain(|found| found.2 <= nearest.limit(found.0 as usize)));
+        for (_, matches) in &mut found {
+            matches.retain(|found| found.2 <= nearest.limit(found.0 as usize));
+            matches.shrink_to_fit();
+        }
     }
-    let block = |(sender, matches): (u32, Vec<(u32, u64, f64)>)| {
-        let (mut block, mut places) =
-            (RemoteNeighbours { sender, ..Default::default() }, FxHashMap::default());
+    drop(vectors);
+    let mut block = RemoteNeighbours::default();
+    for (owner, matches) in found {
+        let mut places = FxHashMap::default();
         for (row, id, squared) in matches {
             let Some(position) = positions[row as usize] else { continue };
             let place = *places.entry(id).or_insert(block.ids.len() as u32);
@@ -151,9 +156,9 @@ fn search_siblings(
             block.pairs.push([position, place]);
             block.squared.push(squared);
         }
-        RemoteNeighbours { owners: vec![sender; block.ids.len()], ..block }
-    };
-    SEGMENT_MATCHES.write(own.context.files, (0..).zip(found.into_iter().map(block)))
+        block.owners.resize(block.ids.len(), owner);
+    }
+    Ok(block)
 }
 
 /// The `k` smallest squared distances that each of some vectors has found so far, ascending, and infinite for the rest.

@@ -168,7 +168,7 @@ pub fn recheck(context: Context) -> Result<Facts> {
 
 /// Fails if an id appears twice in these lists, each of which comes with its shard.
 pub fn require_distinct(lists: &[(u32, Vec<u64>)]) -> Result<Facts> {
-    let mut ids: Vec<u64> = lists.iter().flat_map(|(_, ids)| ids).copied().collect();
+    let mut ids = Vec::from_iter(lists.iter().map(|(_, ids)| &ids[..])).concat();
     ids.par_sort_unstable();
     let Some(id) = ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]) else {
         return Ok(Facts::default());

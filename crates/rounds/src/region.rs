@@ -4,10 +4,13 @@ use std::sync::{Arc, Mutex};
 
 use kestrel_plan::read_layout;
 use kestrel_search::{Index, Points};
-use kestrel_task::messages::{HOME_LISTS, HomeLists, INDEX, IndexSlice, Radii, lane_key};
+use kestrel_task::messages::{
+    HOME_LISTS, HomeLists, INDEX, IndexSlice, Radii, RemoteNeighbours, SEGMENT_MATCHES, lane_key,
+};
 use kestrel_task::{Channel, Layout, Result};
 
 use crate::Context;
+use crate::ragged::Ragged;
 
 /// The size of a slice of the index, which is all that reading it holds twice.
 const SLICE_BYTES: usize = 4 << 20;
@@ -125,26 +128,66 @@ impl<'a> Segment<'a> {
 
     /// The home lists of each part that has any, in order of position. Each is read when it is reached.
     pub fn open_lists(self) -> impl Iterator<Item = Result<OpenLists>> {
-        let read = move |part| HOME_LISTS.read_one(self.context.files, part).transpose();
-        (0..self.layout.parts).filter_map(read).map(|lists| lists.map(OpenLists))
+        let (files, has_siblings) = (self.context.files, self.layout.segments > 1);
+        let read = move |part| {
+            let Some(home) = HOME_LISTS.read_one(files, part)? else { return Ok(None) };
+            let siblings = if has_siblings { SEGMENT_MATCHES.read_one(files, part)? } else { None };
+            Ok(Some(OpenLists { home, siblings: siblings.unwrap_or_default() }))
+        };
+        (0..self.layout.parts).filter_map(move |part| read(part).transpose())
     }
 }
 
 /// The home lists of one part's open points.
-pub struct OpenLists(HomeLists);
+pub struct OpenLists {
+    home: HomeLists,
+    /// Their neighbours in the region's other segments.
+    pub siblings: RemoteNeighbours,
+}
 
 impl OpenLists {
     /// The open points' positions, ascending.
     pub fn rows(&self) -> &[u32] {
-        &self.0.rows
+        &self.home.rows
+    }
+
+    /// Groups by position those of `values` that belong to this part, or to the `before` positions ahead of it.
+    pub fn group<T: Copy + Default>(
+        &self,
+        before: usize,
+        values: impl Iterator<Item = (u32, T)> + Clone,
+    ) -> ByPosition<T> {
+        let rows = self.rows();
+        let first = rows[0].saturating_sub(before as u32);
+        let count = rows[rows.len() - 1] + 1 - first;
+        let ours = values.map(move |(position, value)| (position.wrapping_sub(first), value));
+        ByPosition {
+            first,
+            values: Ragged::grouped(count as usize, ours.filter(move |value| value.0 < count)),
+        }
     }
 
     /// The positions of the neighbours of the open point `at`, nearest first. `squared` becomes their squared distances.
     pub fn list(&self, at: usize, index: &Index, squared: &mut Vec<f64>) -> &[u32] {
-        let (HomeLists { rows, neighbours }, length) = (&self.0, self.0.neighbours.len() / self.0.rows.len());
+        let (HomeLists { rows, neighbours }, length) =
+            (&self.home, self.home.neighbours.len() / self.home.rows.len());
         let positions = &neighbours[at * length..][..length];
         squared.clear();
         index.squared_distances(index.points().vector(rows[at] as usize), positions, squared);
         positions
+    }
+}
+
+/// Values for each of one part's positions.
+pub struct ByPosition<T> {
+    first: u32,
+    values: Ragged<T>,
+}
+
+impl<T> ByPosition<T> {
+    /// Those of one position.
+    #[inline]
+    pub fn of(&self, position: u32) -> &[T] {
+        self.values.row((position - self.first) as usize)
     }
 }

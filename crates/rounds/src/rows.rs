@@ -1,6 +1,8 @@
 //! Writing finished lists as result rows.
 
-use kestrel_tables::{ResultWriter, Rows, Written, encode_group};
+use std::io::Write;
+
+use kestrel_tables::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
 use kestrel_task::{Facts, Kind, Metric, Result, TaskError};
 use rayon::prelude::*;
 
@@ -44,7 +46,7 @@ pub fn group_rows(k: usize) -> usize {
     (20 << 15) / k.max(20)
 }
 
-/// Encodes a few groups at a time, so that memory does not grow with the file.
+/// Writes one file of all these groups.
 pub fn write_groups<T: Sync>(
     context: Context,
     kind: Kind,
@@ -52,36 +54,79 @@ pub fn write_groups<T: Sync>(
     groups: &[T],
     fill: impl Fn(&T) -> Group + Sync,
 ) -> Result<Facts> {
-    if groups.is_empty() || !context.files.wants(kind) {
-        return Ok(Facts::default());
+    let mut writer = GroupWriter::new(context, kind);
+    writer.write(dictionary, groups, fill)?;
+    writer.finish()
+}
+
+/// Encodes a result file a few groups at a time, so that memory does not grow with it.
+pub struct GroupWriter<'a> {
+    context: Context<'a>,
+    kind: Kind,
+    /// Made for the first group, since a task without rows has no file.
+    file: Option<ResultWriter<Box<dyn Write + Send + 'a>>>,
+    /// The last wave of groups, which is written while the next is encoded.
+    encoded: Vec<EncodedGroup>,
+    /// The rows that went to the job's row sink in place of a file.
+    sunk: Written,
+}
+
+impl<'a> GroupWriter<'a> {
+    /// Starts this task's file of `kind`.
+    pub fn new(context: Context<'a>, kind: Kind) -> Self {
+        Self { context, kind, file: None, encoded: Vec::new(), sunk: Written::default() }
     }
-    let storage = |error: std::io::Error| TaskError::Storage(error.to_string());
-    let k = context.spec.list_length();
-    if let Some(sink) = context.files.row_sink() {
-        let put = |group| -> Result<Written> {
-            context.check_cancelled()?;
-            let group = fill(group);
-            sink.put(kind, &group.ids, &group.slots, dictionary, &group.distances);
-            Ok(Written::of(group.rows(k, dictionary)))
-        };
-        let written = groups.par_iter().map(put).try_reduce(Written::default, |a, b| Ok(a + b))?;
-        return Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() });
-    }
-    let (sink, leaves_room) = (context.files.create(kind)?, context.files.leaves_room_for_scores());
-    let mut writer = ResultWriter::new(sink, leaves_room).map_err(storage)?;
-    let mut encoded = Vec::new();
-    for wave in groups.chunks(rayon::current_num_threads()) {
-        if context.files.cancelled() {
-            return Err(TaskError::Cancelled);
+
+    /// Appends what `fill` makes of each of `groups`, unless the file is not wanted. Slots are places in `dictionary`.
+    pub fn write<T: Sync>(
+        &mut self,
+        dictionary: &[u64],
+        groups: &[T],
+        fill: impl Fn(&T) -> Group + Sync,
+    ) -> Result<()> {
+        let Self { context, kind, .. } = *self;
+        if groups.is_empty() || !context.files.wants(kind) {
+            return Ok(());
         }
-        let encode = |group: Group| encode_group(group.rows(k, dictionary));
-        // One thread writes the last wave while the others encode this one.
-        let write = || encoded.drain(..).try_for_each(|group| writer.append(group));
-        let (written, next) = rayon::join(write, || wave.par_iter().map(&fill).map(encode).collect());
-        written.map_err(storage)?;
-        encoded = next;
+        let k = context.spec.list_length();
+        if let Some(sink) = context.files.row_sink() {
+            let put = |group| -> Result<Written> {
+                context.check_cancelled()?;
+                let group = fill(group);
+                sink.put(kind, &group.ids, &group.slots, dictionary, &group.distances);
+                Ok(Written::of(group.rows(k, dictionary)))
+            };
+            self.sunk =
+                self.sunk + groups.par_iter().map(put).try_reduce(Written::default, |a, b| Ok(a + b))?;
+            return Ok(());
+        }
+        if self.file.is_none() {
+            let (sink, leaves_room) = (context.files.create(kind)?, context.files.leaves_room_for_scores());
+            self.file = Some(ResultWriter::new(sink, leaves_room).map_err(storage)?);
+        }
+        let file = self.file.as_mut().expect("it was just made");
+        for wave in groups.chunks(rayon::current_num_threads()) {
+            context.check_cancelled()?;
+            let encode = |group: Group| encode_group(group.rows(k, dictionary));
+            let write = || self.encoded.drain(..).try_for_each(|group| file.append(group));
+            let (written, next) = rayon::join(write, || wave.par_iter().map(&fill).map(encode).collect());
+            written.map_err(storage)?;
+            self.encoded = next;
+        }
+        Ok(())
     }
-    encoded.into_iter().try_for_each(|group| writer.append(group)).map_err(storage)?;
-    let written = writer.finish().map_err(storage)?;
-    Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() })
+
+    /// Ends the file.
+    pub fn finish(self) -> Result<Facts> {
+        let mut written = self.sunk;
+        if let Some(mut file) = self.file {
+            self.encoded.into_iter().try_for_each(|group| file.append(group)).map_err(storage)?;
+            written = file.finish().map_err(storage)?;
+        }
+        Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() })
+    }
+}
+
+fn storage(error: std::io::Error) -> TaskError {
+    TaskError::Storage(error.to_string())
 }

@@ -19,7 +19,7 @@ pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 /// Beside the points themselves (`8 + 4 * dim` bytes each) it holds `3 * dim + 14` bytes for each
 /// distinct vector in a cell that has been searched. Building needs a second copy of the points and
 /// 4 bytes more for each. A search needs its [`Lists`], 16 bytes a query and up to 8 MiB a thread,
-/// which grows to 30 at the 4,096 dimensions up to which every margin is proved.
+/// beside [`crate::thread_bytes`]. Every margin is proved up to 4,096 dimensions.
 ///
 /// Every method runs on the current rayon pool.
 pub struct Index {

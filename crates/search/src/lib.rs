@@ -27,4 +27,5 @@ pub use index::{Cancelled, Index};
 pub use lists::Lists;
 pub use matches::{Ball, Matches};
 pub use points::{Points, ROUND_UP, squared_distance};
+pub use query::thread_bytes;
 pub use simd::Kernel;

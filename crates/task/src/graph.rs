@@ -379,11 +379,11 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
         stage(name, round, width, &[&region, inputs, &[Mail(mail)]].concat(), outputs).idle_without(mail)
     };
     let finish = |found: &[Input]| {
-        stage(S::Finish, 4, Segments, &[&[Own(K::Index), Parts(K::HomeLists)], found].concat(),
+        stage(S::Finish, 4, Segments, &[&[Own(K::Index), Parts(K::HomeLists), Parts(K::SegmentMatches)], found].concat(),
               &[K::FinishRows, K::Owners]).idle_without(K::HomeLists)
     };
     match layout.exchange {
-        _ if layout.regions == 1 => stages.extend(layout.is_divided().then(|| finish(&[Parts(K::SegmentMatches)]))),
+        _ if layout.regions == 1 => stages.extend(layout.is_divided().then(|| finish(&[]))),
         Exchange::Sketch => stages.extend([
             send(S::Sketch),
             receive(S::Match,   2, Width::Parts, K::Support, &[Earlier(K::Survivors)], &[K::Survivors, K::Matched]),
@@ -403,7 +403,7 @@ fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
         Exchange::Direct => stages.extend([
             send(S::Send),
             receive(S::Join, 3, Width::Parts, K::Support, &[], &[K::Answers, K::ReverseMatches]),
-            finish(&[Own(K::Sent), Parts(K::SegmentMatches), Region(K::ReverseMatches), Mail(K::Answers)]),
+            finish(&[Own(K::Sent), Region(K::ReverseMatches), Mail(K::Answers)]),
         ]),
     }
     stages.extend(spec.scores.into_iter().flat_map(scoring_stages));

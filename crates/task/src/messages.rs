@@ -359,7 +359,7 @@ pub struct Rules {
 
 /// From `home` or `search` to the segment's later tasks, keyed by part.
 pub const HOME_LISTS: Channel<HomeLists> = Channel::new(Kind::HomeLists);
-/// What `search` found in the region's other segments, for the same tasks. The keys number the blocks from 0.
+/// What `search` found in the region's other segments, for the same tasks, keyed by part.
 pub const SEGMENT_MATCHES: Channel<RemoteNeighbours> = Channel::new(Kind::SegmentMatches);
 
 /// The neighbours within their own segment of the points whose rows are still to be stored.

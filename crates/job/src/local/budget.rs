@@ -7,8 +7,12 @@ use super::Options;
 
 /// A shard's task holds its points, their packed copy, and tables for cells, repeats and ids.
 const SHARD_COPIES: u64 = 4;
-/// A thread's search buffers, its row group, and what the allocator keeps for it.
-const THREAD_BYTES: u64 = 12 << 20;
+/// A thread's shortlists, its row group, and what the allocator keeps for it.
+const THREAD_BYTES: u64 = 16 << 20;
+/// The planner's sample, while it is searched, is as large as so many vectors.
+const SURVEY_VECTORS: u64 = 4096;
+/// The interpreter and the libraries. A limit under eight times this is too small to pay for all of them.
+const PROCESS_BYTES: u64 = 64 << 20;
 const ID_BUCKET_BYTES: u64 = 64 << 20;
 /// Enough shards to keep many threads busy, if each can have enough rows to be worth a task.
 const SHARDS_WANTED: u64 = 32;
@@ -25,11 +29,26 @@ pub(super) struct Budget {
     shard_task_bytes: u64,
 }
 
+fn thread_bytes(input: &Input) -> u64 {
+    THREAD_BYTES + kestrel_search::thread_bytes(input.dim()) as u64
+}
+
+/// The least `--memory` with which a job can be planned. One thread and the planner's survey
+/// must fit in the three quarters that the process and the files leave.
+pub(super) fn memory_bytes_min(input: &Input) -> u64 {
+    let survey_bytes = THREAD_BYTES + SURVEY_VECTORS.min(input.rows()) * 4 * input.dim() as u64;
+    (thread_bytes(input) + survey_bytes) * 4 / 3
+}
+
 impl Budget {
     pub fn new(input: &Input, options: &Options) -> Self {
-        let (rows, shelf_bytes) = (input.rows(), options.memory_bytes / 4);
-        let threads = (options.memory_bytes / 4 / THREAD_BYTES).clamp(1, options.threads as u64);
-        let task_bytes = options.memory_bytes - shelf_bytes - threads * THREAD_BYTES;
+        let (rows, memory_bytes) = (input.rows(), options.memory_bytes);
+        let thread_bytes = thread_bytes(input);
+        let threads = (memory_bytes / 4 / thread_bytes).clamp(1, options.threads as u64);
+        // Files that do not fit go to the page cache, which costs little, so tasks have the first claim.
+        let shelf_bytes = (memory_bytes / 8).max((memory_bytes / 4).saturating_sub(256 << 20));
+        let fixed_bytes = shelf_bytes + threads * thread_bytes + PROCESS_BYTES.min(memory_bytes / 8);
+        let task_bytes = memory_bytes.saturating_sub(fixed_bytes);
         let row_bytes = SHARD_COPIES * (8 + 4 * input.dim().max(24) as u64);
         let shards = match options.shard_rows {
             Some(shard_rows) => rows.div_ceil(shard_rows),

@@ -74,6 +74,15 @@ pub fn run(
     cancelled: &AtomicBool,
 ) -> Result<Report> {
     assert!(matrices.is_none() || options.scores.is_none(), "scores need the rows in files");
+    let needed = queries.into_iter().chain([input]).map(budget::memory_bytes_min).max().unwrap_or(0);
+    if options.memory_bytes < needed && !options.insist {
+        return Err(TaskError::BadInput(format!(
+            "vectors of {} dimensions need {} MiB of memory or more, but {} MiB is allowed. To run it anyway, pass --insist",
+            input.dim(),
+            needed.div_ceil(1 << 20),
+            options.memory_bytes >> 20
+        )));
+    }
     let mut budget = Budget::new(input, options);
     let mut shards = Vec::from_iter(input.cut(budget.shards).into_iter().map(|rows| (input, rows)));
     let query_set =
@@ -186,6 +195,9 @@ impl Job<'_, '_> {
             |a: &TaskId, b: &TaskId| graph.region(*a).is_some_and(|a| graph.region(*b) == Some(a));
         let groups: Vec<_> = tasks.chunk_by(is_same_region).collect();
         let lanes = self.budget.tasks_at_once(width, plan);
+        // Tasks size their buffers by the memory that they are told of, so those that run together share it out.
+        let worker_memory_bytes = self.budget.task_bytes / lanes.min(groups.len()).max(1) as u64;
+        let spec = JobSpec { worker_memory_bytes, ..self.spec.clone() };
         let (queue, receipts) = (Mutex::new(groups.iter()), Mutex::new(Vec::new()));
         let next = || queue.lock().unwrap().next();
         // The lanes wait outside the pool. Inside it, a thread that was waiting for a subtask could
@@ -193,7 +205,7 @@ impl Job<'_, '_> {
         let lane = || {
             while let Some(group) = next() {
                 for &task in group.iter().take_while(|_| !self.is_stopping()) {
-                    let receipt = self.pool.install(|| self.run_task(graph, task));
+                    let receipt = self.pool.install(|| self.run_task(graph, &spec, task));
                     let mut receipts = receipts.lock().unwrap();
                     receipts.push(receipt);
                     report(receipts.len());
@@ -241,9 +253,9 @@ impl Job<'_, '_> {
         tasks
     }
 
-    fn run_task(&self, graph: &Graph, task: TaskId) -> Receipt {
+    fn run_task(&self, graph: &Graph, spec: &JobSpec, task: TaskId) -> Receipt {
         let (files, start) = (TaskFiles::new(self, graph, task), self.started.elapsed().as_secs_f64());
-        let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, &self.spec, &files)))
+        let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, spec, &files)))
             .unwrap_or_else(|_| {
                 Err(TaskError::Malformed(format!("state in {task}: this is a bug in Kestrel")))
             })

@@ -188,6 +188,10 @@ impl Attempt<'_> {
     /// Threads of its own let the task's CPU time be told from its neighbour's.
     fn compute_in_pool(&self, cpu_seconds: &mut f64) -> Result<Result<Facts>> {
         let (own, borrowed) = (self.worker.threads, self.assignment.borrowed_threads_max as usize);
+        // The plan leaves a tenth of the memory for the threads' buffers, which grow with the dimension.
+        let JobSpec { worker_memory_bytes, dim, .. } = self.assignment.spec;
+        let affordable = worker_memory_bytes as usize / 10 / kestrel_search::thread_bytes(dim);
+        let threads = affordable.clamp(1, own + borrowed);
         let run_thread = |thread: rayon::ThreadBuilder| {
             yield_to_services();
             if let Some(number) = thread.index().checked_sub(own) {
@@ -203,8 +207,7 @@ impl Attempt<'_> {
                     .spawn_scoped(scope, || run_thread(thread))
                     .map(drop)
             };
-            let pool =
-                rayon::ThreadPoolBuilder::new().num_threads(own + borrowed).spawn_handler(spawn).build();
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).spawn_handler(spawn).build();
             let outcome = pool.map(|pool| (pool.install(|| self.compute()), pool));
             self.turn.end();
             let (facts, pool) =

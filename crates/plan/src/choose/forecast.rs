@@ -109,7 +109,8 @@ impl Totals<'_> {
                 exchange,
                 replication: written / input_bytes,
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
-                task_memory_bytes: (peak_points / f64::from(segments) * costs::memory_per_point(spec, parts))
+                task_memory_bytes: (peak_points / f64::from(segments)
+                    * costs::memory_per_point(spec, segments, parts))
                     as u64,
                 disk_bytes: (written + self.kept_bytes(parts * segments)) as u64,
             },
@@ -145,8 +146,9 @@ impl Totals<'_> {
         } else {
             1
         };
-        let fits =
-            |&parts: &u32| peak_points * costs::memory_per_point(spec, parts) <= costs::task_memory(spec);
+        let fits = |&parts: &u32| {
+            peak_points * costs::memory_per_point(spec, segments, parts) <= costs::task_memory(spec)
+        };
         spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)
     }
 

@@ -6,7 +6,7 @@ use kestrel_codec::{
 };
 use kestrel_task::messages::{
     ANSWERS, Answers, COMPLETED, ExactDistances, Outgoing, RECEIVED_IDS, REVERSE_MATCHES, RemoteNeighbours,
-    SEGMENT_MATCHES, SENT, lane_key,
+    SENT, lane_key,
 };
 use kestrel_task::{Exchange, Metric, Result};
 use rayon::prelude::*;
@@ -164,7 +164,7 @@ fn name_copies(block: &Block, matches: Vec<(u32, f64, u32)>) -> RemoteNeighbours
     RemoteNeighbours { owners: vec![block.sender; named.ids.len()], ..named }
 }
 
-/// The pairs that a segment was told of, and those that its own region found, in one form.
+/// The pairs that a segment was told of, and those that its own region found for remote points, in one form.
 pub fn gather(segment: Segment) -> Result<[Vec<RemoteNeighbours>; 2]> {
     let (files, precision) = (segment.context.files, Precision::of(segment));
     let (last_pass, parts) =
@@ -176,9 +176,7 @@ pub fn gather(segment: Segment) -> Result<[Vec<RemoteNeighbours>; 2]> {
             .ok_or_else(|| ANSWERS.malformed())
     };
     let told = ANSWERS.read(files, segment.number())?.into_par_iter().map(decode).collect::<Result<_>>()?;
-    let mut found = REVERSE_MATCHES.read_numbered(files, lane_key(segment.lane, 0))?;
-    found.extend(SEGMENT_MATCHES.read_numbered(files, 0)?);
-    Ok([told, found])
+    Ok([told, REVERSE_MATCHES.read_numbered(files, lane_key(segment.lane, 0))?])
 }
 
 fn read_answers(

@@ -128,7 +128,7 @@ fn receive<M: Sync, C: Collector, T: Send>(
         for next in messages.as_slice().chunks(rayon::current_num_threads()) {
             blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
             let points = blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>();
-            if points >= tuning::wave_points(context.spec, layout) {
+            if points >= tuning::wave_points(context.spec, layout, pass == Pass::Coarse) {
                 break;
             }
         }
@@ -254,6 +254,9 @@ fn estimate(
     };
     let renumber = |Measured { mut reverse, .. }| {
         reverse.pairs.iter_mut().for_each(|pair| pair[1] = places[pair[1] as usize]);
+        // These stay in memory until the task ends.
+        reverse.pairs.shrink_to_fit();
+        reverse.distances.shrink_to_fit();
         ReverseBounds { sender, ..reverse }
     };
     Some((estimates, incoming.select(dim, &flags), lanes.into_iter().map(renumber).collect()))

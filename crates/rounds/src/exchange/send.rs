@@ -7,8 +7,8 @@ use kestrel_codec::{
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
     COMPLETED, DETAILS, Details, ESTIMATES, Estimates, FINAL_RADII, HOME_RADII, Ids, Outgoing, REFINED,
-    REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SEGMENT_MATCHES,
-    SENT, SENT_IDS, SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
+    REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SENT, SENT_IDS,
+    SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
 };
 use kestrel_task::{Facts, Result};
 use rayon::prelude::*;
@@ -17,7 +17,6 @@ use super::incoming::write_identities;
 use super::levels::Levels;
 use crate::Context;
 use crate::radius::{code_above, length};
-use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
@@ -177,18 +176,16 @@ fn shrunken_radii(
     reverse: &[ReverseBounds],
 ) -> Result<Vec<u32>> {
     let (k, mut radii) = (segment.context.spec.list_length(), segment.radii(HOME_RADII, index.points())?);
-    let siblings = SEGMENT_MATCHES.read_numbered(segment.context.files, 0)?;
-    let at_home = siblings.iter().flat_map(|found| found.pairs.iter().zip(&found.squared));
-    let found_here = reverse.iter().flat_map(|found| found.pairs.iter().zip(&found.distances));
-    let bounds = (heard.iter().flat_map(|heard| heard.distances.iter().copied()))
-        .chain(found_here.map(|(pair, [_, greatest])| (pair[0], *greatest)))
-        .chain(at_home.map(|(pair, squared)| (pair[0], (squared.sqrt() as f32).next_up())));
-    let bounds = Ragged::grouped(radii.len(), bounds);
-    drop(siblings);
     for lists in segment.open_lists() {
         let lists = lists?;
+        let found_here = reverse.iter().flat_map(|found| found.pairs.iter().zip(&found.distances));
+        let at_home = lists.siblings.pairs.iter().zip(&lists.siblings.squared);
+        let bounds = (heard.iter().flat_map(|heard| heard.distances.iter().copied()))
+            .chain(found_here.map(|(pair, [_, greatest])| (pair[0], *greatest)))
+            .chain(at_home.map(|(pair, squared)| (pair[0], (squared.sqrt() as f32).next_up())));
+        let bounds = lists.group(0, bounds);
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
-            let bounds = Some(bounds.row(position as usize)).filter(|bounds| !bounds.is_empty())?;
+            let bounds = Some(bounds.of(position)).filter(|bounds| !bounds.is_empty())?;
             lists.list(at, index, squared);
             squared.extend(bounds.iter().map(|&bound| f64::from(bound) * f64::from(bound)));
             let kth = (k <= squared.len())

@@ -11,7 +11,6 @@ use rayon::prelude::*;
 
 use super::answers::{Precision, gather};
 use crate::Context;
-use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// The source of every distance that is known exactly.
@@ -38,19 +37,21 @@ pub fn merge(context: Context) -> Result<Facts> {
     let segment = Segment::of(context)?;
     let (index, precision) = (segment.unsearched_index()?, Precision::of(segment));
     let [mut told, found] = gather(segment)?;
-    let sources = told.iter().zip(0..).chain(found.iter().map(|found| (found, EXACT)));
-    let entries = sources.flat_map(|(from, source)| {
-        let pairs = from.pairs.iter().zip(&from.squared).enumerate();
-        pairs.map(move |(place, (pair, &squared))| (pair[0], Entry::new(precision, squared, source, place)))
-    });
-    let remote = Ragged::grouped(index.points().len(), entries);
-
     for lists in segment.open_lists() {
         let lists = lists?;
+        let exact = found.iter().chain([&lists.siblings]).map(|found| (found, EXACT));
+        let sources = told.iter().zip(0..).chain(exact);
+        let entries = sources.flat_map(|(from, source)| {
+            let pairs = from.pairs.iter().zip(&from.squared).enumerate();
+            pairs.map(move |(place, (pair, &squared))| {
+                (pair[0], Entry::new(precision, squared, source, place))
+            })
+        });
+        let remote = lists.group(0, entries);
         let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
             entries.clear();
-            if remote.row(position as usize).iter().any(|entry| entry.source != EXACT) {
-                entries.extend_from_slice(remote.row(position as usize));
+            if remote.of(position).iter().any(|entry| entry.source != EXACT) {
+                entries.extend_from_slice(remote.of(position));
                 lists.list(at, &index, squared);
                 entries.extend(squared.iter().map(|&squared| Entry::new(precision, squared, EXACT, 0)));
                 entries.sort();
@@ -64,7 +65,6 @@ pub fn merge(context: Context) -> Result<Facts> {
             lists.rows().par_iter().enumerate().map_init(Default::default, tied_in).flatten_iter().collect();
         tied.into_iter().for_each(|entry| told[entry.source as usize].tied.push(entry.place.into()));
     }
-    drop(remote);
 
     let requests = told.iter_mut().filter(|from| !from.tied.is_empty()).map(|from| {
         from.tied.sort_unstable();
@@ -90,7 +90,7 @@ pub fn resolve(context: Context) -> Result<Facts> {
     Ok(Facts::default())
 }
 
-/// All that was found for a segment's points outside it, with distances that can be ranked.
+/// All that was found for a segment's points outside its region, with distances that can be ranked.
 pub fn load_found(segment: Segment) -> Result<Vec<RemoteNeighbours>> {
     let context = segment.context;
     if Precision::of(segment) == Precision::Exact {

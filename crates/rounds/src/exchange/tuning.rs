@@ -78,15 +78,18 @@ pub fn candidates_max(k: usize) -> usize {
     8 * k + 16
 }
 
-/// The points that each thread searches for in one go. Each takes its vector, and about 25 bytes for each neighbour.
+/// The points that each thread searches for in one go. Each takes its vector, and about 25 bytes for each neighbour,
+/// and all of them at most an eighth of the memory.
 pub fn searches_at_once(spec: &JobSpec) -> usize {
-    (20 << 20) / (4 * spec.dim + 25 * spec.k.max(20))
+    let bytes = (spec.worker_memory_bytes as usize / 8 / rayon::current_num_threads()).min(20 << 20);
+    (bytes / (4 * spec.dim + 25 * spec.k.max(20))).max(64)
 }
 
 /// The remote points that a receiver holds at once. A region of several segments reads them all for each wave, so its
-/// waves take a quarter of the memory.
-pub fn wave_points(spec: &JobSpec, layout: Layout) -> usize {
-    let bytes = if layout.segments > 1 { spec.worker_memory_bytes as usize / 4 } else { 0 };
+/// waves take a fifth of the memory. After the first pass every point has candidates, and their distances.
+pub fn wave_points(spec: &JobSpec, layout: Layout, is_first_pass: bool) -> usize {
+    let bytes = if layout.segments > 1 { spec.worker_memory_bytes as usize / 5 } else { 0 };
     let each = 4 * spec.dim + 10 * spec.k.max(20) + 16 * layout.segments as usize;
-    (bytes / each).max(searches_at_once(spec) * (3 + rayon::current_num_threads()))
+    let points = (bytes / each).max(searches_at_once(spec) * (3 + rayon::current_num_threads()));
+    if is_first_pass { points } else { points / 3 }
 }

@@ -56,3 +56,9 @@ impl Column {
         simd.compress(mask, values, &mut bytemuck::cast_slice_mut(&mut self.0)[len.min(BATCH_MAX)..]);
     }
 }
+
+/// The columns of one thread's search: three for each pair of coordinates. A small batch writes little of
+/// each, but where the allocator uses huge pages all of it is resident.
+pub fn thread_bytes(dim: usize) -> usize {
+    3 * dim.div_ceil(2) * size_of::<Column>()
+}

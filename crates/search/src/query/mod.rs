@@ -44,6 +44,7 @@ use crate::layout::Matrix;
 use crate::lists::{RowWriter, Stripe};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
+pub use column::thread_bytes;
 pub(crate) use join::Join;
 pub(crate) use partners::Partners;
 use probes::Probes;

@@ -1,0 +1,51 @@
+//! When freed memory goes back to the system.
+//!
+//! Keeping it saves up to a tenth of the CPU time, since fresh pages must be faulted in and zeroed. But it can double
+//! the resident size, so it is kept only while memory is plentiful. See `journal/memory.md`.
+
+use std::ffi::c_long;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
+
+/// How long a job in one process keeps freed memory. Large blocks stay four times as long.
+const LOCAL_KEPT_MS: c_long = 1_000;
+/// The share of its limit by which a process may grow before it stops keeping freed memory.
+const PLENTIFUL_SHARE: f64 = 0.65;
+/// A process is looked at often enough that, at this many bytes a second, it cannot fill its limit in between.
+const GROWTH_RATE_MAX: f64 = 100e9;
+
+/// Keeps freed memory for `kept_ms` from now on, or if memory `is_short` returns it at once.
+pub fn set_retention(kept_ms: c_long, is_short: bool) {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if is_short { 0 } else { kept_ms });
+    mimalloc::collect(is_short);
+}
+
+/// Runs `work`, and keeps no freed memory whenever the process has grown by a good part of `limit_bytes`.
+pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
+    let threshold = resident_bytes() + (PLENTIFUL_SHARE * limit_bytes as f64) as u64;
+    let period = Duration::from_secs_f64((limit_bytes as f64 / GROWTH_RATE_MAX).clamp(0.002, 1.0));
+    std::thread::scope(|scope| {
+        // Dropping the sender ends the watch, however the work ends.
+        let (_working, ended) = channel::<()>();
+        scope.spawn(move || {
+            let mut was_short = false;
+            while ended.recv_timeout(period) == Err(RecvTimeoutError::Timeout) {
+                let is_short = resident_bytes() > threshold;
+                if std::mem::replace(&mut was_short, is_short) != is_short {
+                    set_retention(LOCAL_KEPT_MS, is_short);
+                }
+            }
+            set_retention(LOCAL_KEPT_MS, false);
+        });
+        work()
+    })
+}
+
+/// Zero where the system does not tell.
+fn resident_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("RssAnon:")?.split_whitespace().next()?.parse().ok());
+    kib.unwrap_or(0u64) << 10
+}

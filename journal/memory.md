@@ -1,0 +1,53 @@
+# Keeping to `--memory`
+
+## The problem
+
+A job could take twice its limit. At `--memory 512MiB`, 8,000 vectors of 4,096 dimensions peaked at 1,132 MiB, and at 256 MiB, 100,000 points of noise with
+k = 300 peaked at 478. Segments make a region of any size fit, but only if the planner's figure for a task is true.
+
+## How it was measured
+
+A temporary build counted the bytes that were allocated, and read the kernel's peak resident size after each stage. All figures are single runs
+on a machine with two runnable threads to each core, so CPU times are rough.
+
+## The causes
+
+| Cause | Seen | Mend |
+|---|---|---|
+| The allocator kept freed memory. | The long lists: 223 MiB allocated, 477 resident. Freeing at once gave 276, and without huge pages too, 258. | Freed memory is kept only while the process is under 65% of its limit (`crates/python/src/allocator.rs`), and in a worker, under half of the node's. |
+| A thread's columns grow with the dimension. | 192 MiB at 4,096. A batch writes a hundredth of them, but huge pages make all resident. | They are in the budget, so wide vectors get fewer threads. A limit too small for one thread is refused. |
+| `shrink`, `merge` and `finish` held all of a segment's pairs twice, and `finish` all its lists. | On noise in two segments, half of all neighbours are such pairs. | They work a part at a time, and read only that part's matches in other segments. |
+| A receiver took 20 MiB for each thread, and a wave a quarter of the memory, by the size of a sketch. | `measure` on `broad`: 57 MiB where the model said 35. | Searches take at most an eighth of a task's memory. Waves are a third as long after the first pass. Tasks that run together share the memory out. |
+| Nothing was set aside for the interpreter. | About 43 MiB. | An eighth of the limit is, up to 64 MiB. So under about 350 MiB, a part of the interpreter comes on top. |
+
+## The model against each stage
+
+`memory_per_point` allows 452 bytes at 24 dimensions, k = 20 and four parts. These are the bytes allocated for each point of the largest segment, threads' buffers included.
+
+| | index | search | match | measure | shrink | answer | merge | finish | scores |
+|---|---|---|---|---|---|---|---|---|---|
+| `ledger` 20M, 4 regions of 4 segments, 8 threads | 215 | 237 | 246 | 356 | 146 | 277 | 132 | 309 | |
+| `broad` 4M, 16 regions of 3 segments, 1 thread | 333 | 369 | 405 | 548 | 381 | 488 | 321 | 488 | 238 |
+
+The second row has a replication of 2.0, like `broad` at the full load, but segments of only 88,000 points. Of each of its figures, about 120 bytes (the excess of its `index`)
+do not grow with the segment. So we estimate that a large segment's `measure` takes about 430, and its scores 120 and the 150 of the result file that a worker holds whole.
+
+## What it costs
+
+Every part reads every segment of its region. On `ledger` 4M in 4 regions, one segment took 136 CPU seconds; four segments in 2 parts, 171; and in 16 parts, 230.
+So segments are sized to fit in four parts, where they used to be as large as sixteen allowed.
+
+`ledger` 20M with `--regions 4 --memory 1GiB --threads 8` peaked at 742 MiB in 1,124 CPU seconds, with the digest of a run in ample memory.
+When freed memory went back from 40% of the limit, it peaked at 683 MiB in 1,420 seconds, with an older search.
+
+## What was left
+
+- The pairs that other *regions* find for a segment are held whole. The model has room for about two thirds of all neighbours at k = 20, and a fifth at k = 300.
+  The planner stays far below that under the default limit on replication, but `--regions` can force more.
+- The join for *hubs* has no limit of its own. Its batches hold about 2k matches for each local point that lists one.
+- An index is copied once more to be saved. Building it takes the same two copies, so streaming it would lower no peak.
+
+## Wrong guesses
+
+- [one-process](one-process.md) says that the allocator was not the cause of the overrun with long lists. It is now nearly half of it.
+- That the fewest segments are the fastest. The parts that they need cost more than another segment.

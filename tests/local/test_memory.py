@@ -1,0 +1,55 @@
+"""A job stays within `--memory`, by the kernel's count, or is refused with what it would need."""
+
+import json
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from kestrel import cli, errors
+
+#: `ru_maxrss` would include the parent's memory, which a child has until it executes.
+MEASURED = (
+    "import sys; from kestrel import cli; assert not cli.main(sys.argv[1:]); "
+    "print(open('/proc/self/status').read())"
+)
+
+
+def run(points: np.ndarray, out: Path, *options: str) -> tuple[float, dict]:
+    """The peak resident MiB of the command, and its report."""
+    np.save(source := out.with_suffix(".npy"), points)
+    command = [sys.executable, "-c", MEASURED, "knn", source, out, "--quiet", "--threads=4", *options]
+    kib = re.search(r"VmHWM:\s*(\d+)", subprocess.check_output(command, text=True))[1]
+    return int(kib) / 1024, json.loads((out / "_report.json").read_text())
+
+
+def cloud(rows: int, dim: int, spanned: int) -> np.ndarray:
+    random = np.random.default_rng(0)
+    return random.standard_normal((rows, spanned), np.float32) @ random.random((spanned, dim), np.float32)
+
+
+@pytest.mark.parametrize(
+    ("shape", "mib", "options"),
+    [
+        pytest.param((10_000, 2048, 8), 256, [], id="wide vectors"),
+        pytest.param((60_000, 24, 24), 160, ["--k=300"], id="long lists"),
+        pytest.param((500_000, 24, 4), 64, ["--regions=3", "--scores"], id="regions in segments"),
+    ],
+)
+def test_a_job_stays_within_its_memory_and_gives_the_same_rows(tmp_path, shape, mib, options):
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    ample, expected = run(points := cloud(*shape), tmp_path / "ample", "--memory=8GiB", *options)
+    peak, report = run(points, tmp_path / "tight", f"--memory={mib}MiB", *options)
+    print(interpreter, peak, ample)
+    assert peak - interpreter < mib < ample - interpreter
+    assert report["digest"] == expected["digest"] and report["plan"]["chosen"]["segments"] > 1
+
+
+def test_too_little_memory_is_refused_with_an_amount_that_will_do(tmp_path, capsys):
+    np.save(source := tmp_path / "in.npy", cloud(2_000, 4096, 2))
+    command = ["knn", str(source), str(tmp_path / "out"), "--quiet"]
+    assert cli.main([*command, "--memory=64MiB"]) == errors.InputError.exit_code
+    needed = re.search(r"need (\d+) MiB", capsys.readouterr().err)[1]
+    assert not (tmp_path / "out").exists() and cli.main([*command, f"--memory={needed}MiB"]) == 0
