@@ -58,12 +58,12 @@ def fresh_cluster(work: Path, nodes: int, kestrel: Path = KESTREL) -> Iterator[C
 
 
 def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen) -> str | None:
-    """Kills the last node that is not the coordinator, and returns its name.
+    """Kills the node that has sent most across borders, unless it is the coordinator, and returns its name.
 
     The cue is that round's first file, or else the line with which `run` ends round two. The line comes by
     way of etcd, and if a busy disk stalls that, only after the job.
     """
-    due, victim = threading.Event(), None
+    due, nodes = threading.Event(), []
 
     def follow() -> None:
         for line in client.stderr:
@@ -73,36 +73,36 @@ def kill_in_round_three(cluster: Cluster, job_id: str, client: subprocess.Popen)
                 print(line, end="", file=sys.stderr)
 
     threading.Thread(target=follow, daemon=True).start()
-    while victim is None and client.poll() is None:
+    while not nodes and client.poll() is None:
         status = cluster.status()
         if coordinator := next(
             (job.get("coordinator") for job in status["jobs"] if job["id"] == job_id), None
         ):
-            victim = [node for node in status["nodes"] if node["name"] != coordinator][-1]
+            nodes = [node for node in status["nodes"] if node["name"] != coordinator]
+
+    def files(node: dict, kind: str) -> list[Path]:
+        return list(Path(node["dir"]).glob(f"files/job-*/{kind}-*.arrow"))
+
     while client.poll() is None:
-        if due.wait(0.01) or any(
-            next(Path(victim["dir"]).glob(f"files/job-*/{kind}-*"), None)
-            for kind in ("refinements", "answers")
+        if due.wait(0.05) or any(
+            files(node, kind) for node in nodes[-4:] for kind in ("refinements", "answers")
         ):
+            victim = max(nodes, key=lambda node: sum(path.stat().st_size for path in files(node, "support")))
             os.killpg(victim["pid"], signal.SIGKILL)
             return victim["name"]
     return None
 
 
-def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace) -> float:
+def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace, kill: bool) -> float:
     command = ["run", "points", "--job", job_id, *options.job_option]
     started = time.monotonic()
-    client = (
-        cluster.start(*command, stderr=subprocess.PIPE)
-        if options.kill
-        else cluster.start(*command, "--quiet")
-    )
-    killed = kill_in_round_three(cluster, job_id, client) if options.kill else None
+    client = cluster.start(*command, stderr=subprocess.PIPE) if kill else cluster.start(*command, "--quiet")
+    killed = kill_in_round_three(cluster, job_id, client) if kill else None
     if client.wait():
         sys.exit(f"job {job_id} did not commit")
     seconds = time.monotonic() - started
 
-    cluster.call("verify", job_id)
+    cluster.call("verify", job_id, *["--quick", "--top=200"] * options.quick)
     out = cluster.folder.with_name("out")
     cluster.call("export", job_id, out)
     report = json.loads((out / "_report.json").read_text())
@@ -110,7 +110,7 @@ def time_job(cluster: Cluster, job_id: str, options: argparse.Namespace) -> floa
     if options.verifier:
         subprocess.run([*options.verifier.split(), options.data, out], check=True)
     shutil.rmtree(out)
-    if options.kill and not (killed and report["faults"]):
+    if kill and not (killed and report["faults"]):
         sys.exit(f"job {job_id} committed before it could miss a node: use more points")
     print(
         f"{job_id}: {seconds:.2f} s, {report['cpu_seconds']:.1f} CPU s, {report['regions']} regions, "
@@ -141,6 +141,8 @@ def parse_options() -> argparse.Namespace:
     add("--seed", type=int, default=0)
     add("--nodes", type=int, default=32, help="of one core and 4 GiB each")
     add("--kill", action="store_true", help="SIGKILL one node's process group when round three begins")
+    add("--calm-too", action="store_true", help="run an undisturbed job before each one with a kill")
+    add("--quick", action="store_true", help="verify with --quick --top 200")
     add("--repeats", type=int, default=3)
     add("--job-option", action="append", default=[], help="such as --job-option=--regions=64")
     add("--verifier", help="another checker, run as: VERIFIER DATA_DIR RESULT_DIR")
@@ -163,9 +165,11 @@ def main() -> None:
             cluster.call("ingest", "points", options.data)
             print(f"ingest: {time.monotonic() - started:.2f} s", flush=True)
             for repeat in range(options.repeats):
-                settle(cluster)
-                times.append(time_job(cluster, f"run-{repeat}", options))
-                cluster.call("delete", f"run-{repeat}")
+                for name, kill in [("calm", False)] * options.calm_too + [("run", options.kill)]:
+                    settle(cluster)
+                    seconds = time_job(cluster, f"{name}-{repeat}", options, kill)
+                    cluster.call("delete", f"{name}-{repeat}")
+                times.append(seconds)
     finally:
         shutil.rmtree(made, ignore_errors=True)
     print(f"{statistics.median(times):.2f}")
