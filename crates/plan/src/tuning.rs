@@ -67,8 +67,6 @@ pub const CUT_VISITS: f64 = 0.9;
 pub const STRAY_VISITS: f64 = 0.06;
 /// A region's few probes are pooled with this many that behave as the draft guessed.
 pub const PRIOR_PROBES: f64 = 12.0;
-/// The points that cross each border that is crossed at all, while most pairs of regions have none.
-pub const ITEMS_PER_BORDER: f64 = 100.0;
 /// The support radii that the forecast tries, in typical radii of their borders.
 pub const SUPPORT_RADII: [f32; 8] = [0.8, 1.0, 1.15, 1.3, 1.5, 1.75, 2.1, 2.6];
 /// And the depths, as shares of the support radius.

@@ -6,7 +6,7 @@ use kestrel_task::{Exchange, JobSpec, Kind, Layout};
 
 use super::count::{Counted, Traveller};
 use crate::estimate::density::DensityModel;
-use crate::tuning::{ITEMS_PER_BORDER, SKETCHES_OVER_POOLED, bytes, shares};
+use crate::tuning::{SKETCHES_OVER_POOLED, bytes, shares};
 
 /// A plan's probes, and the sizes that its bytes are reckoned from.
 pub struct Ledger<'a> {
@@ -66,18 +66,14 @@ impl Ledger<'_> {
         let mean = sums.iter().sum::<f64>() / probes;
         let error = sums.iter().map(|sum| (sum - mean) * (sum - mean)).sum::<f64>().sqrt();
 
-        // While most pairs of regions have nothing to say to each other, blocks grow in number with their items.
-        let (pairs, segments) = (self.regions * (self.regions - 1.0).max(0.0), f64::from(layout.segments));
-        let borders = |items: f64| 1.0 / (1.0 / pairs + ITEMS_PER_BORDER / items);
-        let [first, later] = [self.sketches(), self.total(|probe| probe.neighbours.regions)].map(borders);
+        let (borders, segments) = (self.borders(), f64::from(layout.segments));
         for (kind, bytes) in &mut kinds {
             let blocks = match kind {
-                Kind::Profiles => first,
-                Kind::Support => first * segments,
+                Kind::Profiles => borders,
                 Kind::Requests | Kind::Fingerprints | Kind::KDistances | Kind::Sightings => {
-                    later * segments * segments
+                    borders * segments * segments
                 }
-                _ => later * segments,
+                _ => borders * segments,
             };
             let most = if *kind == Kind::Profiles { bytes::PROFILE_MAX * blocks } else { f64::INFINITY };
             *bytes = bytes.min(most) + bytes::BLOCK * blocks;
@@ -85,6 +81,20 @@ impl Ledger<'_> {
         let crossing = kinds.values().sum();
         kinds.extend(self.routed_bytes(layout, packed));
         Bytes { kinds, crossing, error }
+    }
+
+    /// The ordered pairs of regions that have anything to say to each other. Those that no probe crosses are estimated from
+    /// the ones that only one or two do (Chao's estimator of unseen species).
+    fn borders(&self) -> f64 {
+        let mut seen = BTreeMap::<_, u32>::new();
+        for Counted { home, holders, .. } in &self.counted {
+            holders
+                .iter()
+                .for_each(|other| *seen.entry((home.min(other), home.max(other))).or_default() += 1);
+        }
+        let [once, twice] = [1, 2].map(|times| seen.values().filter(|&&count| count == times).count() as f64);
+        let unseen = once * (once - 1.0) / (2.0 * (twice + 1.0));
+        (2.0 * (seen.len() as f64 + unseen)).min(self.regions * (self.regions - 1.0).max(0.0))
     }
 
     /// The move home, and the check for repeated ids.

@@ -30,6 +30,8 @@ pub struct Counted {
     pub neighbours: Abroad,
     /// The points of other regions within its home radius.
     pub within_radius: Abroad,
+    /// The regions that hold those.
+    pub holders: Vec<u32>,
     /// The distance to its k-th neighbour in its own region.
     radius: f64,
     /// The share of it that travels, since a repeated vector does so once.
@@ -116,13 +118,14 @@ fn search_at_home(
     let last = kth_at_home(&regions);
     counted.radius = last.map_or(listed.limit.max(probe.radius), |rank| listed.distances[rank]);
     let abroad = |count: usize| {
-        let mut others = Vec::from_iter(regions.iter().take(count).filter(|&&region| region != home));
+        let mut others = Vec::from_iter(regions.iter().copied().take(count).filter(|&region| region != home));
         let points = (others.len() * stride) as f64;
         others.sort_unstable();
         others.dedup();
-        Abroad { points: weight * points, regions: weight * others.len() as f64 }
+        (Abroad { points: weight * points, regions: weight * others.len() as f64 }, others)
     };
-    Counted { neighbours: abroad(k), within_radius: abroad(last.unwrap_or(usize::MAX)), ..counted }
+    let (within_radius, holders) = abroad(last.unwrap_or(usize::MAX));
+    Counted { neighbours: abroad(k).0, within_radius, holders, ..counted }
 }
 
 fn is_query(&[_, bound, radius]: &[f32; 3]) -> bool {
