@@ -1,84 +1,101 @@
-# The forecast
+# The forecast, and the planner's rule
 
-**The problem.** The planner must know replication to 15% before any data moves, in well under a second. That needs each
-point's k-th distance among *all* the points. A sample of one in 1,500 cannot see it: the nearest sampled point has a
-rank of about 1,500, and a merchant that is sampled once looks exactly like noise.
+**The problem.** The planner must know replication to 5% before any data moves. That needs each point's neighbours among *all* the points, which no sample holds.
+The first forecast extrapolated radii from a 32nd of the data, made neighbours up, and multiplied by fitted prices. It was a tenth low on `ledger` at the full load, which then
+ran over its limit; 28% high on `habits`; and three times too high on clusters of 30 points, which a sample takes for noise.
 
 ## The design
 
-1. `sample`: each shard gives its share of 16,384 + 192 points for each region, and keeps a *reserve* of one point in 32.
-2. `survey`: up to 4,096 sampled points become *probes*. They take no part in shaping the plan, so they test it fairly.
-3. `probe`: each shard finds the probes' near neighbours in its reserve. Only distances come back.
-4. `plan`: from those, each probe's radius, dimension and cost. For a draft, visits are counted by the real bounds.
-   Loans are counted on made-up neighbours: the sample gives their directions, and the radius their distances.
-   The packed size comes from packing the sample with the real codec.
+1. `sample` and `survey` draw the sample, and make up to 4,096 of its points *probes*. They take no part in shaping the plan, so they test it fairly.
+2. `probe` and `limit` find, from a 32nd of the data, a distance within which each probe has about 6k points. The sample cannot: at the full load its nearest point has a rank of 9,000.
+3. `scan` reads every shard, and returns the points within that distance, each as a distance and one byte for each coordinate. That was 11 MB in all at 4M points, and 21 MB at 50M, by when the probes have stopped growing.
+4. For a draft, `plan` assigns those points to regions. That gives each probe's true home radius, and the regions that hold its neighbours. The plan's own bounds give the borders near it.
+   **Sketches** are counted under the exchange's own kind of rule: the one that sends the fewest probes, in units of each border's typical radius.
+   The codec encodes the probes, with their listed points for a block, to price each pass. Blocks are counted from the borders that probes cross.
 
-## Forecast against measured
+**What is not counted.** A pair meets at only one of its ends, and which one depends on the *neighbour's* radius, which would take lists of thousands. So survivors, whole points and answers
+are the probes' counts times a share. The shares rise with how many of a probe's neighbours do not list it in turn, which its list does show. They are straight lines through real jobs on the five plain shapes of
+`bench/forecast_shapes.py` (1.5M points, 24 regions), as is the 4% by which real rules send more than the pooled one.
 
-| Data | Regions | Measured | Forecast | Error |
+| Shape | One-way pairs | Survivors ÷ regions within the home radius | Whole points ÷ regions with a neighbour | Answers ÷ neighbours abroad |
 |---|---|---|---|---|
-| cards 50M | 1,000 | 1.131 | 1.166 | +3% |
-| encoder 20M | 64 | 2.848 | 2.834 | −1% |
-| cards 4M | 1 to 256 | 0.90 to 1.08 | | 0 to +8% |
-| botnoise 4M | 1 to 256 | 0.90 to 1.54 | | 0 to +6% |
-| encoder 4M | 1 to 256 | 1.08 to 6.85 | | −2 to +2% |
-| fashion 4M | 1 to 256 | 1.03 to 5.15 | | −7 to +1% |
-| noise 1M | 1 to 16 | 1.08 to 14.5 | | 0% |
-| 4M on 8 nodes, 72% one repeated vector | 40 | 0.311 | 0.321 | +3% |
-| 4M on 8 nodes, 72% jitter | 8 | 0.860 | 0.860 | 0% |
+| `cube` | 0.03 | 0.66 | 0.55 | 0.56 |
+| `bell` | 0.09 | 0.81 | 0.63 | 0.67 |
+| `tails` | 0.16 | 0.87 | 0.63 | 0.60 |
+| `lumps` | 0.21 | 0.88 | 0.66 | 0.71 |
+| `grains` | 0.33 | 0.87 | 0.64 | 0.68 |
 
-The 4M rows are in [replication.csv](replication.csv). The constants in `costs.rs` (the bytes of a sketch, a loan and a
-distance, and the times) were measured on those same runs' predecessors and on shapes like the ones below, so neither table is
-a blind test. Below are fresh draws of 200,000 to 600,000 points, on 16 regions:
+## Errors
 
-| Data | k | Measured | Error |
-|---|---|---|---|
-| Uniform, 2-d | 5 | 1.41 | −1% |
-| Gaussian, 3-d | 100; 1,000 | 2.31; 7.24 | −7%; 0% |
-| Student's t, 5-d | 20 | 1.99 | 0% |
-| Lattice, 6-d | 20 | 2.26 | −8% |
-| Gaussian, 8-d | 1; 100 | 1.83; 5.47 | −3%; −1% |
-| Gaussian, 14-d | 20 | 6.94 | −4% |
-| 5-d in 24, sorted; with scores | 20 | 1.63; 1.79 | +2%; −1% |
-| 6-d curved in 128 | 20 | 2.05 | +3% |
-| **Clusters of 30 points each, 24-d** | 20 | 1.07 | **+212%** |
+Single runs in one process, with scores. The model's form was chosen while looking at these datasets, and the sizes of small fields were read from their files, so only the last row is blind.
+`trips` was written afterwards: accounts that move along smooth paths, with rounded fields, sorted by account, and with row numbers for ids.
 
-**The known miss** is the last row. A cluster barely larger than k is often absent from a one-in-32 reserve, and its
-probe then looks like noise. The error is on the safe side: the planner takes fewer regions than it could have.
+| 4M points | 16 regions | Error | 64 regions | Error | Larger | | Error |
+|---|---|---|---|---|---|---|---|
+| `cards` | 0.80 | +0.7% | 0.77 | +2.4% | 50M, 1,000 regions | 0.88 | +4.7% |
+| `botnoise` | 0.82 | +1.1% | 0.85 | +4.4% | | | |
+| `encoder` | 1.51 | −2.0% | 2.09 | +1.7% | | | |
+| `ledger` | 1.53 | +0.3% | 2.26 | −2.2% | 20M, 64 regions of 2 parts | 1.91 | −2.0% |
+| `broad` | 1.96 | +1.2% | 3.09 | −0.9% | | | |
+| `habits` | 1.02 | +1.1% | 1.23 | +1.3% | 20M, 64 regions | 1.04 | +2.7% |
+| `fashion` | 1.21 | −0.6% | 1.73 | +2.3% | | | |
+| `noise`, 300,000 | 5.62 | −0.2% | 13.3 | **−8.5%** | | | |
+| `trips` | 1.19 | **+6.1%** | 1.62 | **+6.1%** | | | |
 
-**Time is rougher.** It is a model of one server core: a fixed cost for each point, plus terms in the number of points
-within 2.4 radii and in its square root. On `cards` its error for one region is about 20%. On the connected datasets it has been
-low by up to a third, and for k of 100 or more by 2 to 3 times. It is good enough to rank plans, not to promise a deadline.
+The 4M rows came before blocks were counted from the probes. Until then `cards` 50M was 13% high.
 
-## Is the reserve worth two more stages?
+**Known misses.** A third to a half of the error on `trips` is the move home: a block of sorted input holds near twins, which pack better than any sample of it. With `noise` in 64 regions, a list
+of 120 has two points at home, so the home radius is unknown. The direct exchange was 3 to 11% high on three of the plain shapes. Points that tie exactly at a probe's limit are not listed.
+Above a k of 50 the scan thins the data, which should undercount the regions that hold a list; we have not measured that.
 
-We expected a forecast from the sample alone to fail badly on `cards`. It does not, because the bounds are loose enough
-in the gaps to forgive a wrong radius. But it errs by a tenth, in both directions, which is twice the planner's margin:
+**Time is still a fit,** made before the search became faster. It ranks plans, and promises no deadline.
 
-| | Sample alone | With the reserve | Truth |
-|---|---|---|---|
-| cards 50M, 1,000 regions: replication | 1.26 | 1.17 | 1.13 |
-| fashion 31M, 64 regions: visits | 3.5 | 4.1 | 3.7 to 3.8, from 2,000 exact neighbourhoods |
-| fashion 31M, 64 regions: replication | 2.27 | 2.48 | 2.50 |
+## What it costs
 
-It costs 12 to 22 ms for each shard, in parallel. We kept it.
+`scan` took 0.3 to 0.75 µs a point, of which 0.1 is reading. With `probe` and `limit` that is 1.6% of `ledger` 20M and 4% of `habits`. On `cards` it is 4% at 50M in 1,000 regions, and **7% at 4M in 64**.
+So one process that is left to itself has no scan: it cuts its data only where next to nothing crosses. At the full load `plan` takes 5.5 s for one draft, two thirds of it in moving the walls.
 
-## Round 0 is serial time
+An inverted file over the probes spares most comparisons on clustered data, and two thirds on `ledger`. A screen on half the axes, which we had, passed so many pairs that using all of them was a fifth faster.
 
-CPU seconds on one core, from `crates/plan/examples/round_zero.rs`. The two large jobs were planned from real
-one-in-32 shares, and not run. Barriers and fetches are not included. [full-load-plan.md](full-load-plan.md) has later figures.
+## The planner's rule
 
-| | `sample` and `probe`, each node | `survey` | `plan` | Regions | Forecast | The plan's size |
-|---|---|---|---|---|---|---|
-| cards 50M, 32 nodes | 0.05 | 0.08 to 0.11 | 0.08 to 0.13 | 163 | 0.90 | 25 kB |
-| cards 200M, 1,000 nodes | 0.03 | 0.5 | 1.3 | 1,000 | 1.13 | 1.6 MB |
-| cards 1.2B, 400 nodes | 0.15 | 0.5 | 1.4 | 1,243 | 1.08 | 1.6 MB |
+A plan is *lean* if it stays under the limit with room for two things. One is the loss of a host, of at most a twentieth of the regions: twice that share of the bytes, and two copies of each lost index.
+The other is the probes' standard error together with 4% of the bytes at borders. That is about 0.13 for 400 nodes on 67 hosts, and 0.3 on a small cluster.
 
-- At first `sample` was the longest stage: 55 ms for each shard, to decode 512,000 rows and keep 3% of them. Ingest now
-  swaps a random 32nd of each shard to its front, and `sample` reads only the two ends of the file (`35eecc8`).
-  On 8 nodes at 4M points, that took 0.03 to 0.04 µs a point in place of 0.11, and the saving grows with the shard.
-  Reading only some shards or pages would have been simpler, but sorted input would defeat it.
-- Trying three counts of regions for 1,000 nodes took 7 s, to speed up a job of 3. The planner now charges each region's
-  planning to the job, and looks for a better count only if the job is long. `kestrel plan` always shows alternatives.
-- Plans aim at 95% of the limit. That covers the errors above on the five datasets near the limit, but not a lost
-  machine as well when there are only a dozen regions: its region's exchange is then counted twice.
+The first draft has one region for each node, less one if each is a host. If that is not lean, the search goes down through counts that give every host equally many regions, since a host's idle nodes lend their cores.
+A region gets the fewest segments that fit memory. CPU seconds for `ledger` 4M in one process:
+
+| Pieces | 1 | 2 | 8 | 32 |
+|---|---|---|---|---|
+| Segments of one region | 85 | 90 | 126 | 214 |
+| Regions, direct exchange (replication) | | | 113 (2.0) | 125 (3.7) |
+| Regions, sketch exchange | | | 148 (1.3) | |
+
+So the planner prefers up to four segments to more regions, and takes more only to keep to the limit.
+
+**Forecasts** for 1.2 billion points with scores, on 400 nodes of 4 GiB on 67 hosts. `examples/round_zero.rs` scanned all the points, as a generator printed them. Four drafts of `ledger` that differed only in the memory allowed lay between 1.73 and 1.80.
+
+| | Regions × segments | Replication | Minutes | Drafts |
+|---|---|---|---|---|
+| `ledger` | 400 × 1 | 1.80 | 6.5 | 1 |
+| `encoder` | 400 × 1 | 1.68 | 3.3 | 1 |
+| `broad` | 38 × 6 | 1.79 | 35 | 5 |
+
+`broad`'s time counts on lent cores at four fifths of their speed, which is an estimate. Without them it would be five times as long.
+
+**Equal points.** `balance` now evens out the exchange, so the planner charges a region half as much for its crossings, and pools a cloud's forecasts of later work. By `balance`'s own model, on `encoder` 6M in 48 regions,
+the largest region went from 1.52 to 1.27 times the mean in points and from 1.42 to 1.19 in home search, and the busiest stayed at 1.05. `ledger` 20M in 128 did not change. A bot's regions fill memory and are still light:
+about six of 400 at the full load. Giving every region a piece of the bot would save at most 1.5%, and a border has one rule, which cannot serve two scales. Not built.
+
+## What failed
+
+| Guess | What happened |
+|---|---|
+| A sketch for each border within half the home radius | Real jobs sent 1.2 to 2.7 times that on connected data. Support goes by the border's radius, not the point's. |
+| Half of the remote queries | 0.47 to 0.93 of them, as radii grow uneven. The pooled rule was within 2 to 12% on the same data. |
+| A rule for each region, from its own probes | No better than one rule for all. |
+| The shares follow how little half depth saves | Up to 10% high on the plain shapes. One-way pairs explain them better. |
+| One block for each hundred sketches | Clustered data has few borders, and busy ones. |
+| The 32nd of the data could go | Without it the scan would return 9,000 points for each probe. |
+
+Ingest swaps a random 32nd of each shard to its front, so `sample` reads only the two ends of a file. Reading only some shards or pages would have been simpler, but sorted input would defeat it.

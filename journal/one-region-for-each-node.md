@@ -81,6 +81,8 @@ aim at, so it would get somewhat fewer regions than nodes. The forecast of disk,
 
 ## The cost model
 
+Its bytes have since been [replaced by counts](forecast.md). Its times stand.
+
 Each cost is a sum of quantities times prices. A report carries the quantities, and `bench/fit_costs.py` fits the prices in `tuning.rs`
 to what was spent. We fitted on `cards`, `encoder` and `fashion` at 1.5M points, with 4 to 96 regions, and checked on `ledger`.
 

@@ -58,7 +58,7 @@ pub const CORE_LOAD_MIN: f64 = 0.4;
 
 // Forecasting.
 
-/// A search examines about as many candidates as lie within this many radii of its point (`journal/forecast.md`).
+/// A search examines about as many candidates as lie within this many radii of its point (`journal/balance.md`).
 pub const SEARCHED_RADII: f64 = 2.4;
 /// A point's visits for each halving of its cloud, if its radius equals the cloud's greatest standard deviation
 /// (`journal/full-load-plan.md`). It only shares out the visits that the probes measure.
@@ -233,7 +233,7 @@ pub mod bytes {
 }
 
 /// The cost model's prices. Seconds are CPU seconds of one recent server core, for vectors of 24 dimensions.
-/// [`crate::costs::Traffic`] defines the quantities, and `journal/forecast.md` says how well the prices hold.
+/// [`crate::costs::Traffic`] defines the quantities, and the journal says how well the prices hold.
 pub mod prices {
     // Fitted by `bench/fit_costs.py`, which prints these values.
 
