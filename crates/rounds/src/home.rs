@@ -4,6 +4,8 @@
 //! no other region. A large one runs `index` for each segment and then one `search` for each part, which any idle
 //! node can take.
 
+use std::ops::Range;
+
 use kestrel_plan::{Plan, Walk};
 use kestrel_search::{Index, Kernel, Lists, Points};
 use kestrel_task::messages::{
@@ -87,7 +89,7 @@ pub fn profile(context: Context) -> Result<Facts> {
     // Each finds itself too.
     let mut nearest = Nearest::unknown(vectors.len() / dim, context.spec.list_length() + 1);
     for segment in first.siblings() {
-        nearest.search(context, &*segment.index()?, &vectors, |_, _, _| ())?;
+        nearest.search(context, &*segment.index()?, &vectors, None, |_, _, _| ())?;
     }
     let sample =
         RegionSample { stride: stride.unwrap_or(1), vectors: Vectors(vectors), radii: nearest.radii() };
@@ -114,8 +116,9 @@ pub fn search(context: Context) -> Result<Facts> {
         let first_copy =
             |row| (row == start || points.is_first_copy(row)).then(|| points.first_copy(row, k) as u32);
         let positions = Vec::from_iter((start..end).map(first_copy));
+        let cell_starts = within(index.cell_starts(), start..end);
         drop(index);
-        let matches = search_siblings(own, vectors, &positions, &mut nearest)?;
+        let matches = search_siblings(own, vectors, &cell_starts, &positions, &mut nearest)?;
         SEGMENT_MATCHES.write(context.files, [(part, matches)])?;
     }
     PART_RADII.write(context.files, [(0, nearest.radii())])?;
@@ -127,6 +130,7 @@ pub fn search(context: Context) -> Result<Facts> {
 fn search_siblings(
     own: Segment,
     vectors: Vec<f32>,
+    cell_starts: &[usize],
     positions: &[Option<u32>],
     nearest: &mut Nearest,
 ) -> Result<RemoteNeighbours> {
@@ -136,7 +140,7 @@ fn search_siblings(
     let mut found = Vec::new();
     for other in siblings {
         let (index, mut matches) = (other.index()?, Vec::new());
-        nearest.search(own.context, &index, &vectors, |row, position, squared| {
+        nearest.search(own.context, &index, &vectors, Some(cell_starts), |row, position, squared| {
             matches.push((row as u32, index.points().ids[position as usize], squared));
         })?;
         found.push((other.number(), matches));
@@ -159,6 +163,11 @@ fn search_siblings(
         block.owners.resize(block.ids.len(), owner);
     }
     Ok(block)
+}
+
+/// Those of `places` that lie in `range`, counted from its start.
+fn within(places: impl Iterator<Item = usize>, range: Range<usize>) -> Vec<usize> {
+    places.filter(|place| range.contains(place)).map(|place| place - range.start).collect()
 }
 
 /// The `k` smallest squared distances that each of some vectors has found so far, ascending, and infinite for the rest.
@@ -188,11 +197,13 @@ impl Nearest {
     }
 
     /// Searches one more index. `note` gets each row, position and squared distance that is within the row's new limit.
+    /// `cell_starts` is given if the vectors are consecutive points of an index.
     fn search(
         &mut self,
         context: Context,
         index: &Index,
         vectors: &[f32],
+        cell_starts: Option<&[usize]>,
         mut note: impl FnMut(usize, u32, f64),
     ) -> Result<()> {
         let (k, dim) = (self.k, context.spec.dim);
@@ -201,7 +212,12 @@ impl Nearest {
             let rows = first..self.rows.min(first + step);
             let limits = Vec::from_iter(rows.clone().map(|row| self.limit(row)));
             let vectors = &vectors[rows.start * dim..rows.end * dim];
-            let lists = context.search(|stop| index.neighbours_of(vectors, &limits, k, stop))?;
+            let lists = context.search(|stop| {
+                match cell_starts.map(|starts| within(starts.iter().copied(), rows.clone())) {
+                    Some(starts) => index.neighbours_of_arranged(vectors, &starts, &limits, k, stop),
+                    None => index.neighbours_of(vectors, &limits, k, stop),
+                }
+            })?;
             for row in rows {
                 let ((positions, distances), own) =
                     (lists.row(row - first), &mut self.squared[row * k..][..k]);

@@ -151,11 +151,48 @@ impl Index {
         assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
         let queries = Matrix { dim: self.points.dim, coords: queries };
         let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
+        self.answer_foreign(queries, arranged.iter().map(|cell| &cell.rows[..]), limits_squared, k, cancelled)
+    }
+
+    /// The same for queries that are consecutive points of another index, which need not be arranged again.
+    /// `cell_starts` are the rows at which its [cells begin](Self::cell_starts), ascending. They affect only the speed.
+    pub fn neighbours_of_arranged(
+        &self,
+        queries: &[f32],
+        cell_starts: &[usize],
+        limits_squared: &[f64],
+        k: usize,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
+        assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
+        let rows = Vec::from_iter(0..limits_squared.len() as u32);
+        let edges = [&[0], cell_starts, &[rows.len()]].concat();
+        let cells = edges.windows(2).map(|edges| &rows[edges[0]..edges[1]]);
+        self.answer_foreign(
+            Matrix { dim: self.points.dim, coords: queries },
+            cells,
+            limits_squared,
+            k,
+            cancelled,
+        )
+    }
+
+    /// The first position of each cell. The points of one cell lie near each other.
+    pub fn cell_starts(&self) -> impl Iterator<Item = usize> {
+        self.cells.iter().map(|cell| cell.positions.start as usize)
+    }
+
+    fn answer_foreign<'a>(
+        &self,
+        queries: Matrix<'a>,
+        cells: impl Iterator<Item = &'a [u32]>,
+        limits_squared: &'a [f64],
+        k: usize,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
         // A few queries are still shared among all threads.
         let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
-        let batches = arranged
-            .iter()
-            .flat_map(|cell| cell.rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
+        let batches = cells.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
     }
