@@ -37,8 +37,19 @@ do not grow with the segment. So we estimate that a large segment's `measure` ta
 Every part reads every segment of its region. On `ledger` 4M in 4 regions, one segment took 136 CPU seconds; four segments in 2 parts, 171; and in 16 parts, 230.
 So segments are sized to fit in four parts, where they used to be as large as sixteen allowed.
 
-`ledger` 20M with `--regions 4 --memory 1GiB --threads 8` peaked at 742 MiB in 1,124 CPU seconds, with the digest of a run in ample memory.
-When freed memory went back from 40% of the limit, it peaked at 683 MiB in 1,420 seconds, with an older search.
+`ledger` 20M with `--regions 4 --threads 8`, in 1 GiB (four segments of four parts) and in 32 GiB. All runs gave one digest.
+
+| | Peak MiB in 1 GiB | CPU seconds | In 32 GiB | Ratio |
+|---|---|---|---|---|
+| Freed memory goes back from 40% of the limit | 683 | 1,420 | 807, run later | 1.76 |
+| From 65% | 748 | 1,249 | 813, started together | 1.54 |
+| **And a part's points are not arranged again for each other segment** | **746** | **1,203** | **856**, started together | **1.41** |
+
+The ample runs differ by chance alone, so the last ratio may be nearer 1.45. The wall time is 2.5 times the ample run's or more, since one region runs at a time,
+and one thread reads each segment.
+
+On a cluster of two nodes of 768 MiB, `ledger` 4M with scores ran in two segments of five parts. The workers peaked at 630 and 535 MiB, of which 150 were
+there before the job. The plan said 438.
 
 ## What was left
 
