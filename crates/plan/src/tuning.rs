@@ -103,7 +103,7 @@ pub const SMALL_REGIONS_BOUNDARY_SHARE_MAX: f64 = 0.03;
 /// A cluster takes several regions for each worker only if their boundaries cause less than this share of the work.
 pub const CLUSTERED_BOUNDARY_SHARE_MAX: f64 = 0.6;
 /// The points in one part of a large region: a few seconds of search, so that stealing the last part ends a job evenly.
-pub const PART_POINTS: f64 = 200_000.0;
+pub const PART_POINTS: f64 = 100_000.0;
 /// Regions are cut into parts for the sake of balance only if a worker has at most this many.
 pub const PARTED_REGIONS_PER_WORKER_MAX: u32 = 2;
 /// The most parts in a region. Each is a task for the coordinator to schedule.

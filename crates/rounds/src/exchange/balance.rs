@@ -122,8 +122,8 @@ pub fn balance(context: Context) -> Result<Facts> {
         region_seconds: prices.iter().map(|own| own.home_seconds as f32).collect(),
         region_later_seconds: loads
             .iter()
-            .zip(&prices)
-            .map(|(load, own)| (load - own.home_seconds) as f32)
+            .zip(starts(&prices))
+            .map(|(load, start)| (load - start) as f32)
             .collect(),
     };
     Ok(Facts { revision: Some(revision), ..Facts::default() })
@@ -159,7 +159,16 @@ fn sketches(offer: &Offer) -> f64 {
     f64::from(offer.sketches[0] + offer.sketches[1])
 }
 
-/// Each border's choice, and each region's seconds with them.
+/// When each region can begin on the sketches that it receives. One that is done early must wait for its senders,
+/// so it has no time to spare for more of them.
+fn starts(prices: &[Prices]) -> impl Iterator<Item = f64> {
+    let mut homes = Vec::from_iter(prices.iter().map(|own| own.home_seconds));
+    let rank = (tuning::FIRST_SKETCHES_QUANTILE * prices.len() as f64) as usize;
+    let first = *homes.select_nth_unstable_by(rank, f64::total_cmp).1;
+    prices.iter().map(move |own| own.home_seconds.max(first))
+}
+
+/// Each border's choice, and the second at which each region would end with them.
 ///
 /// This is coordinate descent on the count of sketches plus a quadratic penalty on each region's work beyond a
 /// target. Each border in turn takes the offer that makes the sum least, so a large border whose rule would overshoot
@@ -177,7 +186,7 @@ fn choose(prices: &[Prices]) -> (Vec<Choice<'_>>, Vec<f64>) {
             choices.push(Choice { regions: [first, second], sketch_seconds, offers, chosen: 0 });
         }
     }
-    let mut loads = Vec::from_iter(prices.iter().map(|own| own.home_seconds + own.later_seconds));
+    let mut loads = Vec::from_iter(starts(prices).zip(prices).map(|(start, own)| start + own.later_seconds));
     for choice in &choices {
         choice
             .regions

@@ -21,6 +21,9 @@ pub const HOME_PROBES_MAX: usize = 1024;
 pub const SEARCHED_RADII: f64 = 2.4;
 /// What a sketch that a rule adds or removes costs, as a share of the border's usual one.
 pub const MARGINAL_SKETCH_SHARE: f64 = 0.85;
+/// Regions are taken to get their first sketches when this share of them have ended their home searches. Only the
+/// earlier half are awaited, but some of those always take longer than the model says.
+pub const FIRST_SKETCHES_QUANTILE: f64 = 0.85;
 /// A region sheds work only beyond this multiple of the usual region's.
 pub const BALANCE_TARGET: f64 = 1.02;
 /// A region whose work is over the target by a share `x` counts as `x²` times this many regions' sketches.
@@ -32,8 +35,8 @@ pub const BALANCE_SWEEPS: u32 = 24;
 pub const PROFILE_STRIDE: usize = 32;
 /// But from at least this many of a region's points, if it has them.
 pub const PROFILE_SAMPLE_MIN: usize = 256;
-/// And from at most this many, which keeps their search to a hundredth of a large region's.
-pub const PROFILE_SAMPLE_MAX: usize = 32_768;
+/// And from at most this many, which keeps their search to about a fiftieth of a large region's.
+pub const PROFILE_SAMPLE_MAX: usize = 16_384;
 /// A profile with fewer points is not worth its message.
 pub const PROFILE_POINTS_MIN: usize = 4;
 /// The most points in one profile. Choosing a rule takes time in proportion.
