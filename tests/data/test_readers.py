@@ -1,6 +1,8 @@
 """Readers see nothing before the commit and everything after it, from whichever copy is good."""
 
 import json
+import os
+import signal
 import subprocess
 import sys
 
@@ -12,6 +14,7 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
+from kestrel.audit.service import AUDITOR
 from kestrel.data import catalog, keys, manifest
 
 COUNT, K = 9000, 4
@@ -171,6 +174,35 @@ def test_verify_outlives_a_node(start_rig):
     rig.arm("store.read", "crash")
     assert "verified" in rig.kestrel("verify", "nightly").stdout
     rig.caught("store.read")
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("victim", ["reader", "auditor", "other"])
+def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blow):
+    """Every node holds some of the join's temporary files, which have one copy."""
+    rig = start_rig(4)
+    rig.client.ingest("cards", rig.points(COUNT))
+    rig.client.run("cards", "nightly", K, regions=8, scores=True)
+    rig.arm("verify.before_read")
+    verifying = rig.cluster.popen("verify", "nightly")
+    held = rig.caught("verify.before_read")
+    groups = {node["name"]: node["pid"] for node in rig.cluster.status()["nodes"]}
+    reader = next(name for name, group in groups.items() if group == os.getpgid(int(held.suffix[1:])))
+    auditor = rig.etcd.get(AUDITOR).value
+    name = {"reader": reader, "auditor": auditor}.get(victim) or max(groups.keys() - {reader, auditor})
+    assert any(file.startswith("verify-") for file in rig.on_disk(name))
+
+    os.killpg(groups[name], blow)
+    try:
+        held.unlink()
+        out, err = verifying.communicate(timeout=120)
+    finally:
+        if blow == signal.SIGSTOP:
+            os.killpg(groups[name], signal.SIGCONT)
+    assert verifying.returncode == 0 and "every score" in out, err
+    if blow == signal.SIGKILL:
+        rig.cluster.up(name)
+    rig.until(lambda: not any(folder.startswith("verify-") for folder in rig.folders_on_disks()))
 
 
 def test_the_other_copy_is_read_and_a_loss_is_named(start_rig, tmp_path):

@@ -92,7 +92,7 @@ class Checker:
 
     def violations(self) -> list[Violation]:
         found = [*self.snapshots(), *self.same_answers(), *self.nothing_lost(), *self.explicit_and_timely()]
-        found += self.one_version()
+        found += [*self.one_version(), *self.distinct_ids()]
         for job in self.jobs:
             for rule in (self.exact, self.atomic, self.repeatable, self.stays_stopped, self.finishes):
                 found += rule(job)
@@ -102,6 +102,9 @@ class Checker:
         counts = Counter(operations=sum(op.client != "harness" for op in self.ops))
         counts["inputs changed under a reader"] = sum(
             op.got["was_held"] and op.sent["change"] != "left alone" for op in self.of("changing")
+        )
+        counts["jobs that failed on their repeated id"] = sum(
+            op.got["names_the_id"] for op in self.of("repeated id")
         )
         counts["batches acknowledged"] = len({op.subject for op in self.of("ingest") if op.ok})
         for job in self.jobs:
@@ -257,6 +260,14 @@ class Checker:
                     yield Violation("kept", f"{what} gave cards the rows of other vectors")
             elif op.outcome != Outcome.REFUSED or op.sent["change"] == "left alone" or op.got.get("leftover"):
                 yield Violation("kept", f"{what} gave neither a result nor a clean refusal: {op.stderr}")
+
+    def distinct_ids(self) -> Iterator[Violation]:
+        """A job with a repeated id never commits. Unless faults overlap, that id is the reason that it gives."""
+        for op in self.of("repeated id"):
+            if op.ok or op.got["is_readable"]:
+                yield Violation("distinct ids", f"{op} committed")
+            elif self.must_commit and not op.got["names_the_id"]:
+                yield Violation("distinct ids", f"{op} does not name the id: {op.stderr}")
 
     def nothing_lost(self) -> Iterator[Violation]:
         """The faults never destroy both copies, so Kestrel may never say that they are gone."""

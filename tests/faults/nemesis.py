@@ -17,6 +17,7 @@ from .history import Op
 from .machines import Host
 from .operations import Operations
 from .schedule import (
+    AIMS,
     DESTRUCTIVE,
     DRAINED_DEPOSAL,
     OPERATIONS,
@@ -126,9 +127,8 @@ class Nemesis:
     def undisturbed(self) -> Iterator[None]:
         """Waits for the faults under way to end, and keeps new ones from so much as holding a process."""
         with contextlib.ExitStack() as locks:
-            for name in sorted(
-                {"store.read", *STAGE_POINTS, *(name for names in PHASES.values() for name in names)}
-            ):
+            aimed_at = (name for names in (*PHASES.values(), *AIMS.values()) for name in names)
+            for name in sorted({"store.read", *STAGE_POINTS, *aimed_at}):
                 locks.enter_context(self._failpoint_locks[name])
             with self.having(self.cluster.hosts):
                 yield
@@ -158,8 +158,14 @@ class Nemesis:
             host = self.doom(rng.choice(self.cluster.hosts))
             with self.having([host]), actions.empty_disk(self.cluster, Victim([host]), rng):
                 self.history.note("fault", "empty disk", hosts=[host.name])
-        elif fault.phase == "any stage":
-            options = {"regions": rng.choice([3, 5, 8]), **STAGES[fault.failpoint.split(".")[1]]}
+        elif fault.phase == "repeated id":
+            self.workload.spawn(f"bait-{fault.seed}", self.workload.submit_repeated_id)
+        elif fault.phase == "verification":
+            self.workload.spawn(f"bait-{fault.seed}", self.workload.submit_and_verify)
+        elif fault.phase in ("any stage", *AIMS):
+            # `shrink` is a stage of the jobs that have `measure`.
+            stage = fault.failpoint.split(".")[1].replace("shrink", "measure")
+            options = {"regions": rng.choice([3, 5, 8]), **STAGES.get(stage, {})}
             self.workload.spawn(f"bait-{fault.seed}", partial(self.workload.submit, **options))
         else:
             acts = {
@@ -257,6 +263,10 @@ class Nemesis:
                 # The held process must live to try, and a worker dies with its host or with Ray's head.
                 spared = [host for host in cluster.hosts if any(map(host.owns, held)) or host.pids(RAY_HEAD)]
                 others = [host for host in cluster.hosts if host not in spared] or cluster.hosts
+                if fault.target == "holder":
+                    # A batch lies on only two hosts, and replacing any other's disk would test nothing.
+                    new = [hosts for name, hosts in cluster.holders().items() if name not in before]
+                    others = [host for host in others if any(host in hosts for hosts in new)] or others
                 replaced = []
                 for host in rng.sample(others, min(len(others), rng.choice([1, 2]))):
                     replaced.append(self.replace_disk(host, rng))

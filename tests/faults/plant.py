@@ -12,17 +12,20 @@ from .campaign import REPOSITORY, run_seed
 from .cluster import LEASE_SECONDS
 from .machines import sh
 
+SEGMENTED = schedule.FIRST_SEGMENTED_SEED
 BUGS = {
     # The patch in planted/: the fault that should expose it, the promises that it should break, and a first seed.
     "early-acknowledgement": ("ambush an acknowledgement", {"durable"}, 2),
     "no-lease-check": (schedule.DRAINED_DEPOSAL, {"fenced"}, schedule.FIRST_STAGED_SEED),
     "early-result": ("depose a coordinator", {"atomic"}, 2),
     "unchecked-commit-holders": ("replace disks before a commit", {"durable"}, 2),
-    "unchecked-ingest-holders": ("replace disks before an acknowledgement", {"durable"}, 2),
+    "unchecked-ingest-holders": ("replace disks before an acknowledgement", {"durable"}, SEGMENTED),
     "dropped-support": (None, {"exact"}, 2),
     "dropped-answer": (None, {"exact"}, 1002),
     "shallow-support": (None, {"exact"}, 2),
     "unresolved-ties": (None, {"exact"}, 2),
+    "ignored-request": (None, {"exact"}, SEGMENTED),
+    "unchecked-collisions": ("repeated id", {"distinct ids"}, SEGMENTED),
     "trusted-relay": ("empty folder", {"exact", "survives one fault"}, 1002),
     "founded-again": ("exodus", {"durable", "included", "recovers"}, 2002),
 }
@@ -39,11 +42,13 @@ def build(source: Path, bug: str, site: Path) -> None:
 
 
 def seeds_with(action: str | None, first: int) -> list[int]:
-    """The first seeds that use this fault, and no other at the same time."""
+    """The first seeds that use this fault or phase, and no other at the same time."""
 
     def uses(seed: int) -> bool:
         plan = schedule.draw(seed, LEASE_SECONDS)
-        return action in (None, *(fault.action for fault in (*plan.faults, plan.closing)))
+        return action is None or any(
+            action in (each.action, each.phase) for each in (*plan.faults, plan.closing)
+        )
 
     return list(itertools.islice(filter(uses, itertools.count(first, 2)), RUNS))
 

@@ -134,6 +134,30 @@ LOSSES = ["kill node", "kill node", "power loss", "empty disk", "pause node"]
 DRAINED_DEPOSAL = "drain and depose"
 """Takes the place of a plain deposal in staged runs that have one fault at a time. See `operations`."""
 
+FIRST_SEGMENTED_SEED = 2 * 10**9
+
+
+def is_segmented(seed: int) -> bool:
+    """Seeds from two billion on are staged too, but their regions have segments, and their faults `AIMS` of their own."""
+    return seed >= FIRST_SEGMENTED_SEED
+
+
+def around(stages: str) -> list[str]:
+    return [f"task.{stage}.{side}" for stage in stages.split() for side in ("start", "end")]
+
+
+ID_POINTS = ["task.route.end", *around("check-ids resend-ids recheck-ids")]
+AIMS = {
+    "before the rules": around("limit scan resend-ids recheck-ids index"),
+    "choosing the rules": around("profile price balance"),
+    "after the rules": around("search sketch match refine measure send join"),
+    "shrinking": around("shrink shrink shrink complete answer merge finish"),
+    # The job that these strike has a repeated id, and so must fail. It never comes to the last of them.
+    "repeated id": ID_POINTS[:-1],
+    "verification": ["verify.before_read"],
+}
+"""The phases of a segmented run, and their failpoints."""
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -188,6 +212,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults = [amid_thefts(fault) for fault in faults]
     if is_staged(seed) and not only:
         faults = [at_any_stage(fault, seed, lease_seconds) for fault in faults]
+    if is_segmented(seed) and not only:
+        faults = [amid_segments(fault, seed, lease_seconds) for fault in faults]
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
@@ -208,6 +234,20 @@ def at_any_stage(fault: Fault, seed: int, lease_seconds: float) -> Fault:
     return replace(fault, action=rng.choice(LOSSES), target=target, seconds=seconds)
 
 
+def amid_segments(fault: Fault, seed: int, lease_seconds: float) -> Fault:
+    """Moves a plain fault to one of the `AIMS`, and turns two in three into the loss of a worker or the coordinator."""
+    if not fault.failpoint or fault.phase == "exchange":
+        return fault
+    rng = Random(f"{fault.seed} segments")
+    (phase,) = rng.choices(list(AIMS), weights=[2, 3, 2, 2, 2, 1])
+    points = [point for point in AIMS[phase] if not (is_parted(seed) and point in SLOW_PARTS)]
+    fault = replace(fault, phase=phase, failpoint=rng.choice(points))
+    if rng.random() < 1 / 3:
+        return fault
+    target, seconds = rng.choice(["holder", "holder", "coordinator"]), lease_seconds + rng.randint(1, 3)
+    return replace(fault, action=rng.choice(LOSSES), target=target, seconds=seconds)
+
+
 def amid_thefts(fault: Fault) -> Fault:
     """Moves the faults of the first rounds, and half of those aimed at files, to where parts are shared."""
     rng = Random(f"{fault.seed} thefts")
@@ -221,7 +261,14 @@ def closing_fault(seed: int) -> Fault:
     """Drawn apart from the others, so that it changes none of them."""
     rng = Random(f"{seed} closing")
     (action,) = rng.choices(list(CLOSING), weights=[3, 1])
-    return Fault(action, "", *CLOSING[action], seconds=0, gap=0, seed=rng.getrandbits(32))
+    return Fault(
+        action,
+        "holder" if is_segmented(seed) else "",
+        *CLOSING[action],
+        seconds=0,
+        gap=0,
+        seed=rng.getrandbits(32),
+    )
 
 
 def aimed_at_a_relay(fault: Fault, lease_seconds: float) -> Fault:

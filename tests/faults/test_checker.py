@@ -208,6 +208,14 @@ BAD = {
     "both copies are gone": ("durable", lambda s: s.run().export(0).op("export", "j", Outcome.LOST)),
     "one fault fails a job": ("survives one fault", lambda s: s.run(FAILED).run().export(0)),
     "a job never finishes": ("finishes", lambda s: s.run(UNKNOWN)),
+    "a repeated id is let through": (
+        "distinct ids",
+        lambda s: s.op("repeated id", None, UNKNOWN, got={"is_readable": True, "names_the_id": False}),
+    ),
+    "a repeated id is not named": (
+        "distinct ids",
+        lambda s: s.op("repeated id", None, FAILED, got={"is_readable": False, "names_the_id": False}),
+    ),
     "a command hangs": ("never hangs", lambda s: s.ingest(1, Outcome.HUNG)),
     "a command ends in a traceback": ("explicit", lambda s: s.ingest(1, Outcome.CRASHED)),
     "the cluster does not recover": ("recovers", lambda s: s.op("stuck", got={"why": "no Ray head"})),

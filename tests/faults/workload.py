@@ -11,10 +11,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 from random import Random
 
-from . import changing
+from . import changing, repeated_id
 from .client import Client
 from .history import Op, Outcome
-from .schedule import COMBINED, is_parted, is_staged, is_wide
+from .schedule import COMBINED, is_parted, is_segmented, is_staged, is_wide
 
 WINDOW_BATCHES = 5
 RETRY_SECONDS = 0.5
@@ -46,6 +46,8 @@ class Workload:
     def begin(self) -> None:
         """Batch 0 is never dropped, so the dataset is never empty and lookups always have ids to ask for."""
         self.persist(lambda: self.client.ingest(0))
+        if is_segmented(self._seed):
+            repeated_id.ingest(self.client, self.persist)
 
     def start(self) -> None:
         roles = [(self.ingest, 7), (self.ingest, 7), (self.analyse, 5), (self.analyse, 5), (self.read, 1.5)]
@@ -84,6 +86,11 @@ class Workload:
         if is_staged(self._seed):
             regions = rng.choice([{}, {"parts": 2}, {"parts": 5}]) | regions
             scores = rng.choice([scores, COMBINED])
+        if is_segmented(self._seed):
+            # Each segment has all the parts, so jobs that have many tasks already get two, and half the parts.
+            has_many = is_wide(self._seed) or is_parted(self._seed)
+            regions["segments"] = 2 if has_many else rng.choice([2, 3, 5])
+            regions["parts"] = max(1, regions.get("parts", 1) // (1 + has_many))
         limit = UNLIMITED if int(name[-1], 16) % 2 else {}
         self.jobs[name] = {"k": rng.choice([1, 7, 20, 20]), **regions, **scores, **limit, **options}
         return name
@@ -116,6 +123,14 @@ class Workload:
     def submit(self, client: Client, rng: Random, **options) -> None:
         if self.run(client, job := self.new_job(rng, **options)).ok:
             client.export(job)
+
+    def submit_and_verify(self, client: Client, rng: Random) -> None:
+        if self.run(client, job := self.new_job(rng, **COMBINED)).ok:
+            self.persist(lambda: client.verify(job))
+
+    def submit_repeated_id(self, client: Client, rng: Random) -> None:
+        options = {"regions": rng.choice([1, 3, 5]), "segments": rng.choice([1, 2])}
+        repeated_id.run(client, f"repeated-{rng.getrandbits(24):06x}", options, self.persist)
 
     def analyse(self, client: Client, rng: Random) -> None:
         """One job's life."""

@@ -46,6 +46,11 @@ LATE_MOMENTS = [
     *(f"task.{stage}.end" for stage in ("index", "search", "sketch", "match", "measure", "answer", "finish")),
     "upload.before",
 ]
+#: From this one on, regions also have segments, and faults strike the choice of rules and the shrinking of radii.
+FIRST_SEGMENTED_SEED = 2 * 10**9
+SEGMENTED_MOMENTS = [
+    f"task.{stage}.end" for stage in ("scan", "profile", "price", "balance", "match", "shrink")
+]
 DRIVER_MOMENTS = ["commit.before", "commit.after"]
 #: Rows compared with brute force in each run, beside the check that every id has one row.
 SAMPLE = 300
@@ -182,6 +187,7 @@ class Run:
             5,
             *["--scores"] * self._scores,
             *["--parts=3"] * self._is_connected,
+            *["--segments=2"] * (self._seed >= FIRST_SEGMENTED_SEED),
             *more,
         ]
         self._drivers.append((self._sandbox.popen("knn", *urls, *options), k))
@@ -243,6 +249,8 @@ class Run:
         # The first fault goes round the list, so that any run of seeds has them all.
         faults = [FAULTS[self._seed % len(FAULTS)], self._random.choice(FAULTS)]
         moments = (LATE_MOMENTS if self._is_connected else MOMENTS) + DRIVER_MOMENTS
+        if self._seed >= FIRST_SEGMENTED_SEED:
+            moments = SEGMENTED_MOMENTS + DRIVER_MOMENTS
         for fault in faults:
             # By the time of the commit there are no workers left to break.
             apt = [

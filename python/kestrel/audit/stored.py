@@ -44,6 +44,7 @@ class Access:
 
     def get(self, node: str, name: str) -> bytes:
         """A file that `put` stored."""
+        _native.failpoint("verify.before_read")
         try:
             return self._client.get([(node, self._config.node(node).endpoint)], name)
         except _native.StoreError as error:

@@ -89,7 +89,18 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     assert!(job.bytes(Kind::Details) + job.bytes(Kind::Answers) < 60_000 * 4 * DIM);
     let blocks = |kind| job.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| batch);
     let completed = blocks(Kind::Completed).map(|batch| job::decode::<Outgoing>(batch).positions.len());
-    let named = blocks(Kind::Answers).map(|batch| job::decode::<Answers>(batch).ids.len() / 8);
+    // Ids are packed, and some are named by their place, so count the first reference to each.
+    let named =
+        job.files(Kind::Answers).flat_map(|(id, file)| file.batches.iter().map(move |block| (id, block)));
+    let named = named.map(|(id, (sender, batch))| {
+        let (_, sent) = job.files(Kind::Completed).find(|(sent, _)| sent.index == *sender).unwrap();
+        let (_, sent) = sent.batches.iter().find(|(receiver, _)| *receiver == id.index).unwrap();
+        let Answers { counts, references, .. } = job::decode(batch);
+        let counts = kestrel_codec::read_numbers(&counts, job::decode::<Outgoing>(sent).positions.len());
+        let total = counts.unwrap().iter().sum::<u32>() as usize;
+        let references = kestrel_codec::read_wide_numbers(&references, total).unwrap();
+        references.iter().filter(|&&reference| reference == 0).count()
+    });
     let revealed = completed.sum::<usize>() + named.sum::<usize>();
     assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");
 }
