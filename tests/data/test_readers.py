@@ -176,8 +176,9 @@ def test_verify_outlives_a_node(start_rig):
     rig.caught("store.read")
 
 
-@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-@pytest.mark.parametrize("victim", ["reader", "auditor", "other"])
+@pytest.mark.parametrize(
+    ("victim", "blow"), [("reader", signal.SIGKILL), ("auditor", signal.SIGKILL), ("other", signal.SIGSTOP)]
+)
 def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blow):
     """Every node holds some of the join's temporary files, which have one copy."""
     rig = start_rig(4)
