@@ -25,3 +25,20 @@ def test_the_forecast_holds_whether_or_not_a_sample_can_see_the_neighbours(tmp_p
 
     report = json.loads((tmp_path / "out/_report.json").read_text())
     assert report["forecast_replication"] == pytest.approx(report["replication"], rel=0.1)
+
+
+def test_one_process_packs_points_only_if_the_limit_needs_it(tmp_path):
+    subprocess.run([sys.executable, "-m", "kestrel.cards", "2e6", tmp_path / "in"], check=True)
+
+    def run(limit: float) -> dict:
+        out = tmp_path / f"out-{limit}"
+        command = ["knn", tmp_path / "in", out, f"--max-replication={limit}", "--threads=2", "--quiet"]
+        subprocess.run([sys.executable, "-m", "kestrel", *command], check=True)
+        report = json.loads((out / "_report.json").read_text())
+        assert report["regions"] > 1
+        assert report["forecast_replication"] == pytest.approx(report["replication"], rel=0.1)
+        return report
+
+    roomy, tight = run(2.0), run(1.0)
+    assert tight["replication"] < 1.0 < roomy["replication"] < 2.0
+    assert tight["digest"] == roomy["digest"]

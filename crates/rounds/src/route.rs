@@ -17,12 +17,13 @@ pub fn route(context: Context) -> Result<Facts> {
     let Context { spec, files, .. } = context;
     let plan = Plan::read(files)?;
     let points = files.shard()?;
-    let is_packed = !spec.stays_in_place(plan.regions());
+    let layout = read_layout(files)?;
+    let is_packed = !spec.stays_in_place(layout);
     ids::send(context, &points.ids, is_packed)?;
 
     let cells = plan.assign(&points);
     let segment_of = |row: u32| plan.segment_of(cells[row as usize], points.vector(row as usize)) as usize;
-    let segments = plan.regions() * read_layout(files)?.segments;
+    let segments = plan.regions() * layout.segments;
     let piles = repeats::find_piles(&points, spec.list_length());
 
     let mut travels = vec![true; points.len()];

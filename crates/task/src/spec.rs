@@ -98,9 +98,11 @@ impl JobSpec {
         (self.points + self.queries.map_or(0, |queries| queries.rows)) * (8 + 4 * self.dim as u64)
     }
 
-    /// With one worker and one region no point crosses a network, so none is worth packing.
-    pub fn stays_in_place(&self, regions: u32) -> bool {
-        self.workers == 1 && regions == 1
+    /// Whether points go to their regions unpacked. With one worker none crosses a network, so packing only serves the
+    /// limit on replication. That has room if there is one region, or if the planner could afford the direct exchange.
+    pub fn stays_in_place(&self, layout: Layout) -> bool {
+        let has_room = self.regions.is_none() && layout.exchange == Exchange::Direct;
+        self.workers == 1 && (layout.regions == 1 || has_room)
     }
 
     /// Ids are checked for repeats in buckets of two million, or up to four times that where there are so many shards that

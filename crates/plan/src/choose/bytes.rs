@@ -49,7 +49,7 @@ impl Ledger<'_> {
         (f64::from(self.spec.shards * segments) * self.regions).min(self.density.points()).max(1.0)
     }
 
-    /// The forecast for a layout. `packed` is the bytes of one vector on its way home.
+    /// The forecast for a layout. `packed` is the bytes of one packed vector.
     pub fn bytes(&self, layout: Layout, packed: f64) -> Bytes {
         let (each, probes) = (self.probe_bytes(layout, packed), self.counted.len().max(1) as f64);
         let (mut kinds, mut sums) = (BTreeMap::<Kind, f64>::new(), Vec::new());
@@ -101,8 +101,12 @@ impl Ledger<'_> {
     fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
         let (spec, moved, blocks) = (self.spec, self.density.points(), self.routed_blocks(layout.segments));
         let (count, shards, is_plain) =
-            (spec.points as f64, f64::from(spec.shards.max(1)), spec.stays_in_place(layout.regions));
-        let id = if is_plain { 8.0 } else { self.sorted_id_bytes(moved / blocks) };
+            (spec.points as f64, f64::from(spec.shards.max(1)), spec.stays_in_place(layout));
+        let point = if is_plain {
+            8.0 + 4.0 * spec.dim as f64
+        } else {
+            packed + self.sorted_id_bytes(moved / blocks)
+        };
         let (whole, [short, collision, resent]) = (self.sorted_id_bytes(count / shards), bytes::ID_CHECK);
         let checks = match short + libm::log2(shards) / 8.0 {
             short if !is_plain && short + 1.0 < whole => {
@@ -112,7 +116,7 @@ impl Ledger<'_> {
         };
         let headers = bytes::BLOCK * shards * f64::from(spec.id_buckets());
         let checks = checks.into_iter().map(|(kind, each)| (kind, count * each + headers));
-        checks.chain([(Kind::Points, moved * (packed + id) + bytes::BLOCK * blocks)]).collect()
+        checks.chain([(Kind::Points, moved * point + bytes::BLOCK * blocks)]).collect()
     }
 
     /// Returns what one probe adds to each kind of file.

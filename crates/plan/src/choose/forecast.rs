@@ -255,9 +255,6 @@ fn packed_bytes(
     block_points: f64,
 ) -> f64 {
     let whole = 4.0 * spec.dim as f64;
-    if spec.stays_in_place(regions.len() as u32) {
-        return whole;
-    }
     regions.retain(|rows| !rows.is_empty());
     let (mut bytes, mut weight, step) = (0.0, 0.0, regions.len() / 48 + 1);
     for mut rows in regions.into_iter().step_by(step) {
