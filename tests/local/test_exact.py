@@ -308,6 +308,8 @@ def test_only_the_speed_depends_on_threads_and_memory(tmp_path):
 
     roomy, tight = run("roomy", 40, threads=5, memory=4 << 30), run("tight", 40, threads=1, memory=64 << 20)
     assert spilled == {"tight"} and not (tmp_path / "tight" / "_scratch").exists()
+    # With room, the indexes stay in memory and are never read back.
+    assert tight["kinds"]["index"].pop("read_bytes") > roomy["kinds"]["index"].pop("read_bytes") == 0
     assert tight["kinds"] == roomy["kinds"]
     assert result_files(tmp_path / "tight") == result_files(tmp_path / "roomy")
     assert run("whole", 1)["digest"] == roomy["digest"] == tight["digest"]

@@ -1,7 +1,7 @@
 //! How `--memory` is divided.
 
 use kestrel_tables::Input;
-use kestrel_task::{PlanSummary, Width};
+use kestrel_task::{Exchange, PlanSummary, Width};
 
 use super::Options;
 
@@ -66,6 +66,13 @@ impl Budget {
         let other = Self::new(input, options);
         self.shard_task_bytes = self.shard_task_bytes.max(other.shard_task_bytes);
         other.shards
+    }
+
+    /// Whether to keep every region's index between stages. They must fit with as much again for the running tasks'
+    /// buffers. The direct exchange has too few stages to pay for the fresh pages.
+    pub fn keeps_all_indexes(&self, plan: &PlanSummary) -> bool {
+        let bytes = u64::from(plan.chosen.regions) * plan.chosen.task_memory_bytes;
+        plan.chosen.exchange == Exchange::Sketch && bytes <= self.task_bytes / 2
     }
 
     /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.

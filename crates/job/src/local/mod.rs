@@ -195,6 +195,9 @@ impl Job<'_, '_> {
             |a: &TaskId, b: &TaskId| graph.region(*a).is_some_and(|a| graph.region(*b) == Some(a));
         let groups: Vec<_> = tasks.chunk_by(is_same_region).collect();
         let lanes = self.budget.tasks_at_once(width, plan);
+        // A region's decoded files stay for the next stage only if all regions fit in memory at once.
+        let is_cache_kept =
+            graph.regions() as usize <= lanes || plan.is_some_and(|plan| self.budget.keeps_all_indexes(plan));
         // Tasks size their buffers by the memory that they are told of, so those that run together share it out.
         let worker_memory_bytes = self.budget.task_bytes / lanes.min(groups.len()).max(1) as u64;
         let spec = JobSpec { worker_memory_bytes, ..self.spec.clone() };
@@ -210,9 +213,8 @@ impl Job<'_, '_> {
                     receipts.push(receipt);
                     report(receipts.len());
                 }
-                // A region's decoded files stay for the next stage only if all regions fit in memory at once.
                 let region = graph.region(group[0]);
-                if region.is_none() || graph.regions() as usize > lanes {
+                if region.is_none() || !is_cache_kept {
                     let is_its = |file: &FileId| {
                         let stage = graph.producer(file.kind).map_or(stage, |spec| spec.stage);
                         graph.region(TaskId { stage, index: file.index }) == region
