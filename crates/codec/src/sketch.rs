@@ -4,9 +4,10 @@
 //! inside it. The *details*, the rank of each coordinate among the floats of its cell, give the very point. Grid steps
 //! are powers of two, so cells nest and no bit travels twice.
 
-use kestrel_search::{ROUND_UP, squared_distance};
+use kestrel_search::ROUND_UP;
+use kestrel_search::simd::{Simd, widely};
 
-use crate::bits::{BitReader, BitWriter, bit_length};
+use crate::bits::{BitReader, BitWriter};
 use crate::cells::{read_cells, write_cells};
 use crate::floats::{exponent_of, float, floor, power_of_two, rank};
 
@@ -18,6 +19,8 @@ const STEPS_MAX: f64 = (1 << (22 - REFINEMENT_BITS)) as f64;
 const EXPONENTS: std::ops::RangeInclusive<i32> = -120..=100;
 /// Errors are told in this share of a cell's diagonal. A typical error is about 9 such units.
 const ERROR_UNIT: f64 = 1.0 / 32.0;
+/// Sums kept side by side. Their order is fixed, so every processor gets the same bits.
+const SUMS: usize = 8;
 
 /// A grid of cubic cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,8 +36,8 @@ impl Grid {
         // Rounding moves a point by about `step * sqrt(dim / 12)`.
         let exponent = exponent_of(error / (vector.len() as f64 / 12.0).sqrt());
         let grid = EXPONENTS.contains(&exponent).then_some(Self { exponent: exponent as i8 })?;
-        let largest = vector.iter().fold(0, |largest, x| largest.max(x.abs().to_bits()));
-        (f64::from(f32::from_bits(largest)) < grid.step() * STEPS_MAX).then_some(grid)
+        let limit = (grid.step() * STEPS_MAX) as f32;
+        vector.iter().fold(true, |fits, x| fits & (x.abs() < limit)).then_some(grid)
     }
 
     /// The grid that a sketch is on once it has been refined.
@@ -42,19 +45,27 @@ impl Grid {
         Self { exponent: self.exponent.saturating_sub(REFINEMENT_BITS as i8) }
     }
 
-    /// Writes the vector that this one's sketch stands for.
-    #[inline]
-    pub fn round(self, vector: &[f32], centre: &mut [f32]) {
-        centre.iter_mut().zip(vector).for_each(|(centre, &x)| *centre = self.centre(self.cell(x)));
+    /// Writes the vector that this one's sketch stands for. Returns the distance between the two, in whole units
+    /// rounded up. It is measured, not assumed.
+    pub fn round(self, vector: &[f32], centre: &mut [f32]) -> u32 {
+        let dim = vector.len();
+        compiled_for!(simd, dim => {
+            let (vector, centre) = (&vector[..dim], &mut centre[..dim]);
+            for (centre, &x) in centre.iter_mut().zip(vector) {
+                *centre = self.centre(self.cell(x));
+            }
+            let mut sums = [0.0; SUMS];
+            let square = |x: f32, centre: f32| (f64::from(x) - f64::from(centre)) * (f64::from(x) - f64::from(centre));
+            let ((vector, rest), (centre, centre_rest)) = (vector.as_chunks::<SUMS>(), centre.as_chunks::<SUMS>());
+            for (x, centre) in vector.iter().zip(centre) {
+                sums = std::array::from_fn(|lane| sums[lane] + square(x[lane], centre[lane]));
+            }
+            rest.iter().zip(centre_rest).for_each(|(&x, &centre)| sums[0] += square(x, centre));
+            (sums.iter().sum::<f64>().sqrt() * ROUND_UP / self.error(1, dim)) as u32 + 1
+        })
     }
 
-    /// The distance from a vector to its centre, in whole units rounded up. It is measured, not assumed.
-    #[inline]
-    pub fn error_units(self, vector: &[f32], centre: &[f32]) -> u32 {
-        (squared_distance(vector, centre).sqrt() * ROUND_UP / self.error(1, vector.len())) as u32 + 1
-    }
-
-    /// The distance that so many [`Grid::error_units`] stand for.
+    /// The distance that so many units from [`Grid::round`] stand for.
     #[inline]
     pub fn error(self, units: u32, dim: usize) -> f64 {
         f64::from(units) * ERROR_UNIT * self.step() * (dim as f64).sqrt()
@@ -75,18 +86,29 @@ impl Grid {
         ((f64::from(cell) + 0.5) * self.step()) as f32
     }
 
+    /// The first of the refined cells in the cell of `x`, and the bits that tell them apart.
+    #[inline(always)]
+    fn cells_beside(self, x: f32) -> (i32, u32) {
+        (self.cell(x) << REFINEMENT_BITS, REFINEMENT_BITS)
+    }
+
     /// The rank of the first float in the cell of `x`, and the bits that tell that cell's floats apart.
     #[inline(always)]
     fn floats_beside(self, x: f32) -> (i32, u32) {
-        let [start, end] =
-            [0.0, 1.0].map(|edge| rank(((f64::from(self.cell(x)) + edge) * self.step()) as f32));
-        (start, bit_length(end.abs_diff(start).saturating_sub(1).into()))
+        let cell = f64::from(self.cell(x));
+        let (start, end) = (rank((cell * self.step()) as f32), rank(((cell + 1.0) * self.step()) as f32));
+        (start, u32::BITS - end.abs_diff(start).saturating_sub(1).leading_zeros())
     }
 }
 
 /// Encodes the cells of row-major vectors. The caller stores the grid and the count.
 pub fn write_sketches(dim: usize, grid: Grid, vectors: &[f32]) -> Vec<u8> {
-    write_cells(dim, &Vec::from_iter(vectors.iter().map(|&x| grid.cell(x))))
+    let mut cells = vec![0; vectors.len()];
+    widely(
+        #[inline(always)]
+        || cells.iter_mut().zip(vectors).for_each(|(cell, &x)| *cell = grid.cell(x)),
+    );
+    write_cells(dim, &cells)
 }
 
 /// Fills `centres`, whose length says how many sketches were written. `None` if the bytes run out.
@@ -99,61 +121,69 @@ pub fn read_sketches(bytes: &[u8], dim: usize, grid: Grid, centres: &mut [f32]) 
 
 /// Encodes what takes each vector's sketch from its grid to [`Grid::refined`].
 pub fn write_refinements<'a>(vectors: impl Iterator<Item = (&'a [f32], Grid)>) -> Vec<u8> {
-    write_fields(vectors, |x, grid| {
-        (grid.refined().cell(x) as u32 & ((1 << REFINEMENT_BITS) - 1), REFINEMENT_BITS)
-    })
+    write_fields(vectors, Grid::cells_beside, |grid, x| grid.refined().cell(x))
 }
 
 /// Moves each centre from its grid to [`Grid::refined`].
 pub fn refine<'a>(bytes: &[u8], centres: impl Iterator<Item = (&'a mut [f32], Grid)>) -> Option<()> {
-    read_fields(bytes, centres, |centre, grid, input| {
-        Some(
-            grid.refined().centre(grid.cell(centre) << REFINEMENT_BITS | input.take(REFINEMENT_BITS)? as i32),
-        )
-    })
+    read_fields(bytes, centres, Grid::cells_beside, |grid, cell| grid.refined().centre(cell))
 }
 
 /// Encodes all that each vector's sketch on its grid left out. Turns -0.0 into 0.0, which changes no distance.
 pub fn write_details<'a>(vectors: impl Iterator<Item = (&'a [f32], Grid)>) -> Vec<u8> {
-    write_fields(vectors, |x, grid| {
-        let (start, width) = grid.floats_beside(x);
-        (rank(x).wrapping_sub(start) as u32, width)
-    })
+    write_fields(vectors, Grid::floats_beside, |_, x| rank(x))
 }
 
 /// Turns each centre into the very vector that was sketched.
 pub fn complete<'a>(bytes: &[u8], centres: impl Iterator<Item = (&'a mut [f32], Grid)>) -> Option<()> {
-    read_fields(bytes, centres, |centre, grid, input| {
-        let (start, width) = grid.floats_beside(centre);
-        Some(float(start.wrapping_add(input.take(width)? as i32)))
-    })
+    read_fields(bytes, centres, Grid::floats_beside, |_, rank| float(rank))
 }
 
-/// Writes one `(value, width)` for each coordinate.
+/// Writes each coordinate's `number`, as an offset into a range whose start and width in bits the reader knows.
+/// The arithmetic has a loop of its own, which unlike the bits' can be vectorised.
 #[inline(always)]
 fn write_fields<'a>(
     vectors: impl Iterator<Item = (&'a [f32], Grid)>,
-    field: impl Fn(f32, Grid) -> (u32, u32),
+    range: impl Fn(Grid, f32) -> (i32, u32),
+    number: impl Fn(Grid, f32) -> i32,
 ) -> Vec<u8> {
-    let mut out = BitWriter::default();
+    let (mut out, mut fields) = (BitWriter::default(), Vec::new());
     for (vector, grid) in vectors {
-        out.reserve(32 * vector.len());
-        out.put_all(vector.iter().map(|&x| field(x, grid)).map(|(value, width)| (value.into(), width)));
+        let dim = vector.len();
+        fields.resize(dim, (0, 0));
+        out.reserve(32 * dim);
+        compiled_for!(simd, dim => {
+            for (field, &x) in fields[..dim].iter_mut().zip(&vector[..dim]) {
+                let (start, width) = range(grid, x);
+                *field = (number(grid, x).wrapping_sub(start) as u32, width);
+            }
+            out.put_all(fields[..dim].iter().map(|&(offset, width)| (offset.into(), width)));
+        });
     }
     out.finish()
 }
 
+/// Undoes [`write_fields`], and replaces each coordinate by the `value` of its number.
 #[inline(always)]
 fn read_fields<'a>(
     bytes: &[u8],
     centres: impl Iterator<Item = (&'a mut [f32], Grid)>,
-    update: impl Fn(f32, Grid, &mut BitReader) -> Option<f32>,
+    range: impl Fn(Grid, f32) -> (i32, u32),
+    value: impl Fn(Grid, i32) -> f32,
 ) -> Option<()> {
-    let mut input = BitReader::new(bytes);
+    let (mut input, mut fields) = (BitReader::new(bytes), Vec::new());
     for (centre, grid) in centres {
-        for x in centre {
-            *x = update(*x, grid, &mut input)?;
-        }
+        let dim = centre.len();
+        fields.resize(dim, (0, 0));
+        compiled_for!(simd, dim => {
+            let (fields, centre) = (&mut fields[..dim], &mut centre[..dim]);
+            fields.iter_mut().zip(&*centre).for_each(|(field, &x)| *field = range(grid, x));
+            for (number, width) in fields.iter_mut() {
+                *number = number.wrapping_add(input.take(*width)? as i32);
+            }
+            centre.iter_mut().zip(fields).for_each(|(x, field)| *x = value(grid, field.0));
+            Some(())
+        })?;
     }
     Some(())
 }
@@ -162,6 +192,7 @@ fn read_fields<'a>(
 mod tests {
     use std::iter::once;
 
+    use kestrel_search::squared_distance;
     use proptest::prelude::*;
 
     use super::*;
@@ -179,9 +210,8 @@ mod tests {
             let Some(grid) = Grid::with_error(&vector, error * scale) else { return Ok(()) };
             let check = |grid: Grid, known: &[f32]| {
                 let mut centre = vec![0.0; dim];
-                grid.round(&vector, &mut centre);
+                let units = grid.round(&vector, &mut centre);
                 assert_eq!(centre, known);
-                let units = grid.error_units(&vector, known);
                 assert!(units <= 17 && squared_distance(&vector, known).sqrt() <= grid.error(units, dim));
             };
             let mut known = vec![0.0; dim];

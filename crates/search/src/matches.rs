@@ -38,10 +38,8 @@ impl Ball {
 /// The points that match each query of a join.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Matches {
-    /// Each query's part of the other two, or `None` if it overflowed.
-    rows: Vec<Option<Range<usize>>>,
-    positions: Vec<u32>,
-    squared: Vec<f64>,
+    /// As the threads wrote them, which saves a copy. All but the last have the same number of queries.
+    pub(crate) batches: Vec<BatchMatches>,
 }
 
 impl Matches {
@@ -49,33 +47,28 @@ impl Matches {
     /// `matches_max`.
     #[inline]
     pub fn row(&self, query: usize) -> Option<(&[u32], &[f64])> {
-        let range = self.rows[query].clone()?;
-        Some((&self.positions[range.clone()], &self.squared[range]))
+        let size = self.batches[0].rows.len();
+        let BatchMatches { rows, positions, squared } = &self.batches[query / size];
+        let range = rows[query % size].clone()?;
+        Some((&positions[range.clone()], &squared[range]))
     }
+}
 
+/// The matches of consecutive queries.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct BatchMatches {
+    /// Each query's part of the other two, or `None` if it overflowed.
+    rows: Vec<Option<Range<usize>>>,
+    positions: Vec<u32>,
+    squared: Vec<f64>,
+}
+
+impl BatchMatches {
     /// Appends the row of the next query.
-    pub(crate) fn push(&mut self, row: Option<&[(u32, f64)]>) {
+    pub fn push(&mut self, row: Option<&[(u32, f64)]>) {
         let start = self.positions.len();
         self.positions.extend(row.unwrap_or_default().iter().map(|found| found.0));
         self.squared.extend(row.unwrap_or_default().iter().map(|found| found.1));
         self.rows.push(row.map(|_| start..self.positions.len()));
-    }
-
-    /// The rows of all the parts, in order.
-    pub(crate) fn concatenated(parts: Vec<Self>) -> Self {
-        let count = parts.iter().map(|part| part.positions.len()).sum();
-        let mut all = Self {
-            rows: Vec::new(),
-            positions: Vec::with_capacity(count),
-            squared: Vec::with_capacity(count),
-        };
-        for part in parts {
-            let start = all.positions.len();
-            all.rows
-                .extend(part.rows.into_iter().map(|row| row.map(|row| start + row.start..start + row.end)));
-            all.positions.extend(part.positions);
-            all.squared.extend(part.squared);
-        }
-        all
     }
 }

@@ -161,7 +161,7 @@ impl<'a> Receiver<'a> {
     /// Finds the candidates of every point of every block, and returns what was collected for each block.
     pub fn find<C: Collector>(&self, blocks: &[Block]) -> Result<Vec<C>> {
         let searches_max = tuning::searches_at_once(self.segment.context.spec);
-        let empty = |block| Slice { block, lane: self.segment.lane, points: 0..0 };
+        let empty = |block| Slice { block, lane: self.segment.lane, points: 0..0, searches: 0 };
         let mut found = Vec::from_iter(blocks.iter().map(|block| (empty(block), C::default())));
         loop {
             let unfinished = found.iter().filter(|(slice, _)| !slice.is_last()).count();
@@ -256,7 +256,9 @@ impl<'a> Receiver<'a> {
     /// faster for each query the more of them lie near each other.
     fn search(&self, slices: &[&Slice]) -> Result<Vec<Searched>> {
         let (context, index, k) = (self.segment.context, &*self.index, self.k());
-        let (dim, mut queries, mut balls, mut spans) = (context.spec.dim, Vec::new(), Vec::new(), Vec::new());
+        let (dim, mut spans) = (context.spec.dim, Vec::new());
+        let count = slices.iter().map(|slice| slice.searches).sum::<usize>();
+        let (mut queries, mut balls) = (Vec::with_capacity(count * dim), Vec::with_capacity(count));
         for slice in slices {
             let (start, incoming) = (balls.len(), &slice.block.incoming);
             for at in slice.points.clone().filter(|&at| slice.stored(at).is_none()) {
@@ -319,13 +321,16 @@ impl<'a> Receiver<'a> {
         for at in slice.points.clone() {
             let point = incoming.points[at];
             let Ball { radius, error, .. } = ball(&point, *rule, dim);
-            let test = |(position, squared): (u32, f64)| {
-                let is_within = |radius: f64| radius > 0.0 && squared.sqrt() <= (radius + error) * ROUND_UP;
+            // Which pairs pass is as good as random, so no branch depends on it.
+            let offer = |candidates: &mut Vec<Candidate>, (position, squared): (u32, f64), is_ours: bool| {
+                let is_within =
+                    |radius: f64| (radius > 0.0) & (squared.sqrt() <= (radius + error) * ROUND_UP);
                 let is_forward = is_within(radius);
                 let is_reverse = point.is_wanted
                     && is_within(length(radii[position as usize]))
-                    && length(self.home_radii[position as usize]) <= rule.support_radius;
-                (is_forward || is_reverse).then_some(Candidate { position, squared, is_forward, is_reverse })
+                        & (length(self.home_radii[position as usize]) <= rule.support_radius);
+                candidates.push(Candidate { position, squared, is_forward, is_reverse });
+                candidates.truncate(candidates.len() - usize::from(!(is_ours & (is_forward | is_reverse))));
             };
             candidates.clear();
             let extent = match slice.stored(at) {
@@ -336,14 +341,14 @@ impl<'a> Receiver<'a> {
                         positions,
                         &mut squared,
                     );
-                    candidates.extend(pairs((positions, &squared)).filter_map(test));
+                    pairs((positions, &squared)).for_each(|pair| offer(&mut candidates, pair, true));
                     Extent::All
                 }
                 None => {
                     let search = searches.next().expect("the range has no end");
-                    let matches = searched.matches.row(search).iter().copied();
-                    candidates
-                        .extend(matches.filter(|found| is_ours(point, found.0, ranks)).filter_map(test));
+                    for &pair in searched.matches.row(search) {
+                        offer(&mut candidates, pair, is_ours(point, pair.0, ranks));
+                    }
                     searched.extents[search]
                 }
             };
@@ -357,6 +362,8 @@ struct Slice<'a> {
     block: &'a Block,
     lane: u32,
     points: Range<usize>,
+    /// How many of them must be searched for.
+    searches: usize,
 }
 
 impl Slice<'_> {
@@ -371,13 +378,12 @@ impl Slice<'_> {
 
     /// Moves on to the next points, up to so many that must be searched for. Returns how many must.
     fn advance(&mut self, searches_max: usize) -> usize {
-        let mut searches = 0;
-        self.points.start = self.points.end;
-        while searches < searches_max && !self.is_last() {
-            searches += usize::from(self.stored(self.points.end).is_none());
+        (self.points.start, self.searches) = (self.points.end, 0);
+        while self.searches < searches_max && !self.is_last() {
+            self.searches += usize::from(self.stored(self.points.end).is_none());
             self.points.end += 1;
         }
-        searches
+        self.searches
     }
 }
 

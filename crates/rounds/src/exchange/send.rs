@@ -225,10 +225,7 @@ fn sketches<'a>(points: &'a Points, sent: &'a Outgoing) -> impl Iterator<Item = 
 /// Each point's error in the units of its grid, or zero if it is whole.
 fn errors(points: &Points, sent: &Outgoing) -> Vec<u32> {
     let mut centre = vec![0.0; points.dim];
-    let mut units = |position: u32, grid: Grid| {
-        grid.round(points.vector(position as usize), &mut centre);
-        grid.error_units(points.vector(position as usize), &centre)
-    };
+    let mut units = |position: u32, grid: Grid| grid.round(points.vector(position as usize), &mut centre);
     let sent = sent.positions.iter().zip(&sent.grids);
     sent.map(|(&position, grid)| grid.map_or(0, |exponent| units(position, Grid { exponent }))).collect()
 }

@@ -162,10 +162,7 @@ pub fn write_runs(
         let (grid, mut known, mut errors) = (run[0].0, vec![0.0; run.len() * dim], Vec::new());
         for ((_, crossing), known) in run.iter().zip(known.chunks_exact_mut(dim)) {
             match grid {
-                Some(grid) => {
-                    grid.round(vector(crossing), known);
-                    errors.push(grid.error_units(vector(crossing), known));
-                }
+                Some(grid) => errors.push(grid.round(vector(crossing), known)),
                 None => known.copy_from_slice(vector(crossing)),
             }
             sent.positions.push(crossing.position);

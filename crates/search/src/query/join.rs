@@ -17,6 +17,7 @@ use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
 use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{GROUP, Matrix};
+use crate::matches::BatchMatches;
 use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
 
@@ -100,7 +101,7 @@ impl<'a> Join<'a> {
                 worker.answer(simd, number * batch, batch.min(self.balls.len() - number * batch))
             },
         );
-        Some(Matches::concatenated(parts.collect::<Option<_>>()?))
+        Some(Matches { batches: parts.collect::<Option<_>>()? })
     }
 
     /// The longest radius that counts among some positions, or 0.
@@ -169,7 +170,7 @@ impl<'a> Worker<'a> {
     }
 
     /// The matches of `count` queries from `first` on. `None` if cancelled.
-    fn answer<S: Simd>(&mut self, simd: S, first: usize, count: usize) -> Option<Matches> {
+    fn answer<S: Simd>(&mut self, simd: S, first: usize, count: usize) -> Option<BatchMatches> {
         let join = self.join;
         vectorised!(simd, self.load(simd, first, count));
         for cell in vectorised!(simd, self.queries.nearby_cells(simd, join.search.cells)) {
@@ -179,7 +180,7 @@ impl<'a> Worker<'a> {
             self.visit(simd, cell);
         }
         // Few rows have been checked yet, so all share one list.
-        let (mut matches, mut shared) = (Matches::default(), Vec::new());
+        let (mut matches, mut shared) = (BatchMatches::default(), Vec::new());
         vectorised!(simd, {
             for query in 0..count {
                 for &entry in self.rows.get(query + 1).map_or(&[][..], |next| &next.unchecked) {
