@@ -28,7 +28,7 @@ what still stands. To follow the method, read [prior-work](prior-work.md), [half
 | `fashion` | Every 8 × 8 patch of Fashion-MNIST, as its lowest cosine coefficients. | connected |
 | `noise` | Gaussian noise. | none |
 
-Only the generator of `cards` is in this repository.
+Of these, only the generator of `cards` is in this repository.
 
 Entries up to commit `7134446` describe an earlier exchange, called *frugal*, whose stages were `support`, `tighten` and `reach`. In it a point *visited* a region
 as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* were regions of noise that read each other whole.
@@ -38,14 +38,14 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
 | [prior-work](prior-work.md) | What do we take from PkNN and PGBJ? | Search at home first, and bound by bisectors; but give each point its own radius. | Mostly. Support is now pushed, by a rule for each pair of regions. |
-| [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes. |
+| [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes, as the next two entries amend it. |
 | [fewer-bytes](fewer-bytes.md) | What is left to save in that exchange? | Shrink the radii at both ends before a point goes whole. | Yes. |
 | [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | Yes. |
 | [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |
-| [exchange](exchange.md) | The same, at first. | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
+| [exchange](exchange.md) | How did regions complete each other's lists at first? | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
 | [direct-exchange](direct-exchange.md) | What can spare bytes buy? | Whole points, in one pass. | The choice and its budget do. The protocol was replaced. |
 | [codec](codec.md) | How few bytes can a point travel in? | Predict it from its neighbours and its own earlier coordinates. | Yes. |
-| [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on stealing. |
+| [settling-early](settling-early.md) | How can a late death cost little? | Store a row as soon as its ball touches no other region. | For regions of one part. Larger ones rely on lent cores and stealing. |
 | [outlier-scores](outlier-scores.md) | Which score survives near-duplicates? | The rarer of a far and a local measure. | Yes. |
 | [library](library.md) | How do cosine, queries and arrays fit in? | As a way of reading, as stages of their own, and as a sink for rows. | Yes. |
 
@@ -55,13 +55,13 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [regions](regions.md) | Where should borders run? | Around dense cores, then along gaps, then between balanced pivots. | The tree and its bounds do. Tiles and the polish are gone. |
 | [forecast](forecast.md) | Can replication be known before any point moves? | Yes, by counting what a few thousand probes would send, given their true neighbours. | Yes. It also has the planner's rule. |
-| [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes. |
+| [one-region-for-each-node](one-region-for-each-node.md) | How is connected data cut for 400 nodes? | By one diagram, whose walls move to where few balls cross. | Yes, but [forecast](forecast.md) replaced its model of bytes. |
 
 ## The search inside a region
 
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
-| [search](search.md) | How can an exact search be fast? | Batches of queries, local axes, and integer arithmetic with a proved margin. | In outline. The next two rebuilt much of it. |
+| [search](search.md) | How can an exact search be fast? | Batches of queries, local axes, and integer arithmetic with a proved margin. | In outline. The next three rebuilt much of it. |
 | [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
@@ -116,7 +116,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [full-load-plan](full-load-plan.md) | What in the geometry slows a large job? | Far outliers, and regions that each wait for all the others. | For clustered data. |
 | [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
 
-[full-load-ledger](full-load-ledger.md) is the sequel, on connected data with today's exchange: 1,219 s and a replication of 2.16, which miss the aims.
+[full-load-ledger](full-load-ledger.md) is the sequel, on connected data at `837c534`: 1,219 s and a replication of 2.16, which miss the aims.
 
 ## Measurements and checks
 

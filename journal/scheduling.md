@@ -23,7 +23,7 @@ attempt's fails the job. So does mail addressed to a task that was told not to w
 file's content is a hash of all that its task read, so one missing input changes the result. A commit is checked
 against the true result, and against the simulated disks for two synced copies on two hosts.
 
-    KESTREL_SEEDS=0..10000 cargo test --release -p kestrel-job --test simulation -- --nocapture
+    KESTREL_SEEDS=0..10000 cargo test --release -p kestrel-scheduler --test simulation -- --nocapture
 
 At `0587b1d` no seed broke a promise. All 5,000 with one fault at a time committed. Of the 5,000 with up to 12
 overlapping faults, many of them permanent, 4,791 committed and 209 failed with a reason: 168 could read no copy of a

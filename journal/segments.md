@@ -1,7 +1,7 @@
 # Regions larger than memory
 
 **The problem.** Replication falls with the number of regions, and memory put a floor under that number: a region needed about 400 bytes a point, so 4 GiB held 8M.
-On `broad` at the full load that forced 186 regions and a forecast of 2.84, where about 40 regions of 30M points would stay under 2. The user has hours, and asked for the limit.
+On `broad` at the full load that forced 186 regions and a forecast of 2.84, where about 40 regions of 30M points would stay under 2. A nightly job has hours, and its limit should hold.
 
 **The choice.** A region is stored as several indexes, its *segments*, and no task holds more than one. A segment sends by itself, to the task with the same number (its *lane*) in the other
 region. That task searches all of its region's segments in turn, from the local disk. So a point crosses a border once, however many segments lie behind it, and only what passes between

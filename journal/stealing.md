@@ -7,7 +7,7 @@ On 160 nodes the busiest worked 3.5 times the mean, the nodes were busy 24% of t
 were left with a minute and a half to go. On 24 nodes, one death in round three added 47%.
 
 **The choice.** A region's two searches are cut into parts, and a part runs only on a node that holds the region's index.
-The schedule's one new decision (`schedule/stealing.rs`) is which copies of an index to order. Stealing from a late
+The schedule's one new decision (`crates/scheduler/src/stealing.rs`) is which copies of an index to order. Stealing from a late
 region, rebuilding a lost one on many nodes, and leaving a slow node are all that one act.
 
 | Option | Why not, or why |
