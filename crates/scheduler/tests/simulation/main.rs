@@ -14,7 +14,7 @@ mod world;
 use std::panic::catch_unwind;
 
 use kestrel_scheduler::Failure;
-use kestrel_scheduler::metrics::{Ending, Report};
+use kestrel_scheduler::metrics::{Ending, Report, Span};
 use kestrel_task::{Class, Kind, Stage};
 use rayon::prelude::*;
 
@@ -142,17 +142,16 @@ fn large_results_on_ample_disks_do_not_make_a_late_death_repeat_round_one() {
             (world.run(&[forever(Trouble::Destroy, victim)]).unwrap(), machines::name(victim));
         let was_on_it = |task| report.timeline.iter().any(|span| span.task == task && span.node == name);
         let late = report.timeline.iter().filter(|span| span.start >= report.faults[0].time);
-        let redone: Vec<_> = late.map(|span| span.task).filter(|task| task.stage <= Stage::Home).collect();
-        // The id check runs at leisure, so the loss may cut short a first attempt elsewhere, which has done no work yet.
-        let was_cut_short = |task: kestrel_task::TaskId| {
-            let mut early =
-                report.timeline.iter().filter(|span| span.task == task && span.start < report.faults[0].time);
-            task.stage == Stage::RecheckIds && early.all(|span| span.ending == Ending::Failed)
+        // Only the commit waits for the id check, so the loss may keep its last stage from reading its inputs. The
+        // attempt that follows repeats nothing, provided that no other attempt at that task ever computed.
+        let is_first_recheck = |span: &Span| {
+            let mut others = report.timeline.iter().filter(|other| other.task == span.task && *other != span);
+            span.task.stage == Stage::RecheckIds
+                && others.all(|other| other.ending == Ending::Failed && other.cpu_seconds == 0.0)
         };
-        assert!(
-            redone.iter().all(|&task| was_on_it(task) || was_cut_short(task)),
-            "without {name}: {redone:?}"
-        );
+        let repeats = late.filter(|span| span.task.stage <= Stage::Home && !is_first_recheck(span));
+        let redone: Vec<_> = repeats.map(|span| span.task).collect();
+        assert!(redone.iter().all(|task| was_on_it(*task)), "without {name}: {redone:?}");
         redone.len()
     };
     // A node whose region has no open points leaves nothing to redo, so each node is lost in turn.
