@@ -81,7 +81,7 @@ In that `ledger` job the sieve is now 21% of all CPU time, and the planes 15%. T
 
 It is not the search, whose kernels cost what they did. On 4M points in one process, the medians of three runs were 11.4 CPU seconds at `7134446` and 14.1 now. With points moved to their regions as plain floats,
 it was 12.5. So 1.6 seconds are the entropy code in `crates/codec/src/packing.rs`, which buys bytes that `cards` does not need. Of the rest, 0.4 is in the later stages and 0.6 is spread over `home`.
-Leaving points plain where the limit has room is a choice for the planner, and has not been made.
+Points now stay plain where the limit has room: see [against-9dd3fd9](against-9dd3fd9.md).
 
 ## The tests can fail
 
