@@ -104,7 +104,12 @@ class Nemesis:
                 # Another fault may have these hosts, and be waiting for the very work that is held.
                 impatience = threading.Timer(HOLD_SECONDS, self.failpoints.release_all, [fault.failpoint])
                 impatience.start()
-                mend.enter_context(self.having(victim.hosts))
+                if fault.action in DESTRUCTIVE:
+                    host = mend.enter_context(self.having_the_doomed(victim.hosts[0]))
+                    if host is not victim.hosts[0]:
+                        victim = Victim([host], next(iter(host.pids(NODE)), None))
+                else:
+                    mend.enter_context(self.having(victim.hosts))
                 impatience.cancel()
                 caught = {"missed": fault.failpoint}
                 if self.failpoints.held(fault.failpoint):
@@ -122,6 +127,16 @@ class Nemesis:
                 locks.enter_context(host.busy)
             yield
             self.cluster.start(hosts)
+
+    @contextlib.contextmanager
+    def having_the_doomed(self, host: Host) -> Iterator[Host]:
+        """Has the one host that may lose data. While it waits for `host`, another fault may doom another."""
+        while True:
+            with self.having([host]):
+                if (doomed := self.doom(host)) is host:
+                    yield host
+                    return
+            host = doomed
 
     @contextlib.contextmanager
     def undisturbed(self) -> Iterator[None]:
@@ -155,8 +170,10 @@ class Nemesis:
     def provoke(self, fault: Fault, rng: Random) -> None:
         """Starts work that will pass the fault's failpoint."""
         if fault.phase == "repair":
-            host = self.doom(rng.choice(self.cluster.hosts))
-            with self.having([host]), actions.empty_disk(self.cluster, Victim([host]), rng):
+            with (
+                self.having_the_doomed(self.doom(rng.choice(self.cluster.hosts))) as host,
+                actions.empty_disk(self.cluster, Victim([host]), rng),
+            ):
                 self.history.note("fault", "empty disk", hosts=[host.name])
         elif fault.phase == "repeated id":
             self.workload.spawn(f"bait-{fault.seed}", self.workload.submit_repeated_id)
