@@ -58,8 +58,8 @@ fn check_seeds(simulate: fn(u64) -> bool) {
     let range = std::env::var("KESTREL_SEEDS").unwrap_or("0..400".into());
     let (first, end) = range.split_once("..").expect("KESTREL_SEEDS is a range such as 0..400");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
-    let endings: Vec<_> =
-        seeds.into_par_iter().map(|seed| (seed, catch_unwind(|| simulate(seed)).ok())).collect();
+    let run = |seed| catch_unwind(|| simulate(seed)).inspect_err(|_| println!("seed {seed} broke a promise"));
+    let endings: Vec<_> = seeds.into_par_iter().map(|seed| (seed, run(seed).ok())).collect();
     let seeds_with =
         |ending| endings.iter().filter(|run| run.1 == ending).map(|run| run.0).collect::<Vec<_>>();
     println!(

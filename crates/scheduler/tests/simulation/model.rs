@@ -109,6 +109,11 @@ impl Model {
         model.graph = Graph::new(&model.spec, Some(&model.plan()));
         (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
         model.graph.clone().stages().iter().for_each(|spec| model.run_stage(spec.stage));
+        // Files are left out at random, so a tiny job may be left with no rows at all, as no real one is.
+        if model.rows().next().is_none() {
+            println!("model {seed} has no rows, and is drawn again");
+            return Model::with_segments(seed + (1 << 40), workers, shards, regions, segments, parts);
+        }
         model
     }
 
