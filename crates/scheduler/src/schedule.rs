@@ -205,7 +205,10 @@ impl Schedule {
             self.regions.dismiss_helpers(&replicas, &mut self.budget);
         }
         self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
-        if is_planning {
+        if is_planning && self.budget.room(true) < 0.0 {
+            // A new owner must have its copies, and they may have taken the room that the helpers were left.
+            self.regions.teams.iter_mut().for_each(|team| team.helpers.clear());
+        } else if is_planning {
             let job_seconds =
                 |regions: &_| job.now + progress::seconds_left(job, regions, &self.budget).unwrap_or(0.0);
             stealing::recruit_helpers(job, &mut self.regions, &replicas, &self.budget, job_seconds);

@@ -115,6 +115,11 @@ fn light_regions_that_send_first_do_not_make_room_that_is_not_there() {
 }
 
 #[test]
+fn helpers_get_no_copies_once_a_new_owner_has_used_up_the_room() {
+    simulate(485_003_469);
+}
+
+#[test]
 fn random_faults_in_regions_of_several_segments_break_no_promise() {
     check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32));
 }
