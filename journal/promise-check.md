@@ -26,7 +26,20 @@ draw would have lost the schedules that once found bugs, so the *wide* runs are 
 put back while its host-mates live, since only then does a relay read a disk that its owner has not reconciled. A planted bug shows that
 these faults reach relays: it was caught in 3 of 4 runs on one commit, once as wrong rows, and in 2 of 4 on a later one.
 
+**Segments, and a job that must fail.** Seeds from two billion on give every region segments, and aim at the stages that choose the rules, at `shrink`, and at `verify`'s join.
+The id check became three stages that no result depends on, so a scheduler that forgot one would commit right rows for a wrong input. Only a
+job with a repeated id can show that, so these runs have one. At 24ca090, 30 runs with 269 faults and 631 jobs gave no wrong answer and lost
+nothing; four did not pass for the check's own reasons, which [docs/promises.md](../docs/promises.md#results) gives with the counts.
+
+Small jobs never reach the search's planes. So 207 jobs of 50,000 to 160,000 points in 10 to 33 dimensions, with ties, repeats and extreme scales, were run at 24ca090
+in random layouts on all three kernels. Each had the digest that 9dd3fd9 gives with one region.
+
 ## Wrong guesses
+
+- *Choosing the victim first keeps losses to one host.* In seed 485,002,001 an `old disk` chose its host and then waited for it. Meanwhile
+  `amnesia` saw the cluster whole, and spoiled another. Two members of etcd lost their data, and it rightly never served again, though it said only that it
+  waited for an election. The choice is now made again once the host is held.
+- *More runs at a time check more.* With 13 on 12 cores, three large runs reached the limit of 800 s.
 
 - *A check that passes has covered the code.* Jobs with fixed regions and the default limit always take the frugal exchange, and those were the check's
   jobs with many regions, while the largest real jobs had moved to the direct one. Half now have no limit, and the summary counts the jobs of each exchange.
