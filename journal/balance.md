@@ -18,6 +18,9 @@ Regions that are searched in one task still take each border's cheapest rule. Th
 
 The aim is the larger of the mean and the median region, so that a bot's light regions do not make all the others look overloaded.
 
+At first the rules evened out each region's *whole* time, so a region with a short home search was given more sketches. But it cannot begin on them until its senders are done. On 24 nodes
+`match` then took from 7 to 27 s a region, and the wait added the longest to the longest home search. Now a region is counted as free only from when 85% of the home searches have ended.
+
 ## What a sketch costs
 
 A task must write the same bytes on any machine, so `price` cannot time anything. Nor can it count the leaves that a search reads, which differ between instruction sets. It counts the sampled points within
@@ -40,4 +43,6 @@ With the planner's model, the busiest region's whole time in those jobs was 1.09
 
 - **That the first run on a cluster showed a bad model.** Its busiest region took 1.33 and 1.41 times the mean CPU time. But one and the same task took from 2.2 to 2.9 s on those virtual machines, and no predictor
   explained single runs to better than 12%. Rules cannot follow a node's speed, since the tasks that choose them must be pure. That is left to the scheduler.
+- **That early and late senders would remove the barrier before `match`.** Half of a receiver's parts wait only for the half of the regions with the shortest home searches. But one of those is always on a slow
+  host, or has many sketches to write. In [three large runs](full-load-balanced.md), `match` began 0, 23 and 3 s before the last sketch. Senders should be sorted by when they really end.
 - **That the planner's cost of a search would do.** It was fitted across datasets, and is too steep within one.

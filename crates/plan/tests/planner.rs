@@ -287,7 +287,7 @@ fn parts_are_for_large_regions_and_for_memory() {
     let points = points(200_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
     let parts = |spec| plan_larger(spec, &points).summary.chosen.parts;
     assert_eq!(parts(job(&points, 4)), 1);
-    assert_eq!(parts(JobSpec { regions: Some(4), ..job(&points, 4) }), 8);
+    assert_eq!(parts(JobSpec { regions: Some(4), ..job(&points, 4) }), 16);
     assert!(parts(JobSpec { regions: Some(1), worker_memory_bytes: 7 << 29, ..job(&points, 1) }) > 1);
 }
 
