@@ -117,6 +117,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
 
 [full-load-ledger](full-load-ledger.md) is the sequel, on connected data at `837c534`: 1,219 s and a replication of 2.16, which miss the aims.
+[full-load-balanced](full-load-balanced.md) is the latest: 543 and 686 s, at 1.91 and 1.94.
 
 ## Measurements and checks
 

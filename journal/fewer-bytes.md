@@ -37,7 +37,7 @@ One process, three fresh seeds each. Every run at `5478033` passed the independe
 | Data | Regions | `9dd3fd9` | `5478033` | Median gain | The forecast's error, % |
 |---|---|---|---|---|---|
 | `ledger` 20M | 64 | 1.821, 1.866, 1.830 | 1.679, 1.726, 1.686 | 0.14 | +1.1, −3.1, −1.0 |
-| `encoder` 20M | 64 | 1.887, 2.132, 1.948 | 1.727, 1.965*, 1.800 | 0.16 | −0.2, *, +0.3 |
+| `encoder` 20M | 64 | 1.887, 2.132, 1.948 | 1.727, 1.959, 1.800 | 0.16 | −0.2, −2.2, +0.3 |
 | `encoder` 20M | 400 | 2.919, 3.352, 3.014 | 2.634, 3.045, 2.721 | 0.29 | −3.8, **−6.8**, **−5.1** |
 | `broad` 20M | 64 | 2.864, 2.941, 2.876 | 2.607, 2.686, 2.621 | 0.26 | −0.9, −2.8, −2.4 |
 | `habits` 20M | 64 | 1.084, 1.132, 1.103 | 1.036, 1.083, 1.049 | 0.05 | +4.6, +3.0, +1.9 |

@@ -24,6 +24,13 @@ already has is left out of an answer only within one lane.
 
 Segments are cut by planes across a region's widest direction, from the sample. No bound rests on them: a bad cut costs memory or time.
 
+**Real runs** of `broad` with scores, in one process on 8 cores, at `5478033`. Both passed the independent verifier.
+
+| Points | Regions × segments | `--memory` | Peak resident | Seconds | CPU seconds |
+|---|---|---|---|---|---|
+| 32M, a region of the full load's plan, with no exchange | 1 × 5 | 4 GiB | 2,798 MiB | 371 | 2,319 |
+| 24M | 2 × 5 | 1,600 MiB | 1,101 MiB | 297 | 1,538 |
+
 ## Repeats travel once
 
 Where most points have exact twins, each copy travelled by itself, and each was a candidate for every other. `binary_features` cost 6 times the CPU time of one region, and `rare_categories` 22 times.
