@@ -176,9 +176,8 @@ def test_verify_outlives_a_node(start_rig):
     rig.caught("store.read")
 
 
-@pytest.mark.parametrize(
-    ("victim", "blow"), [("reader", signal.SIGKILL), ("auditor", signal.SIGKILL), ("other", signal.SIGSTOP)]
-)
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("victim", ["reader", "auditor", "other"])
 def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blow):
     """Every node holds some of the join's temporary files, which have one copy."""
     rig = start_rig(4)

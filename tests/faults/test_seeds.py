@@ -7,8 +7,10 @@ import pytest
 
 from .campaign import can_make_sandboxes, run_seed
 
+SEEDS = [1, 2, 3, 4, 10, 1002, 2002, 12_002, 1_000_000_001, 2_000_000_002, 2_000_000_116]
 
-@pytest.mark.parametrize("seed", [1, 2, 3, 4, 10, 1002, 2002, 12_002, 1_000_000_001, 2_000_000_116])
+
+@pytest.mark.parametrize("seed", SEEDS)
 def test_no_fault_breaks_a_promise(seed, tmp_path):
     if not can_make_sandboxes():
         pytest.skip("needs root, for namespaces and loop devices")
