@@ -14,6 +14,7 @@ The reports are in [runs/](runs), and `bench/timeline.py` prints one. The seeds 
 | | | | a host, frozen | 406 | 1.93 | 1.64 | | 60% | 1.21 | `verify` |
 | **1.2 billion** | 400, on 80 | `5478033` | a host, destroyed | **543** | **1.91** | 1.71 | 1.48 | 52% | 1.51 | `verify` |
 | | | | a host, frozen; another had just been replaced | **686** | **1.94** | 1.78 | | 40% | 1.81 | the same digest |
+| 1.2 billion | 80 of 5 cores and 18 GiB, on 80 | `5478033` | a host, frozen | 774 | 1.95 | 1.31 | 1.27 | 40% of the cores | 1.21 | the same digest |
 | 200M | 1,008 of 1.5 GiB, on 48 with 384 cores | `5478033` | a host of 21, frozen | 163 | 1.89 | 1.83 | 1.74 | 26% of the cores | | `verify --quick --top 200` |
 
 *Less state* leaves out the copies of indexes and lists for helpers, but not the mail that a loss sends again. The whole `verify` took 214 s at the full load.
@@ -44,6 +45,22 @@ bytes early, and so the room for thefts, and a few seconds at many barriers. We 
 
 Even on a healthy cluster a few fetches fail in round 0 and are redone. Writing the results waits up to 30 s for the slowest disks, for 6 s of CPU time.
 
+## One node on each machine
+
+On the same machines and points, it was **slower than five nodes of one core**: 774 s. `match` ended at about the same time, 430 s, at the price of 0.64 in thefts. But the one lost region of 15M points was rebuilt
+alone, in 109 s, since those thefts had spent the room. The passes after that took 235 s where they had taken 96: a region's one task does not keep five cores busy. **So run one node for each core.**
+
+## On one machine
+
+24M points on 24 nodes, with scores, on a 32-core Xeon that was otherwise idle; one pair of runs each, which passed `verify --quick`. The aims were 75% busy, and at most 25% more time for a killed node.
+[against-9dd3fd9](against-9dd3fd9.md) has three pairs for `ledger` on another machine. Two earlier pairs here, while other work loaded the machine, were 58 and 59% busy, and a third run 37%.
+
+| | Seconds | Busy | Replication | With a node killed | Replication |
+|---|---|---|---|---|---|
+| `ledger` | 52.0 | **73%** | 1.70 | 65.3 | 1.90 |
+| `encoder` | 50.5 | 75% | 1.65 | 59.3 | 1.89 |
+| `habits` | 25.7 | **73%** | 1.17 | 29.2 | 1.52 |
+
 ## The forecast is low at this size
 
 It was 1% high at 108M and 5% low at 390M. At the full load it was 1.48, where we *estimate* 1.67 for an undisturbed run with no thefts: **11% low**. Sketches took 47 bytes a point for a forecast 36.
@@ -57,4 +74,5 @@ But the planner's choice of regions rests on the forecast, so [`broad`'s 1.79](f
 
 ## Wrong guesses
 
+- **That one large node on each machine would be at least as fast,** since it has a fifth of the regions and half the sketches.
 - **That 73% busy on 36 nodes would carry over.** The last of 80 hosts is further from the mean than the last of 6, and the room for thefts shrinks as regions multiply.
