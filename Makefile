@@ -13,16 +13,17 @@ build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
 	python -m compileall -q python/kestrel
 
-demo: build  ## Make card-like data, run a job in one process, check it against brute force
-	python -m kestrel.demo
+demo: build  ## Make the ledger dataset, run a job in one process, check it against brute force
+	python -m kestrel.cli.demo
 
 demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill one, export, check, stop
-	python -m kestrel.demo --cluster
+	python -m kestrel.cli.demo --cluster
 
 demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel did not start, with a worker killed
 	python -m tests.lake.demo
 
 test: build test-tools $(BIN)/versitygw recipes docs  ## Every test, Rust and Python
+	PYTHONPATH=python lint-imports --no-cache --no-logo
 	cargo test --release --locked --workspace --exclude kestrel-python
 	pytest --numprocesses $(TEST_WORKERS)
 
@@ -49,6 +50,7 @@ lint: build-tools .venv/installed  ## Formatting and lints, without changing any
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	ruff format --check
 	ruff check
+	PYTHONPATH=python lint-imports --no-cache --no-logo
 
 format: build-tools .venv/installed
 	cargo fmt --all

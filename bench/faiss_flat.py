@@ -17,10 +17,11 @@ from pathlib import Path
 import kestrel
 import numpy as np
 import pyarrow.parquet as pq
-from kestrel.cluster import etcd, ray_launch
+from kestrel.cluster import etcd
 from kestrel.cluster.config import Config
+from kestrel.cluster.host import ray_launch
 from kestrel.cluster.membership import HEAD_KEY, members
-from kestrel.cluster.processes import Site
+from kestrel.cluster.processes import ProcessRegistry
 from main_job import Cluster, fresh_cluster
 from trial import parser_for, trial
 
@@ -37,7 +38,7 @@ def load_on_worker(_config, _node, points: Path) -> None:
     faiss.omp_set_num_threads(1)
     faiss.cvar.distance_compute_blas_threshold = 1  # Or the few queries of the tuning take a far slower path.
     vectors = np.load(points, mmap_mode="r")
-    # On the module, since nothing else lasts from one visit to the next.
+    # On the module, since nothing else lasts from one call to the next.
     faiss.held_index = faiss.IndexFlatL2(vectors.shape[1])
     faiss.held_index.add(vectors)
 
@@ -53,26 +54,26 @@ def search_on_worker(_config, _node, rows: range, blocks: tuple[int, int]) -> tu
 
 
 class FlatSearch:
-    """Drives the cluster's own Ray, as the placer does."""
+    """Drives the cluster's own Ray, as the launcher does."""
 
     def __init__(self, cluster: Cluster, points: Path) -> None:
         config = Config.load(cluster.folder)
         client = etcd.connect(config)
         head = client.get(HEAD_KEY).value
-        site = Site(config, head["host"])
-        os.environ.update(ray_launch.environment(site))
+        registry = ProcessRegistry(config, head["host"])
+        os.environ.update(ray_launch.environment(registry))
         import ray  # It reads the environment as it is imported.
 
         namespace = ray_launch.NAMESPACE_PREFIX + config.settings.id
-        raylet = {"_temp_dir": str(site.folder / "ray"), "_node_ip_address": site.host.ip}
+        raylet = {"_temp_dir": str(registry.folder / "ray"), "_node_ip_address": registry.host.ip}
         ray.init(head["address"], namespace=namespace, log_to_driver=False, **raylet)
         self.ray, self._workers = ray, [ray.get_actor(member.worker) for member in members(client).values()]
-        ray.get([worker.visit.remote(load_on_worker, points) for worker in self._workers])
+        ray.get([worker.call.remote(load_on_worker, points) for worker in self._workers])
 
     def search(self, queries: int, blocks: tuple[int, int]) -> tuple[float, np.ndarray]:
         edges = np.linspace(0, queries, len(self._workers) + 1, dtype=int).tolist()
         shares = zip(self._workers, map(range, edges, edges[1:]), strict=True)
-        found = self.ray.get([worker.visit.remote(search_on_worker, rows, blocks) for worker, rows in shares])
+        found = self.ray.get([worker.call.remote(search_on_worker, rows, blocks) for worker, rows in shares])
         return sum(seconds for seconds, _ in found), found[0][1]
 
 

@@ -69,7 +69,7 @@ def main() -> None:
     options = parse_options()
     digest, calm_seconds = None, 0.0
     if not options.data:
-        raise SystemExit("name the input with --data; `python -m kestrel.cards 50e6 DIR` makes some")
+        raise SystemExit("name the input with --data; `python -m kestrel.datasets.cards 50e6 DIR` makes some")
     options.work.mkdir(parents=True)
     with fresh_cluster(options.work, options.nodes, options.kestrel) as cluster:
         cluster.call("ingest", "points", options.data)

@@ -93,8 +93,8 @@ SECONDS = [
         is_sketch,
         spent_later,
         {
-            "SECONDS_PER_VISIT": "visit_searches",
-            "SECONDS_PER_VISIT_DEPTH": "visit_depth",
+            "SECONDS_PER_REMOTE_QUERY": "remote_searches",
+            "SECONDS_PER_REMOTE_DEPTH": "remote_depth",
             "SECONDS_PER_OPEN_NEIGHBOUR": "open_neighbours",
         },
     ),

@@ -23,9 +23,9 @@ from pathlib import Path
 import kestrel
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import connect
-from kestrel.data import catalog
-from kestrel.data.reading import SealedFolder
-from kestrel.parallel import in_parallel
+from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.core.parallel import in_parallel
 from timeline import describe
 
 KESTREL = Path(sys.executable).with_name("kestrel")

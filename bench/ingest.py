@@ -23,7 +23,7 @@ import kestrel
 import numpy as np
 from kestrel.cluster import etcd
 from kestrel.cluster.config import Config
-from kestrel.data import catalog
+from kestrel.cluster.storage import catalog
 
 SLICE_ROWS = 1000
 SLICES_PER_PROCESS = 50

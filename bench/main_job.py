@@ -155,7 +155,7 @@ def main() -> None:
     options.work.mkdir(parents=True)
     made = options.work / "data"
     if not options.data:
-        make = ["-m", "kestrel.cards", str(options.points), made, f"--seed={options.seed}"]
+        make = ["-m", "kestrel.datasets.cards", str(options.points), made, f"--seed={options.seed}"]
         subprocess.run([sys.executable, *make], check=True)
         options.data = made
     times = []

@@ -22,7 +22,7 @@ from pathlib import Path
 import kestrel
 import numpy as np
 import pyarrow.parquet as pq
-from kestrel.options import SCORINGS
+from kestrel.core.options import SCORINGS
 
 DIM = 24
 #: For each world: the dimensions of a merchant, its noise in all others, how many groups of near-duplicates

@@ -21,7 +21,8 @@ if _CORE := "SkylakeX" if "avx512vl" in _FLAGS else "Haswell" if "avx2" in _FLAG
 import faiss
 import kestrel
 import numpy as np
-from kestrel import _native, brute_force
+from kestrel import _native
+from kestrel.verify import brute_force
 from pykdtree.kdtree import KDTree
 from scipy.spatial import cKDTree
 

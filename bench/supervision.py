@@ -13,11 +13,12 @@ import sys
 import time
 from pathlib import Path
 
-from kestrel.cluster import status
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import connect, connect_to
+from kestrel.cluster.host import status
 from kestrel.cluster.membership import Membership
-from kestrel.cluster.processes import Process, Site
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import Process
 
 IDLE_SECONDS = 10
 
@@ -37,7 +38,7 @@ def kestrel(*arguments) -> None:
 def show_idle_cost(config: Config) -> None:
     roles = collections.defaultdict(list)
     for host in config.hosts:
-        for name, process in Site(config, host).running():
+        for name, process in ProcessRegistry(config, host).running():
             roles["store" if name in config.nodes else name.rpartition(".")[2]].append(process)
     before = {role: sum(process.cpu_seconds for process in roles[role]) for role in roles}
     time.sleep(IDLE_SECONDS)
@@ -98,7 +99,9 @@ class Failures:
     def raylet_killed_until_its_workers_are_back(self) -> float:
         host = self._config.nodes[self._victim].host
         names = [node.name for node in self._config.nodes_on(host)]
-        return self._until(Site(self._config, host).find("raylet").pid, signal.SIGKILL, self._replaced(names))
+        return self._until(
+            ProcessRegistry(self._config, host).find("raylet").pid, signal.SIGKILL, self._replaced(names)
+        )
 
     def head_killed_until_every_worker_is_back(self) -> float:
         return self._until(self._state()["ray"]["pid"], signal.SIGKILL, self._replaced(self._config.nodes))

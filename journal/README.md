@@ -19,7 +19,7 @@ what still stands. To follow the method, read [prior-work](prior-work.md), [half
 
 | Dataset | Its 24 dimensions hold | Shape |
 |---|---|---|
-| `cards` | Well-separated merchants, a bot with 3% of the points, and rare frauds. `python -m kestrel.cards` makes such data. | clustered |
+| `cards` | Well-separated merchants, a bot with 3% of the points, and rare frauds. `python -m kestrel.datasets.cards` makes such data. | clustered |
 | `botnoise` | The same, with a bot that is noise in every dimension. | clustered |
 | `ledger` | Tabular transactions passed through a neural network: thousands of curved sheets, with near-duplicates, a bot and frauds. It is the most realistic. | connected |
 | `encoder` | Transaction features passed through a random network: one cloud with no gaps. | connected |
@@ -40,7 +40,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [prior-work](prior-work.md) | What do we take from PkNN and PGBJ? | Search at home first, and bound by bisectors; but give each point its own radius. | Mostly. Support is now pushed, by a rule for each pair of regions. |
 | [half-depth-exchange](half-depth-exchange.md) | How can regions complete each other's lists in half the bytes? | Send one end of each pair, a few bits at a time, and search in both directions. | Yes, as the next two entries amend it. |
 | [fewer-bytes](fewer-bytes.md) | What is left to save in that exchange? | Shrink the radii at both ends before a point goes whole. | Yes. |
-| [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | Yes. |
+| [balance](balance.md) | How can regions have equal work without copying an index? | Choose all the borders' rules together. | The method does. It now evens out hosts, and early and late senders are gone. |
+| [even-hosts](even-hosts.md) | How can the rules follow the hosts' real speeds? | Record the measured pace once, and treat it as input. | Yes. |
 | [segments](segments.md) | How can a region be larger than its node's memory? | As several indexes, which a receiver searches in turn. | Yes. |
 | [exchange](exchange.md) | How did regions complete each other's lists at first? | Sketch every visit, shrink the radii, and lend the missing bits. | No: replaced by half depth. |
 | [direct-exchange](direct-exchange.md) | What can spare bytes buy? | Whole points, in one pass. | The choice and its budget do. The protocol was replaced. |
@@ -65,6 +66,8 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [dense-regions](dense-regions.md) | Why was a dense region slow, above all on AVX2? | Its bytes were too coarse, and its cells overlapped. | Yes. |
 | [join-and-planes](join-and-planes.md) | How cheap can the exchange's range join be? | Planes rule out more than boxes, but both aims were missed. | Yes. |
 | [planes-for-groups](planes-for-groups.md) | Where can the join lose more of its time? | Planes for whole groups, and k-means leaves: 0.6 of the time in a large region. | Yes. |
+| [screen](screen.md) | What is left to save on AVX2? | A first test on fewer coordinates, which sets its own width: a tenth to a seventh of the join. | Yes. |
+| [cheaper-walk](cheaper-walk.md) | Can `sketch` find its crossings in half the time? | Nearly: choose faces without coordinates, prove a wall only where it matters, and read depths off the scores. | Yes. |
 
 ## Scheduling and recovery
 
@@ -83,9 +86,10 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 |---|---|---|---|
 | [store](store.md) | Where do files live? | In checksummed Arrow files, served over Flight. | Yes. |
 | [ingest](ingest.md) | What makes an ingest safe to repeat, and even? | A batch is known by its contents, and shards take slots on a ring. | Yes. `verify` has since grown. |
-| [collection](collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
+| [garbage-collection](garbage-collection.md) | How can deletion never lose a file? | It rests on states that cannot be left, and never on a clock. | Yes, as [backup](backup.md) amends it. |
 | [confirmed-holders](confirmed-holders.md) | What if a disk is replaced just before a commit? | The transaction compares every holder's membership. | Yes. |
 | [ray-and-etcd](ray-and-etcd.md) | Why these two, and at what cost? | Calls and consensus are not our idea. A node idles at about 100 MiB. | Yes. |
+| [layout](layout.md) | How is the Python package divided, and what can go? | In layers that a linter holds. Little: `ray start` costs 25 times the memory. | Yes. |
 | [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
 | [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
@@ -98,8 +102,9 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 
 | Entry | Question | Answer | Does it stand? |
 |---|---|---|---|
-| [reading-input](reading-input.md) | How is a slice of a huge Parquet file read? | By its page headers, without expanding levels. | Yes. |
+| [reading-input](reading-input.md) | How is a slice of a huge Parquet file read? | By its page headers, without expanding levels. | In part: the library now decodes the pages. |
 | [result-encoding](result-encoding.md) | How is a row stored? | As ordinary Parquet, in pages that we lay out. | Yes. |
+| [deletions](deletions.md) | Which hand-written code and special paths earn their lines? | The page writer and the special paths do. The page decoder did not, and went. | Yes. |
 | [kept-columns](kept-columns.md) | How do other columns reach the outliers? | They stay beside their batch, and the reader joins them. | Yes. |
 | [one-process](one-process.md) | What does `kestrel knn` spend beside the search? | Mostly fresh memory. Several small regions can beat one. | The choices do. The figures are old. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
@@ -117,7 +122,8 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [full-load](full-load.md) | Does the full load run? | Yes, in 57 s with a host lost. Scaling misses its aim. | For the commits that it names. |
 
 [full-load-ledger](full-load-ledger.md) is the sequel, on connected data at `837c534`: 1,219 s and a replication of 2.16, which miss the aims.
-[full-load-balanced](full-load-balanced.md) is the latest: 543 and 686 s, at 1.91 and 1.94.
+[full-load-balanced](full-load-balanced.md) came next: 543 and 686 s, at 1.91 and 1.94.
+[even-hosts](even-hosts.md) is the latest: 426 s at 1.92, 548 s at 1.98, and 431 s at 3.21.
 
 ## Measurements and checks
 
@@ -126,8 +132,29 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [baseline](baseline.md) | How long did the main job take at first? | About 30 s at `77ef612`, and about 21 s later. | For the commits that it names. |
 | [against-7134446](against-7134446.md) | Is `837c534` faster than `7134446`? | 1.6 times as fast on `ledger`, and slower on `cards`. | For the commits that it names. |
 | [against-9dd3fd9](against-9dd3fd9.md) | Does `5478033` take a fifth less CPU time than `9dd3fd9`? | No: a tenth less on `ledger`. `cards` still takes 5 to 16% more than at `7134446`. | For the commits that it names. |
+| [closing-passes](closing-passes.md) | Where does the time after `match` go? | To uneven second copies and to serial stretches. A silent old connection is now replaced. | Yes; not yet timed on a cluster. |
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
+| [lost-neighbour](lost-neighbour.md) | Why did two runs differ in one row of 390 million? | An argument about exact distances was applied to sketches. | Yes; it is mended. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
 | [silent-wrong-answers](silent-wrong-answers.md) | Can exact lists still mislead? | Yes: by hashes, by the type of ids, and by a lenient `verify`. All are mended. | Yes. |
+
+## Earlier names
+
+Entries keep the words of their time. The code now says:
+
+| Then | Now |
+|---|---|
+| site, terrain, crowd | weighted sample, density model, candidates |
+| visit | remote query |
+| wall, haven | a cell's face, or the half-space that bounds it; inradius |
+| knot, fence, lodger | dense core, bounding ball, overflow cell |
+| pile, surplus | group of duplicates, its excess |
+| in the search: cell, visitors | patch, active queries |
+| glimpse, reserve | presample, probe sample |
+| mail, correspondents | shuffle blocks, dependencies |
+| facts, tally | task output, metrics |
+| race, rival | speculation, speculative attempt |
+| podium, traveller, shelf | top two, sent point, scratch |
+| `crates/job`, `crates/plan/src/partition` | `crates/runtime`, `crates/partition` |

@@ -4,7 +4,7 @@
 
 One otherwise idle AMD EPYC machine with 32 virtual CPUs. Nodes have one core and 4 GiB each, and share one disk. The two builds ran
 alternately, three times each with no warm-up, each time on a new cluster. Every run is listed, in order. k = 20, and the seeds were new:
-70311 for `ledger` 24M, 70312 for `cards` 50M and 70313 for `ledger` 20M. The data came from an independent generator, not from `kestrel.cards`.
+70311 for `ledger` 24M, 70312 for `cards` 50M and 70313 for `ledger` 20M. The data came from an independent generator, not from `kestrel.datasets.cards`.
 
     bench/main_job.py WORK --data LEDGER --nodes 24 --repeats 1 --job-option=--regions=24 --job-option=--scores [--kill]
     bench/main_job.py WORK --data CARDS --nodes 32 --repeats 1 --kill

@@ -10,7 +10,7 @@ memberships, but only 120 of them, since etcd takes 128 comparisons in a transac
 holder's next maintenance pass.
 
 **The rule.** Every transaction that records a copy compares the revision that created its holder's membership key
-(`Member.is_unchanged`). That key goes when the node's lease ends, and a node removes its old one before it reconciles its disk.
+(`membership.is_unchanged`). That key goes when the node's lease ends, and a node removes its old one before it reconciles its disk.
 So either the record comes first and the node's reconciliation sees it, or the record is refused. A refused ingest sends those
 shards again. A refused commit leaves the job running, and the coordinator takes it up as a successor would, from the files
 that the stores now list. No new path of recovery was needed.

@@ -41,14 +41,14 @@ case above on real members.
 **A wrong guess.** We first compared the marks, which trail their disks by up to half a second, and thought that only an image
 younger than that could pass for current. But after an idle spell all three marks are equal. In 2 of 24 staged runs the one good
 holder was killed before it had noted the write, all three started together, and the other two outvoted it (seed 437 lost a
-batch). No note can be exact, so `etcd_log.py` reads the last term and index from etcd's own write-ahead files.
+batch). No note can be exact, so `etcd/log.py` reads the last term and index from etcd's own write-ahead files.
 The same fault was then staged 64 times, and lost nothing.
 
 **A wrong trade.** At first, if a voter did not answer within 5 s, the other two went on without it, so that a power cut
 and one dead machine would not need a person. We knew that this could lose a write, and judged that it took too many
 faults at once. It takes one bad disk and two ordinary restarts: the fault tests staged it (seed 303), and lost an
 acknowledged batch. Two returning members cannot tell that case from a harmless one. Nor can one that never stopped,
-since it may have been cut off. So now, without the third, only disks that a live keeper has watched since they last served
+since it may have been cut off. So now, without the third, only disks that a live supervisor has watched since they last served
 may form a majority. Otherwise they wait until the third host answers, even with an empty disk, or until an operator
 vouches for them.
 

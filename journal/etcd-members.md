@@ -13,7 +13,7 @@ acknowledged key was gone. The promise check had three or four hosts, so at most
   consensus data, a folder set aside, or a node that has joined a catalog. The supervisor has no code that can found:
   it always starts etcd with `--initial-cluster-state=existing`.
 - **Each founding or restore has a random cluster token,** so etcd itself keeps two of them apart.
-- **One key, the roster, names the members' hosts,** and only an operator's command writes it. A host that is on the roster and
+- **One key, the member list, names the members' hosts,** and only an operator's command writes it. A host that is on the member list and
   not in etcd's list joins as a learner, and is promoted. That one path serves founding, restoring, replacing a member,
   and an empty disk.
 - **Data is renamed, never deleted.**
@@ -37,7 +37,7 @@ the `go-on-alone` file, and our own decoder of protocol buffers. The comparison 
 disk and a lagging one can still outvote the newest.
 
 The six files that run, rejoin and replace members have 522 lines, against 530 in five. Founding and restoring share
-another 107 (`etcd_generation.py`), so the whole is larger than it was. A dead member now stays dead until a person replaces it,
+another 107 (`etcd/generation.py`), so the whole is larger than it was. A dead member now stays dead until a person replaces it,
 and `status` says so. A cluster from before this change has no note beside its data:
 start it with `kestrel restore HOST_DIR/etcd/data`.
 

@@ -48,7 +48,40 @@ The 4M rows came before blocks were counted from the probes. Until then `cards` 
 of 120 has two points at home, so the home radius is unknown. The direct exchange was 3 to 11% high on three of the plain shapes. Points that tie exactly at a probe's limit are not listed.
 Above a k of 50 the scan thins the data, which should undercount the regions that hold a list; we have not measured that.
 
-**Time is still a fit,** made before the search became faster. It ranks plans, and promises no deadline.
+### With many regions
+
+[At the full load](full-load-balanced.md) the forecast was about 11% low. Comparing each kind of file with its forecast found three causes in the planner, which are mended.
+
+- **Routed bytes came from 48 of the regions,** which hit or missed a bot's. On `ledger` 12M in 400 regions, the nine possible choices gave 64.7 to 74.0 bytes a vector, and all regions 70.7. Now all are packed.
+  That is enough to explain the 3.4 bytes at the full load. Small blocks are not the cause: points took 78.0 bytes in 399 regions, and 78.5 in 79.
+- **A short list's limit stood for its probe's home radius.** In 400 regions that is 7% of probes, with 17% of the sketches. Extrapolating gave about the count that lists of 800 give.
+- **Sketches cross about twice as many borders as later passes,** and now have their own count of blocks.
+
+They gain little, and **the forecast still misses 5% with 400 regions, and on `noise`.** These are new seeds, with the cheapest rules. Each dataset passed `verify --quick`, or kept its digest between builds.
+For the starred rows only the forecast was made again. We have not forecast the full load again.
+
+| | Regions | Real | Before | Now | Real ÷ forecast: sketches | Bytes of one |
+|---|---|---|---|---|---|---|
+| `cards` 4M | 64 | 0.78 | +1.3% | +0.6% | | |
+| `botnoise`, `habits` 4M | 64 | 0.85, 1.30 | | +2.0%, +3.6% | | |
+| `fashion`, `broad` 4M | 64 | 1.78, 3.03 | | −0.4%, +0.5% | | |
+| `ledger` 4M | 64 | 2.17 | −1.7% | −1.1% | 0.99 | 1.07 |
+| `ledger` 4M* | 400 | 4.48 | −19.2% | **−16.7%** | 1.14 | 1.08 |
+| `encoder` 4M | 64 | 2.30 | | −3.0% | 1.03 | 1.03 |
+| `encoder` 4M* | 400 | 4.36 | −14.5% | **−13.1%** | 1.17 | 1.05 |
+| `encoder` 20M | 400 | 3.13 | | **−7.0%** | 1.10 | 1.06 |
+| `noise` 300,000 | 64 | 13.3 | −8.8% | **−8.7%** | 0.92 | 0.98 |
+
+What is left has no one cause.
+
+- **Too few probes for so many borders.** With 16,000 in place of 1,953, `encoder` 4M in 400 regions was 7% low, where it had been 14%. More would cost clustered data over a twentieth of its job.
+- **Rules from thin profiles,** we think. On `encoder`, real rules sent 0.75 ÷ √m more than the pooled one, where a border's profile holds m of its sketches. On the plain shapes in 250 regions
+  that factor ran from −0.1 to 0.4, so the forecast does not use it. Borders with no rule at all carry 5% of the sketches or less.
+- **A sketch's price.** A probe's listed points are a denser block than a border's. `ledger`'s real sketches take 5 to 11% more at every size. Encoding all the probes, or weighing them by sketches, moved the forecast by about a point at most.
+- **Whole points at 390M and over** were 11 to 17% more than forecast, and at 12M as many. We have not told the effect of `balance` from that of size.
+
+**Time is still a fit,** made before the search became faster. It ranks plans, and promises no deadline. Its CPU seconds are up to 54% high on `ledger` and `encoder` at 4M to 12M, 10% low at 390M, and 28% low at the full load.
+`bench/fit_costs.py`, on a shared machine, gave prices that were at most 22% high on the first but 47% low on the last, so we kept the old ones. Work grows with size faster than the model says.
 
 ## What it costs
 
@@ -72,6 +105,8 @@ A region gets the fewest segments that fit memory. CPU seconds for `ledger` 4M i
 | Regions, sketch exchange | | | 148 (1.3) | |
 
 So the planner prefers up to four segments to more regions, and takes more only to keep to the limit.
+
+Disk is checked on the fullest host: its regions' files, and its share of the routed points and of the result's second copy. If only that overflows, the planner takes more regions.
 
 **Forecasts** for 1.2 billion points with scores, on 400 nodes of 4 GiB on 67 hosts. `examples/round_zero.rs` scanned all the points, as a generator printed them. Four drafts of `ledger` that differed only in the memory allowed lay between 1.73 and 1.80.
 

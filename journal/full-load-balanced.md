@@ -41,9 +41,9 @@ The loss is now cheap: 33 s, where it was about 440. The job's CPU time fell fro
 - **There is little room to steal.** The first run shared 19 regions before the loss, and the second none.
 
 The second run began 20 s after a replaced host, with the same address and an empty disk, had joined. Other nodes then failed to fetch from it, all through the job, and it was given no region. That cost
-bytes early, and so the room for thefts, and a few seconds at many barriers. We suspect connections that were kept to the old machine, and have not looked.
+bytes early, and so the room for thefts, and a few seconds at many barriers. [The likely cause](closing-passes.md) was connections that were kept to the old machine.
 
-Even on a healthy cluster a few fetches fail in round 0 and are redone. Writing the results waits up to 30 s for the slowest disks, for 6 s of CPU time.
+The few attempts that these reports call failed on a healthy cluster had lost races. Writing the results waits up to 30 s for the slowest mirrors, for 6 s of CPU time.
 
 ## One node on each machine
 

@@ -19,6 +19,31 @@ its pin until it is deleted. That holds a dropped batch's vectors too, which is 
 
 `export` and `knn` use a partitioned hash join through temporary files, and splice the columns in without decoding the lists.
 
+## On Ray
+
+There is no batch to keep them beside, and the input may be vacuumed, so they must be in the result's files when it commits.
+
+| Option | Why not, or why |
+|---|---|
+| Each worker scans the input's columns for its own ids | Reads them once for each worker, and again for each speculative upload. |
+| A shuffle among the workers | Scales, but is a second exchange with its own recovery. |
+| The driver joins, and leaves the slices in `OUT` | A rival's commit sweeps them away, and the loser then fails where it should succeed. |
+| **The driver joins, and leaves the slices in Ray's object store** | It is `export`'s join, and an upload only gains an argument, so its retries are as they were. |
+
+These too were weighed by reasoning. The price is a step on one machine: it reads 8 bytes for each row from the workers, and the kept columns once.
+If results are lost and made again, it is repeated.
+
+One run of each, on three Ray nodes that shared six cores, with an object store of 80 MiB and a temporary folder on tmpfs. The points had 2 dimensions and `k` was 3, so the search was
+about as cheap as it can be. A UUID key, a card and a time were kept. Digest and replication were the same with and without them.
+
+| Points | Job without, s | Job with, s | Of that, the join, s | Driver's peak anonymous memory, without and with, MiB |
+|---|---|---|---|---|
+| 8M | 6.0 | 10.2 | 3.7 | 137, 1,685 |
+| 20M | 10.0 | 29.7 | 12.1 | 140, 1,962 |
+| 50M | 24.0 | 66.6 | 26.0 | 141, 2,311 |
+
+At half a second for each million rows, the join would take ten minutes at 1.2 billion (an estimate). There the shuffle among workers would pay.
+
 ## Ranking a part of the window
 
 Scores lie by region and batches by shard, so only an id connects them. `outliers` collects the ids that pass the filter, reads every

@@ -69,7 +69,7 @@ can be computed again, so that is left to `--fsync`.
 
 ## Can the tests fail?
 
-`tests/local/test_exact.py` compares every row with `kestrel/brute_force.py`. We broke the engine on purpose, and
+`tests/local/test_exact.py` compares every row with `kestrel/verify/brute_force.py`. We broke the engine on purpose, and
 ran the 21 tests over shapes of data that it then had.
 
 | Change | Failed |

@@ -21,9 +21,9 @@ about 100. Times are three runs each, and err on the slow side.
 |---|---|---|---|---|
 | store (the node's process) | 1 for each node | 14 | 33 | 0.6 |
 | worker (a Ray actor) | 1 for each node | 32 | 61 | 0.8 |
-| keeper | 1 for each host | 5 | 24 | 0.8 |
+| supervisor | 1 for each host | 5 | 24 | 0.8 |
 | raylet | 1 for each host | 22 | 6 | 0.3 |
-| Ray's head, and the placer | 1 | 28 + 24 | 40 + 66 | 2.5 |
+| Ray's head, and the actor launcher | 1 | 28 + 24 | 40 + 66 | 2.5 |
 | etcd | 3 | 11 | 37 | 6.5 |
 
 | | Seconds |
@@ -56,8 +56,8 @@ price is a dependence on flags that are not public, and so a pinned version. Thr
 ## Who lives where
 
 Killing a node's process group must cost only that node's work. So etcd, the raylet and the head belong to a
-*keeper* for each host, in groups of their own, and the worker moves itself into its node's group. Linux allows
-that only within one session, which is why `up` asks the keeper to restart a node. Under the user's own Ray the
+*supervisor* for each host, in groups of their own, and the worker moves itself into its node's group. Linux allows
+that only within one session, which is why `up` asks the supervisor to restart a node. Under the user's own Ray the
 worker cannot join the group; it watches the node's pid instead, and dies with it, but is not paused with it.
 
 The coordinator is a thread of a worker. A process of its own would have to import and join Ray after each

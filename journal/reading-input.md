@@ -4,6 +4,8 @@
 any slice of a row group, since one file may be a single group of fifty million rows. A general Parquet reader
 decodes two levels for every float, and without a page index it skips rows by decompressing every page on the way.
 
+*Since [deletions](deletions.md), only the first two points of the design stand: the library decodes every page that a slice needs.*
+
 **The design.** Valid input has no nulls and one dimension, so row `r` starts at entry `r × dim`.
 
 - The footer's count of entries shows nearly every ragged file before a page is read.

@@ -59,5 +59,5 @@ than the 3 s lease. To test it we held the etcd leader's `fdatasync` for 4.5 s w
 in 3 runs of 6 with a lease of 3 s, and in none of 6 with 10 s.
 
 So leases now last 10 s, and nothing urgent waits for one. Pings find dead nodes, and a standby unseats a coordinator
-whose store is silent for about 2 s (`jobs/standby.py`). That is safe even when wrong, since the commit is fenced by the
+whose store is silent for about 2 s (`cluster/jobs/standby.py`). That is safe even when wrong, since the commit is fenced by the
 key that the standby deletes. etcd should still have a disk of its own.

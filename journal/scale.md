@@ -11,7 +11,7 @@ AVX-512, 128 GiB, one disk, loopback. The data is `cards` with fresh seeds, k = 
 ## 400 nodes on 40 hosts, 20M points
 
 That is 12.5 nodes to a CPU, so the times say little about real machines. `up` took 27.6 s and ingest 9.2 s. The lost host's
-keeper, raylet and ten nodes got SIGKILL as round three began. Both jobs passed `kestrel verify --here`, in about 40 s.
+supervisor, raylet and ten nodes got SIGKILL as round three began. Both jobs passed `kestrel verify --here`, in about 40 s.
 
 | | Undisturbed | A host killed | Undisturbed, at `11e5830` |
 |---|---|---|---|
@@ -57,7 +57,7 @@ export were in memory, and the cluster on the disk. Ingest took 20.7 s, and the 
 | Digest | 10de86aa | 10de86aa |
 
 From the kill to the commit took 2.2 s. `home` is 34 s of the job, and its longest task 16 to 20 CPU s, against a node's mean of 21 for
-the stage. At times etcd, which shared the disk, did not answer: nodes put off their upkeep 102 times, and spare control hosts
+the stage. At times etcd, which shared the disk, did not answer: nodes put off their maintenance 102 times, and spare control hosts
 logged that it had no quorum. Neither job noticed, but etcd should have a disk of its own.
 
 ## Estimate: 1.2 billion points on 400 nodes

@@ -57,7 +57,7 @@ rows, but **we lost the output of its `kestrel verify`**, so this run is not kno
 Sixteen or seventeen nodes to a host of two cores, so each has an eighth of a core and under 500 MB. 200M points.
 
 1. **1,024 nodes, default settings: it never came up.** The hosts of etcd also ran 16 nodes each, and 64 clients polled `status`. etcd stopped answering.
-2. **1,008 nodes, one on each of the first five hosts,** a staggered start, `lease_seconds = 30` and `upkeep_seconds = 20`. All had workers within a minute,
+2. **1,008 nodes, one on each of the first five hosts,** a staggered start, `lease_seconds = 30` and `maintenance_seconds = 20`. All had workers within a minute,
    and ingest succeeded. **The job did not commit.** Round 0 and routing took under 42 s, but after four and a half minutes only about 540 of
    some 1,000 regions had been searched, the coordinator had changed, and retries had taken replication to 1.80. We stopped it.
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.config import Config
-from kestrel.cluster.layout import reserve_ports
-from kestrel.cluster.processes import Process
+from kestrel.cluster.host.layout import reserve_ports
+from kestrel.core.system import Process
 
 #: Only a hang takes this long, even on two slow cores.
 PATIENCE_SECONDS = 240

@@ -10,9 +10,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli
-from kestrel.audit import check, shuffle
-from kestrel.audit.folders import check_folder
 from kestrel.errors import WrongResultError
+from kestrel.verify import check, shuffle
+from kestrel.verify.folders import check_folder
 
 K = 5
 

@@ -3,19 +3,19 @@
 import importlib
 
 from kestrel import errors as errors
-from kestrel import extras
+from kestrel.core import extras
 
 # Each public name and its module. They load on first use, so that the command starts without NumPy.
 _HOMES = {
-    "Client": "kestrel._client",
-    "JobResult": "kestrel.data.results",
-    "KNeighborsTransformer": "kestrel._transformer",
-    "Neighbors": "kestrel._knn",
+    "Client": "kestrel.api.client",
+    "JobResult": "kestrel.cluster.storage.results",
+    "KNeighborsTransformer": "kestrel.api.transformer",
+    "Neighbors": "kestrel.results.neighbors",
     "__version__": "kestrel._native",
-    "connect": "kestrel._client",
-    "knn": "kestrel._knn",
-    "knn_on_ray": "kestrel._ray",
-    "outliers": "kestrel._outliers",
+    "connect": "kestrel.api.client",
+    "knn": "kestrel.api.knn",
+    "knn_on_ray": "kestrel.api.ray",
+    "outliers": "kestrel.results.folder",
 }
 
 __all__ = [name for name in _HOMES if not name.startswith("_")]

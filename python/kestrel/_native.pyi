@@ -130,7 +130,7 @@ class Worker:
         """Fail the calls that wait for that node; if it is only slow, just those sending it a second copy."""
 
 class Schedule:
-    """A job's state machine. Its setup, events and actions are JSON: see ``schedule/messages.rs``."""
+    """A job's state machine. Its setup, events and actions are JSON: see ``crates/scheduler``."""
 
     def __init__(self, setup: str, now: float) -> None: ...
     def step(self, now: float, events: list[str]) -> tuple[list[tuple[str, int, str]], str]:
@@ -150,7 +150,7 @@ def cast_ids_in_place(path: PathLike[str], id_type: str) -> None: ...
 def common_id_type(names: Sequence[str]) -> str: ...
 
 class Input:
-    """The rows of some Parquet or .npy files, or of an array. See ``kestrel.inputs``."""
+    """The rows of some Parquet or .npy files, or of an array. See ``kestrel.io.inputs``."""
 
     rows: int
     dim: int

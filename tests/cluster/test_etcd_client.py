@@ -7,7 +7,7 @@ import pytest
 from kestrel.cluster import etcd as store
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign
-from kestrel.cluster.processes import Process
+from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
 

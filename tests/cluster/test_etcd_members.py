@@ -7,10 +7,10 @@ import time
 import pytest
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Delete, connect, connect_to
-from kestrel.cluster.etcd_disk import survey
-from kestrel.cluster.etcd_log import last_position
-from kestrel.cluster.etcd_members import REACHED, members
-from kestrel.cluster.processes import Site
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.log import last_position
+from kestrel.cluster.etcd.members import REACHED, members
+from kestrel.cluster.processes import ProcessRegistry
 
 
 def voters(status):
@@ -19,8 +19,8 @@ def voters(status):
 
 def crash(cluster, *hosts):
     """Kills every process of those hosts at once."""
-    sites = [Site(cluster.config, host) for host in hosts]
-    while processes := [process for site in sites for _, process in site.running()]:
+    registries = [ProcessRegistry(cluster.config, host) for host in hosts]
+    while processes := [process for registry in registries for _, process in registry.running()]:
         for process in processes:
             process.signal(signal.SIGSTOP)
         for process in processes:
@@ -28,7 +28,7 @@ def crash(cluster, *hosts):
 
 
 def copy_of_disk(cluster, host):
-    folder, member = cluster.dir / host / "etcd", Site(cluster.config, host).find("etcd")
+    folder, member = cluster.dir / host / "etcd", ProcessRegistry(cluster.config, host).find("etcd")
     member.signal(signal.SIGSTOP)
     shutil.copytree(folder, folder.with_name("old"), ignore=shutil.ignore_patterns("*.tmp", ".*"))
     member.signal(signal.SIGCONT)
@@ -54,8 +54,8 @@ def start_hosts(cluster, *hosts):
 def wait_until_waiting(cluster, hosts, reason):
     """Until each of those hosts says that its member does not start, for that reason."""
     deadline = time.monotonic() + 120
-    while sum(reason in r.waiting for r in survey(cluster.config, hosts).values()) < len(hosts):
-        assert time.monotonic() < deadline, survey(cluster.config, hosts)
+    while sum(reason in r.waiting for r in ask_hosts(cluster.config, hosts).values()) < len(hosts):
+        assert time.monotonic() < deadline, ask_hosts(cluster.config, hosts)
         time.sleep(0.1)
 
 
@@ -99,12 +99,12 @@ def test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest(start_cluster):
     ends = [last_position(cluster.dir / host / "etcd/data/member/wal") for host in cluster.config.hosts]
     assert (0, 0) < ends[1] < ends[0] < ends[2]
     early = [cluster.popen("host", "--name", host) for host in ("host0", "host1")]
-    for keeper in early:
-        verdict = next(line for line in keeper.stderr if "etcd_supervisor" in line)
+    for supervisor in early:
+        verdict = next(line for line in supervisor.stderr if "etcd.supervisor" in line)
         assert "waits for host2" in verdict
-    for keeper in early:
-        keeper.terminate()
-        keeper.communicate()
+    for supervisor in early:
+        supervisor.terminate()
+        supervisor.communicate()
     cluster.up()
     assert held_by_each_member(cluster) == ["acknowledged"] * 3
 
@@ -171,7 +171,11 @@ def test_a_disk_replaced_while_the_other_members_are_paused_starts_nothing(start
         cluster.kestrel("etcd", "replace", old, new)
     connect(cluster.config, patience=120).put("test", "kept")
     cluster.wait_for(lambda _: kept_aside(cluster, "host0") and kept_aside(cluster, "host1"))
-    paused = [process for host in ("host3", "host4") for _, process in Site(cluster.config, host).running()]
+    paused = [
+        process
+        for host in ("host3", "host4")
+        for _, process in ProcessRegistry(cluster.config, host).running()
+    ]
     for process in paused:
         process.signal(signal.SIGSTOP)
     crash(cluster, "host2")

@@ -9,7 +9,7 @@ import tempfile
 
 import numpy as np
 import pytest
-from kestrel.cluster.processes import Site
+from kestrel.cluster.processes import ProcessRegistry
 
 
 def assert_a_job_commits(cluster, tmp_path):
@@ -24,10 +24,10 @@ def test_hosts_run_a_job_restart_their_nodes_and_stop_whole(start_machines, tmp_
     killed = cluster.signal("host1-1", signal.SIGKILL)
     cluster.wait_for(lambda status: all(n["worker_pid"] and n["pid"] != killed for n in status["nodes"]))
     assert_a_job_commits(cluster, tmp_path)
-    keeper = cluster.children[0]
-    processes = [process for _, process in Site(cluster.config, "host0").running()]
-    keeper.terminate()
-    assert keeper.wait(timeout=120) == 0
+    supervisor = cluster.children[0]
+    processes = [process for _, process in ProcessRegistry(cluster.config, "host0").running()]
+    supervisor.terminate()
+    assert supervisor.wait(timeout=120) == 0
     assert processes and not any(process.alive for process in processes)
 
 
@@ -38,7 +38,7 @@ def test_a_node_brings_its_host_up_and_takes_it_down(start_machines):
     assert cluster.kestrel("node", "--name", "host0-0", check=False).returncode == 4
     cluster.children[0].terminate()
     assert cluster.children[0].wait(timeout=120) == 0
-    assert not list(Site(cluster.config, "host0").running())
+    assert not list(ProcessRegistry(cluster.config, "host0").running())
 
 
 def free_port():

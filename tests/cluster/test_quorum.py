@@ -2,8 +2,8 @@
 
 import itertools
 
-from kestrel.cluster import quorum
-from kestrel.cluster.quorum import Report
+from kestrel.cluster.etcd import quorum
+from kestrel.cluster.etcd.quorum import Report
 
 EMPTY = Report()
 

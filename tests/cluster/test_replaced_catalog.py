@@ -10,9 +10,9 @@ import kestrel
 import numpy as np
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
-from kestrel.cluster.etcd_disk import survey
+from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.membership import NODES
-from kestrel.cluster.processes import Site
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import UnavailableError
 
 from tests.cluster.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
@@ -44,7 +44,7 @@ def batches(cluster):
 
 @contextlib.contextmanager
 def paused(cluster, hosts):
-    processes = [process for host in hosts for _, process in Site(cluster.config, host).running()]
+    processes = [process for host in hosts for _, process in ProcessRegistry(cluster.config, host).running()]
     for process in processes:
         process.signal(signal.SIGSTOP)
     try:
@@ -63,7 +63,7 @@ def until(condition):
 
 def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
     def reports():
-        return survey(restored.config, OLD).values()
+        return ask_hosts(restored.config, OLD).values()
 
     with paused(restored, NEW):
         start_hosts(restored, *OLD)
@@ -86,7 +86,7 @@ def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(re
     old = connect_to(restored.config, OLD, patience=120)
     until(lambda: not old.get(NODES + "node5"))
 
-    log = Site(restored.config, "host5").create().log_path("node5")
+    log = ProcessRegistry(restored.config, "host5").create().log_path("node5")
     log.write_text("")
     start_hosts(restored, "host5")
     until(lambda: "a restore has replaced" in log.read_text() or "has joined" in log.read_text())

@@ -2,7 +2,7 @@
 
 A breadth-first search over five control hosts with three members, and over four with two, the fewest on which
 two catalogs can run side by side. Every decision is made by the
-functions of `kestrel.cluster.quorum`. The model supplies the world around them:
+functions of `kestrel.cluster.etcd.quorum`. The model supplies the world around them:
 
 - A pause or a partition is not a state. At each of its steps, a host hears from any subset of those that are on.
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
@@ -18,14 +18,14 @@ from functools import cache
 from typing import NamedTuple
 
 import pytest
-from kestrel.cluster import fence, quorum
-from kestrel.cluster.quorum import Report
+from kestrel.cluster.etcd import fence, quorum
+from kestrel.cluster.etcd.quorum import Report
 
 FOUNDED = 1
 
 
 class Host(NamedTuple):
-    #: The generations whose rosters name this host, and the unstarted ones whose `--without` does.
+    #: The generations whose desired members name this host, and the unstarted ones whose `--without` does.
     member_of: tuple[int, ...] = ()
     left_out_of: tuple[int, ...] = ()
     #: On its disk.

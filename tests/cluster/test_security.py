@@ -17,11 +17,13 @@ import kestrel
 import numpy as np
 import pytest
 from kestrel import _native
-from kestrel.cluster import etcd, gateway, web
-from kestrel.cluster.config import Config, allow_many_connections
+from kestrel.cluster import etcd, web
+from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.processes import Site
+from kestrel.cluster.etcd import gateway
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.secrets import Secrets
+from kestrel.core.system import allow_many_connections
 from kestrel.errors import AccessDeniedError, ConflictError
 
 
@@ -40,7 +42,9 @@ def stranger(tmp_path_factory):
 def listening(cluster):
     """The address of every socket on which one of the cluster's processes listens."""
     pids = [
-        process.pid for host in cluster.config.hosts for _, process in Site(cluster.config, host).running()
+        process.pid
+        for host in cluster.config.hosts
+        for _, process in ProcessRegistry(cluster.config, host).running()
     ]
     lines = subprocess.run(["ss", "-Hltnp"], capture_output=True, text=True, check=True).stdout.splitlines()
     places = [line.split()[3] for line in lines if any(f"pid={pid}," in line for pid in pids)]
@@ -185,12 +189,16 @@ def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(start_c
 def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
     secrets = cluster.config.secrets
     hidden = [secrets.token, secrets.read_token, secrets.read("ca-key.pem").splitlines()[1]]
-    sites = [Site(cluster.config, host) for host in cluster.config.hosts]
+    registries = [ProcessRegistry(cluster.config, host) for host in cluster.config.hosts]
     files = [
-        path for site in sites for path in (*site.host.dir.glob("logs/*"), *site.folder.glob("*/*/logs/*"))
+        path
+        for registry in registries
+        for path in (*registry.host.dir.glob("logs/*"), *registry.folder.glob("*/*/logs/*"))
     ]
-    for site in sites:
-        files += [Path(f"/proc/{p.pid}/{part}") for _, p in site.running() for part in ("cmdline", "environ")]
+    for registry in registries:
+        files += [
+            Path(f"/proc/{p.pid}/{part}") for _, p in registry.running() for part in ("cmdline", "environ")
+        ]
     for path in filter(Path.is_file, files):
         assert not any(secret.encode() in path.read_bytes() for secret in hidden), path
     assert all(path.stat().st_mode & 0o077 == 0 for path in [secrets.folder, *secrets.folder.iterdir()])

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.etcd import connect
-from kestrel.cluster.processes import Process
+from kestrel.core.system import Process
 
 
 def workers(status):
@@ -84,7 +84,7 @@ def test_a_killed_head_is_replaced(cluster):
     assert [node["pid"] for node in after["nodes"]] == [node["pid"] for node in before["nodes"]]
 
 
-def test_a_killed_keeper_is_replaced_and_adopts_its_etcd(cluster):
+def test_a_killed_supervisor_is_replaced_and_adopts_its_etcd(cluster):
     before = cluster.status()
     index = [host["name"] for host in before["hosts"]].index(before["ray"]["head"])
     os.kill(before["hosts"][index]["pid"], signal.SIGKILL)

@@ -1,4 +1,4 @@
-"""A cluster with quick upkeep, and ways to look at and to spoil its disks."""
+"""A cluster with quick maintenance, and ways to look at and to spoil its disks."""
 
 import os
 import time
@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel.cluster import etcd, membership
-from kestrel.data import health, keys
+from kestrel.cluster.storage import health, keys
 
 PATIENCE_SECONDS = 120
 
@@ -20,7 +20,7 @@ class Rig:
         self.folder = folder
         self._failpoints = folder / "failpoints"
         self._failpoints.mkdir()
-        quick = {"upkeep_seconds": 0.1, "repair_after_seconds": 0.5, "scrub_mib_per_second": 20}
+        quick = {"maintenance_seconds": 0.1, "repair_after_seconds": 0.5, "scrub_mib_per_second": 20}
         env = {"KESTREL_FAILPOINTS": str(self._failpoints)}
         self.cluster = start(nodes, hosts, env=env, **quick | settings)
         self.kestrel, self.config = self.cluster.kestrel, self.cluster.config

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pyarrow.parquet as pq
-from kestrel.cluster.processes import Site
+from kestrel.cluster.processes import ProcessRegistry
 
 
 def orphans(rig) -> dict[str, dict]:
@@ -117,8 +117,8 @@ def test_copies_of_etcds_folders_put_back_by_hand_cost_no_file_and_no_worker(sta
     rig.cluster.up()
     newer = {path: nodes for path, nodes in rig.listed().items() if path not in older}
 
-    sites = [Site(rig.config, host.name) for host in rig.config.control_hosts]
-    while processes := [process for site in sites for _, process in site.running()]:
+    registries = [ProcessRegistry(rig.config, host.name) for host in rig.config.control_hosts]
+    while processes := [process for registry in registries for _, process in registry.running()]:
         for process in processes:
             process.kill()
     for folder in folders:

@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.data import datasets
+from kestrel.cluster.storage import datasets
 
 K, NIGHT_ROWS = 5, 2000
 KEEP = ["night", "card"]

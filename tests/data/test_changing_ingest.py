@@ -5,8 +5,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.data import datasets, kept_files
-from kestrel.data.upload import Upload
+from kestrel.cluster.storage import datasets
+from kestrel.cluster.storage.upload import Upload
+from kestrel.io import kept_files
 
 
 def cards(rig, first: int = 0) -> pa.Table:

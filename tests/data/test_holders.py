@@ -7,11 +7,11 @@ from types import SimpleNamespace
 import pytest
 from kestrel import _native
 from kestrel.cluster import membership
-from kestrel.cluster.config import allow_many_connections
 from kestrel.cluster.etcd import Session
-from kestrel.data import catalog, ingest, keys
-from kestrel.data.manifest import Manifest
-from kestrel.data.placement import SHARD_ROWS_MIN
+from kestrel.cluster.storage import catalog, ingest, keys
+from kestrel.cluster.storage.manifest import Manifest
+from kestrel.core.system import allow_many_connections
+from kestrel.io.sharding import SHARD_ROWS_MIN
 
 
 def pid_of(held) -> int:
@@ -46,7 +46,8 @@ def test_a_job_commits_with_two_copies_though_disks_were_replaced_just_before(st
 
 
 def test_repair_does_not_list_a_copy_whose_disk_was_replaced_meanwhile(start_rig):
-    rig = start_rig(2, upkeep_seconds=2)  # Time to replace the disk before its node lists the copy itself.
+    # Time to replace the disk before its node lists the copy itself.
+    rig = start_rig(2, maintenance_seconds=2)
     rig.client.ingest("cards", rig.points(10))
     (name,) = rig.listed()
     rig.arm("repair.after_copy")
@@ -96,7 +97,7 @@ def more_stores(rig, count: int):
 
 
 def test_an_ingest_onto_a_thousand_nodes_notices_that_the_last_one_lost_its_disk(start_rig, monkeypatch):
-    rig, victims = start_rig(2, upkeep_seconds=1000), []
+    rig, victims = start_rig(2, maintenance_seconds=1000), []
     with more_stores(rig, 1000) as join:
 
         def replace_a_disk(failpoint: str) -> None:

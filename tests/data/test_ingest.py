@@ -6,8 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from kestrel import brute_force, errors
-from kestrel.data import catalog, keys
+from kestrel import errors
+from kestrel.cluster.storage import catalog, keys
+from kestrel.verify import brute_force
 
 
 def shards(rig, dataset):
@@ -136,7 +137,7 @@ def test_ingest_outlives_a_node_and_refuses_with_one_host(start_rig):
 
 
 def test_copies_lost_before_the_record_are_sent_again_and_a_lost_batch_is_not_acknowledged(start_rig):
-    rig = start_rig(2, upkeep_seconds=1000)
+    rig = start_rig(2, maintenance_seconds=1000)
     path = rig.parquet(10)
 
     def replace_every_disk():

@@ -5,7 +5,7 @@ import json
 import pyarrow as pa
 import pytest
 from kestrel.cluster import membership
-from kestrel.data import datasets, keys
+from kestrel.cluster.storage import datasets, keys
 
 
 class Story:

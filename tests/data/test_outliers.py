@@ -10,13 +10,13 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 
-K, PILE = 5, 6000
+K, DUPLICATES = 5, 6000
 
 
 @pytest.fixture(scope="module")
 def vectors():
     random = np.random.default_rng(0)
-    return random.permutation(np.vstack([random.normal(size=(6000, 4)), np.ones((PILE, 4))])).astype(
+    return random.permutation(np.vstack([random.normal(size=(6000, 4)), np.ones((DUPLICATES, 4))])).astype(
         np.float32
     )
 
@@ -46,7 +46,7 @@ def test_every_reader_has_the_scores_of_one_process(rig, result, expected, tmp_p
     rig.kestrel("verify", "scored")
 
 
-# The pile ties at one score, and 7,000 cuts through it.
+# The duplicate group ties at one score, and 7,000 cuts through it.
 @pytest.mark.parametrize("top", [1, 2500, 7000, 10**9])
 def test_the_top_is_by_score_and_then_by_id(result, expected, tmp_path, top):
     result.export(tmp_path / "out")
@@ -64,7 +64,7 @@ def test_the_command_pipes_csv_and_reports_duplicates_apart(rig, result, expecte
     assert header == ["id", "score", "reason", "k_distance", "neighbors"]
     assert [int(row[0]) for row in rows] == ranking(expected, 50).tolist()
     assert [np.float32(row[1]) for row in rows] == list(expected.scores[ranking(expected, 50)])
-    assert f"{PILE:,} points equal id {np.flatnonzero((vectors == 1).all(axis=1))[0]}" in piped.stderr
+    assert f"{DUPLICATES:,} points equal id {np.flatnonzero((vectors == 1).all(axis=1))[0]}" in piped.stderr
 
     np.save(tmp_path / "points.npy", vectors)
     rig.kestrel("knn", tmp_path / "points.npy", tmp_path / "out", "--k", K, "--scores")

@@ -6,8 +6,9 @@ from collections import Counter
 from itertools import pairwise
 
 import pytest
-from kestrel.data.manifest import DurableFile, Manifest
-from kestrel.data.placement import Ring, shard_bounds
+from kestrel.cluster.storage.manifest import DurableFile, Manifest
+from kestrel.cluster.storage.placement import Ring
+from kestrel.io.sharding import shard_bounds
 
 ROWS_MAX = 1 << 19
 

@@ -14,8 +14,8 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.audit.service import AUDITOR
-from kestrel.data import catalog, keys, manifest
+from kestrel.cluster.storage import catalog, keys, manifest
+from kestrel.cluster.verify.service import VERIFIER
 
 COUNT, K = 9000, 4
 
@@ -168,7 +168,7 @@ assert "ray" not in sys.modules"""
 
 
 def test_verify_outlives_a_node(start_rig):
-    rig = start_rig(4, upkeep_seconds=1000)
+    rig = start_rig(4, maintenance_seconds=1000)
     rig.client.ingest("cards", rig.points(COUNT))
     rig.client.run("cards", "nightly", K, regions=4)
     rig.arm("store.read", "crash")
@@ -177,7 +177,7 @@ def test_verify_outlives_a_node(start_rig):
 
 
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
-@pytest.mark.parametrize("victim", ["reader", "auditor", "other"])
+@pytest.mark.parametrize("victim", ["reader", "verifier", "other"])
 def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blow):
     """Every node holds some of the join's temporary files, which have one copy."""
     rig = start_rig(4)
@@ -188,8 +188,8 @@ def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blo
     held = rig.caught("verify.before_read")
     groups = {node["name"]: node["pid"] for node in rig.cluster.status()["nodes"]}
     reader = next(name for name, group in groups.items() if group == os.getpgid(int(held.suffix[1:])))
-    auditor = rig.etcd.get(AUDITOR).value
-    name = {"reader": reader, "auditor": auditor}.get(victim) or max(groups.keys() - {reader, auditor})
+    verifier = rig.etcd.get(VERIFIER).value
+    name = {"reader": reader, "verifier": verifier}.get(victim) or max(groups.keys() - {reader, verifier})
     assert any(file.startswith("verify-") for file in rig.on_disk(name))
 
     os.killpg(groups[name], blow)
@@ -206,7 +206,7 @@ def test_verify_outlives_a_node_in_the_middle_of_its_join(start_rig, victim, blo
 
 
 def test_the_other_copy_is_read_and_a_loss_is_named(start_rig, tmp_path):
-    rig = start_rig(3, upkeep_seconds=1000)
+    rig = start_rig(3, maintenance_seconds=1000)
     rig.client.ingest("cards", rig.points(COUNT))
     result = rig.client.run("cards", "nightly", K, regions=3)
     before, folder = result.to_numpy(), result.record.folder

@@ -11,7 +11,7 @@ import kestrel
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
-from kestrel.lake import manifest
+from kestrel.io.lake import manifest
 from moto.server import ThreadedMotoServer
 
 
@@ -94,7 +94,7 @@ def test_a_failed_output_leaves_no_objects(bucket):
 #: Runs a command, and kills it just before it writes its report.
 KILLED = """import contextlib, os, sys
 from kestrel import cli
-from kestrel.lake import manifest
+from kestrel.io.lake import manifest
 
 def dying(new_result):
     @contextlib.contextmanager

@@ -2,9 +2,10 @@
 
 from kestrel import errors
 from kestrel.cluster import membership
+from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Modified, Put
-from kestrel.data import keys
-from kestrel.jobs.records import JOBS
+from kestrel.cluster.jobs.records import JOBS
+from kestrel.cluster.storage import keys
 
 NEW = {"added_later": {"any": ["thing"]}}
 
@@ -63,3 +64,10 @@ def test_a_job_with_an_unknown_option_fails_rather_than_answers_another_question
     failed = rig.client.jobs()[-1]
     assert failed["state"] == "failed" and "added_later" in failed["error"]
     assert rig.kestrel("run", "cards", "--job=set", check=False).returncode == errors.ConflictError.exit_code
+
+
+def test_a_cluster_file_with_a_setting_under_its_old_name_is_read(tmp_path):
+    (tmp_path / "cluster.toml").write_text(
+        'format = 1\nid = "x"\nupkeep_seconds = 7\nhosts = []\nnodes = []\n'
+    )
+    assert Config.load(tmp_path).settings.maintenance_seconds == 7

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -209,6 +210,17 @@ def one_way_partition(cluster: Cluster, victim: Victim, rng: Random) -> Iterator
     """The victim is deaf or mute; or it can be called but not call, or the reverse."""
     way, match = rng.choice(["incoming", "outgoing"]), rng.choice(["", "ct direction original"])
     with victim.hosts[0].dropping(**{way: match}):
+        yield
+
+
+@action("silent connections")
+def silent_connections(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The host's open connections go silent while new ones work, as when a machine is replaced at its address."""
+    host = victim.hosts[0]
+    listing = subprocess.check_output([*host.enter, "ss", "-Htn", "state", "established"], text=True)
+    pairs = {" . ".join(re.findall(r":(\d+)(?:\s|$)", line)) for line in listing.splitlines()}
+    ports = f"{{ {', '.join(pairs or ['0 . 0'])} }}"
+    with host.dropping(f"tcp dport . tcp sport {ports}", f"tcp sport . tcp dport {ports}"):
         yield
 
 

@@ -21,8 +21,8 @@ import pyarrow.parquet as pq
 from .history import History
 
 ROWS = 60
-#: Several passes of upkeep, in which folders are labelled, and those that nothing holds are collected.
-UPKEEP_SECONDS = 4
+#: Several passes of maintenance, in which folders are labelled, and those that nothing holds are collected.
+MAINTENANCE_SECONDS = 4
 
 
 class Story:
@@ -70,7 +70,7 @@ class Story:
                 *rng.choice([same, same, others, (name, number, mark + "c"), (name + "z", number, mark)])
             )
         self._folders = set(self._listed().values())
-        time.sleep(UPKEEP_SECONDS)
+        time.sleep(MAINTENANCE_SECONDS)
 
     def after_restore(self) -> None:
         read = {folder for _, folders in self._jobs.values() for folder in folders if self._keeps}
@@ -86,7 +86,7 @@ class Story:
             self._insist("drop", self._dataset, *stale)
         for folder in wanted:  # Only a second copy can go this way.
             self._kestrel("orphans", "discard", folder)
-        time.sleep(UPKEEP_SECONDS)
+        time.sleep(MAINTENANCE_SECONDS)
 
         job = f"{self._dataset}-after"
         self._kestrel("run", self._dataset, "--job", job, "--k", 2)
@@ -94,7 +94,7 @@ class Story:
         self._compare("the dataset", _hash(owed), self._export(job, owed.column_names)[0])
         self._kestrel("delete", job)
         self._kestrel("drop", self._dataset, *self._listed())
-        time.sleep(UPKEEP_SECONDS)
+        time.sleep(MAINTENANCE_SECONDS)
         for job, (rows, _) in self._jobs.items():
             self._compare(job, rows, self._export(job)[0])
             self._insist("delete", job)

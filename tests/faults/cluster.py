@@ -19,9 +19,9 @@ CONTROL_HOSTS = 5
 SETTINGS = {
     "run_dir": SCRATCH,
     "lease_seconds": LEASE_SECONDS,
-    # Eager, so that repair and collection take part in a run of under a minute.
+    # Eager, so that repair and garbage collection take part in a run of under a minute.
     "repair_after_seconds": 3,
-    "upkeep_seconds": 1,
+    "maintenance_seconds": 1,
 }
 
 # Parts of the command lines by which processes are found.
@@ -44,7 +44,7 @@ class Cluster:
         self.failpoints = Failpoints(SCRATCH / "failpoints")
         self._kestrel = kestrel
         self._logs = logs
-        self._keepers: dict[Host, subprocess.Popen] = {}
+        self._supervisors: dict[Host, subprocess.Popen] = {}
         rng.choice([0, 1])  # Once chose a setting. Without it, every seed would make another run than it did.
         self.environment = {
             **os.environ,
@@ -68,11 +68,11 @@ class Cluster:
     def start(self, hosts: list[Host]) -> None:
         """Runs `kestrel host` wherever it is not running."""
         for host in hosts:
-            if host in self._keepers and self._keepers[host].poll() is None:
+            if host in self._supervisors and self._supervisors[host].poll() is None:
                 continue
             (self._logs / host.name).mkdir(parents=True, exist_ok=True)
             with (self._logs / host.name / "host.log").open("a") as log:
-                self._keepers[host] = subprocess.Popen(
+                self._supervisors[host] = subprocess.Popen(
                     [*host.enter, self._kestrel, "host", "--name", host.name],
                     env={**self.environment, **host.environment},
                     stdout=log,

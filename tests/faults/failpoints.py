@@ -61,11 +61,11 @@ class Failpoints:
                     since = time.monotonic()
 
         (self.folder / name).touch()
-        keeper = threading.Thread(target=keep_shut, daemon=True)
-        keeper.start()
+        gatekeeper = threading.Thread(target=keep_shut, daemon=True)
+        gatekeeper.start()
         try:
             yield
         finally:
             opened.set()
-            keeper.join()
+            gatekeeper.join()
             self.release_all(name)

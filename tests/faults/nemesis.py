@@ -20,7 +20,9 @@ from .schedule import (
     AIMS,
     DESTRUCTIVE,
     DRAINED_DEPOSAL,
+    LATE_SENDER,
     OPERATIONS,
+    PACED_AIMS,
     PHASES,
     READERS,
     RETURN,
@@ -102,7 +104,7 @@ class Nemesis:
                 holder = self.catch(fault, rng)
                 victim = self.aim(fault, holder, rng)
                 # Another fault may have these hosts, and be waiting for the very work that is held.
-                impatience = threading.Timer(HOLD_SECONDS, self.failpoints.release_all, [fault.failpoint])
+                impatience = threading.Timer(HOLD_SECONDS, self.let_go, [fault])
                 impatience.start()
                 if fault.action in DESTRUCTIVE:
                     host = mend.enter_context(self.having_the_doomed(victim.hosts[0]))
@@ -112,12 +114,16 @@ class Nemesis:
                     mend.enter_context(self.having(victim.hosts))
                 impatience.cancel()
                 caught = {"missed": fault.failpoint}
-                if self.failpoints.held(fault.failpoint):
+                if all(map(self.failpoints.held, holds_of(fault))):
                     caught = {"failpoint": fault.failpoint, "phase": fault.phase}
                 mend.enter_context(self.recording(fault, victim.hosts, **caught))
                 mend.enter_context(ACTIONS[fault.action](self.cluster, victim, rng))
-                self.failpoints.release_all(fault.failpoint)
+                self.let_go(fault)
             time.sleep(fault.seconds)
+
+    def let_go(self, fault: Fault) -> None:
+        for name in holds_of(fault):
+            self.failpoints.release_all(name)
 
     @contextlib.contextmanager
     def having(self, hosts: list[Host]) -> Iterator[None]:
@@ -142,7 +148,9 @@ class Nemesis:
     def undisturbed(self) -> Iterator[None]:
         """Waits for the faults under way to end, and keeps new ones from so much as holding a process."""
         with contextlib.ExitStack() as locks:
-            aimed_at = (name for names in (*PHASES.values(), *AIMS.values()) for name in names)
+            aimed_at = (
+                name for names in (*PHASES.values(), *AIMS.values(), *PACED_AIMS.values()) for name in names
+            )
             for name in sorted({"store.read", *STAGE_POINTS, *aimed_at}):
                 locks.enter_context(self._failpoint_locks[name])
             with self.having(self.cluster.hosts):
@@ -158,6 +166,9 @@ class Nemesis:
 
     def catch(self, fault: Fault, rng: Random) -> int | None:
         provoke = partial(self.provoke, fault, rng)
+        if fault.phase == "late sender":
+            self.failpoints.catch(LATE_SENDER, provoke, CATCH_SECONDS)
+            return self.failpoints.catch(fault.failpoint, lambda: None, HOLD_SECONDS)
         if fault.failpoint != "store.read":
             return self.failpoints.catch(fault.failpoint, provoke, CATCH_SECONDS)
         # A job's first read is of a shard. So wait for a later task, and catch the read that follows.
@@ -179,6 +190,14 @@ class Nemesis:
             self.workload.spawn(f"bait-{fault.seed}", self.workload.submit_repeated_id)
         elif fault.phase == "verification":
             self.workload.spawn(f"bait-{fault.seed}", self.workload.submit_and_verify)
+        elif fault.phase in PACED_AIMS:
+            options = {
+                "regions": rng.choice([5, 8]),
+                "parts": 4,
+                "segments": rng.choice([1, 2]),
+                **STAGES["match"],
+            }
+            self.workload.spawn(f"bait-{fault.seed}", partial(self.workload.submit, **options))
         elif fault.phase in ("any stage", *AIMS):
             # `shrink` is a stage of the jobs that have `measure`.
             stage = fault.failpoint.split(".")[1].replace("shrink", "measure")
@@ -203,6 +222,9 @@ class Nemesis:
             return Victim(cluster.hosts)
         if fault.target == "etcd quorum":
             return Victim(rng.sample(cluster.etcd_hosts(self._status), 2))
+        if fault.target == "late sender":
+            sender = next(iter(self.failpoints.held(LATE_SENDER)), None)
+            return self.aim(replace(fault, target="holder"), sender, rng)
         if fault.target == "holder" and holder:
             host = next((host for host in cluster.hosts if host.owns(holder)), host)
         elif fault.target == "another host":
@@ -359,6 +381,11 @@ class Nemesis:
         wait_for(self.workload.only_open, CATCH_SECONDS)
         yield
         self.workload.submitting.set()
+
+
+def holds_of(fault: Fault) -> list[str]:
+    """The failpoints at which processes must be held for the fault to strike as it is meant to."""
+    return [fault.failpoint, *[LATE_SENDER] * (fault.phase == "late sender")]
 
 
 def wait_for(probe: Callable, seconds: float):

@@ -158,6 +158,24 @@ AIMS = {
 }
 """The phases of a segmented run, and their failpoints."""
 
+FIRST_PACED_SEED = 3 * 10**9
+
+
+def is_paced(seed: int) -> bool:
+    """Seeds from three billion on are segmented too, but their faults have the `PACED_AIMS`."""
+    return seed >= FIRST_PACED_SEED
+
+
+PACED_AIMS = {
+    "recording the pace": ["pace.before", "pace.after"],
+    "using the pace": around("balance"),
+    "late sender": ["task.match.end"],
+}
+"""The phases of a paced run, and their failpoints."""
+LATE_SENDER = "task.sketch.end"
+"""Where one sender is held in the phase "late sender", so that only parts that do not wait for it can end."""
+PACED_ACTIONS = [*LOSSES, "pause node", "partition", "silent connections"]
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -214,6 +232,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults = [at_any_stage(fault, seed, lease_seconds) for fault in faults]
     if is_segmented(seed) and not only:
         faults = [amid_segments(fault, seed, lease_seconds) for fault in faults]
+    if is_paced(seed) and not only:
+        faults = [around_the_pace(fault, lease_seconds) for fault in faults]
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
@@ -246,6 +266,27 @@ def amid_segments(fault: Fault, seed: int, lease_seconds: float) -> Fault:
         return fault
     target, seconds = rng.choice(["holder", "holder", "coordinator"]), lease_seconds + rng.randint(1, 3)
     return replace(fault, action=rng.choice(LOSSES), target=target, seconds=seconds)
+
+
+def around_the_pace(fault: Fault, lease_seconds: float) -> Fault:
+    """Moves a plain fault to one of the `PACED_AIMS`, where it takes the coordinator, an owner or a sender away."""
+    if not fault.failpoint or fault.phase == "exchange":
+        return fault
+    rng = Random(f"{fault.seed} pace")
+    (phase,) = rng.choices(list(PACED_AIMS), weights=[3, 1, 3])
+    targets = {
+        "recording the pace": ["holder", "holder", "holder", "another host"],
+        "using the pace": ["holder", "coordinator"],
+        "late sender": ["holder", "late sender", "coordinator", "another host"],
+    }
+    return replace(
+        fault,
+        action=rng.choice(PACED_ACTIONS),
+        target=rng.choice(targets[phase]),
+        phase=phase,
+        failpoint=rng.choice(PACED_AIMS[phase]),
+        seconds=lease_seconds + rng.randint(1, 3),
+    )
 
 
 def amid_thefts(fault: Fault) -> Fault:

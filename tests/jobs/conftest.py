@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import pytest
-from kestrel import cards
+from kestrel.datasets import cards
 
 PATIENCE_SECONDS = 90
 

@@ -3,11 +3,11 @@
 import json
 import random
 
-from kestrel.cluster.etcd import OUTSIDE_REQUEST_BYTES_MAX, OWN_REQUEST_BYTES_MAX
-from kestrel.data import keys
-from kestrel.data.manifest import DurableFile, Manifest, Result, unpack
-from kestrel.jobs.commit import commit_writes
-from kestrel.jobs.records import Job
+from kestrel.cluster.etcd.connection import OUTSIDE_REQUEST_BYTES_MAX, OWN_REQUEST_BYTES_MAX
+from kestrel.cluster.jobs.commit import commit_writes
+from kestrel.cluster.jobs.records import Job
+from kestrel.cluster.storage import keys
+from kestrel.cluster.storage.manifest import DurableFile, Manifest, Result, unpack
 
 
 def test_the_largest_job_commits_within_either_limit_and_loses_only_spans():
@@ -32,7 +32,7 @@ def test_the_largest_job_commits_within_either_limit_and_loses_only_spans():
     ]
     plan = {"chosen": {}, "warning": None, "region_seconds": [dice.random() for _ in range(5000)]}
     report = {"timeline": timeline, "faults": [], "plan": plan}
-    job, result = Job("j", "d", {}, "f"), Result("j", "d", "f", 1_200_000_000, 20, 1)
+    job, result = Job("j", "d", {}, "f", spec={"k": 20}), Result("j", "d", "f", 1_200_000_000, 20, 1)
 
     for limit, spans_min in ((OWN_REQUEST_BYTES_MAX, 25_000), (OUTSIDE_REQUEST_BYTES_MAX, 5_000)):
         texts = {write.key: write.text for write in commit_writes(job, result, files, report, limit)}

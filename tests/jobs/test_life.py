@@ -10,8 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import _native, errors
 from kestrel.cluster import etcd, web
-from kestrel.jobs import client, records
-from kestrel.options import JobOptions
+from kestrel.cluster.etcd.client import READ_VERBS
+from kestrel.cluster.jobs import client, records
+from kestrel.core.options import JobOptions
 from prometheus_client.parser import text_string_to_metric_families
 
 
@@ -170,7 +171,7 @@ def test_unknown_names_are_refused(cluster):
 
 
 def writes(clauses) -> bool:
-    return any(verb not in etcd.READ_VERBS for verb, *_ in clauses)
+    return any(verb not in READ_VERBS for verb, *_ in clauses)
 
 
 def test_a_submission_that_is_sent_again_does_not_reopen_a_dead_folder(cluster):

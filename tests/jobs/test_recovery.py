@@ -6,6 +6,8 @@ import signal
 
 import pyarrow.parquet as pq
 import pytest
+from kestrel.cluster import etcd
+from kestrel.cluster.jobs import records
 
 NODES = 5
 
@@ -156,16 +158,13 @@ def test_a_silent_coordinator_is_replaced_before_its_lease_ends(cluster, failpoi
 
 
 def test_a_stale_coordinator_cannot_commit(cluster, failpoints, points, tmp_path):
-    from kestrel.cluster import etcd
-    from kestrel.jobs.records import COORDINATOR
-
     failpoints.arm("commit.before")
     client = start_job(cluster, points, "stale")
     old = node_of(cluster, failpoints.wait("commit.before"))
     # Its successor is held too, so that the job is still open when the old one tries.
     (held,) = failpoints.folder.glob("commit.before.*")
     failpoints.arm("commit.before")
-    etcd.connect(cluster.config).delete(COORDINATOR)
+    etcd.connect(cluster.config).delete(records.COORDINATOR)
     cluster.wait_for(lambda _: len(list(failpoints.folder.glob("commit.before.*"))) == 2)
     failpoints.arm("commit.after", "sleep 0")
     held.unlink()
@@ -180,6 +179,42 @@ def test_a_coordinator_killed_just_after_the_commit_changes_nothing(cluster, fai
     report = finish(cluster, start_job(cluster, points, "after"), points, "after", tmp_path)
     assert failpoints.wait("commit.after")
     assert not any("took over" in fault["what"] for fault in report["faults"])
+
+
+def recorded_pace(cluster, job: str) -> dict | None:
+    return records.find(etcd.connect(cluster.config), job).spec.get("pace")
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+@pytest.mark.parametrize("point", ["pace.before", "pace.after"])
+def test_the_pace_is_recorded_once_whenever_its_coordinator_is_lost(
+    cluster, failpoints, points, tmp_path, point, how
+):
+    """Two paces could give two sets of rules, and regions that disagree on a rule miss neighbours."""
+    job = f"{point.replace('.', '-')}-{how.name.lower()}"
+    hold(failpoints, "refine")
+    failpoints.arm(point)
+    client = start_job(cluster, points, job, "--parts=3")
+    pid = failpoints.wait(point)
+    old, group, first = node_of(cluster, pid), os.getpgid(pid), recorded_pace(cluster, job)
+    assert (first is None) == (point == "pace.before")
+    os.killpg(group, how)
+    try:
+        cluster.wait_for(lambda status: any(j["id"] == job and j["round"] == 3 for j in status["jobs"]))
+        assert job_status(cluster, job)["coordinator"] != old
+        used = recorded_pace(cluster, job)
+        assert used and first in (None, used)
+    finally:
+        if how == signal.SIGSTOP:
+            os.killpg(group, signal.SIGCONT)
+    if (point, how) == ("pace.before", signal.SIGSTOP):
+        # The old coordinator goes on to offer a pace of its own.
+        failpoints.arm("pace.after", "sleep 0")
+        (failpoints.folder / f"{point}.{pid}").unlink()
+        assert failpoints.wait("pace.after") == pid
+        assert recorded_pace(cluster, job) == used
+    failpoints.release()
+    assert finish(cluster, client, points, job, tmp_path)["coordinator"] != old
 
 
 def test_a_job_outlives_the_ray_head(cluster, failpoints, points, tmp_path):

@@ -5,7 +5,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from kestrel import cards
+from kestrel.datasets import cards
 
 from .sandbox import Sandbox, send, wait_for
 

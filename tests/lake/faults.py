@@ -34,7 +34,9 @@ import botocore.exceptions
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from kestrel import brute_force, cards, errors
+from kestrel import errors
+from kestrel.datasets import cards
+from kestrel.verify import brute_force
 
 from .sandbox import BUCKET, Sandbox, descendants, finish, send, wait_for
 
@@ -51,6 +53,10 @@ FIRST_SEGMENTED_SEED = 2 * 10**9
 SEGMENTED_MOMENTS = [
     f"task.{stage}.end" for stage in ("scan", "profile", "price", "balance", "match", "shrink")
 ]
+#: From this one on, jobs also keep columns, every other has string keys, and faults strike as those are joined.
+FIRST_KEPT_SEED = 3 * 10**9
+KEPT_MOMENTS = ["task.match.end", "task.finish.end", "knn.before_kept", "upload.before"]
+KEPT = ["card", "amount"]
 DRIVER_MOMENTS = ["commit.before", "commit.after"]
 #: Rows compared with brute force in each run, beside the check that every id has one row.
 SAMPLE = 300
@@ -188,6 +194,7 @@ class Run:
             *["--scores"] * self._scores,
             *["--parts=3"] * self._is_connected,
             *["--segments=2"] * (self._seed >= FIRST_SEGMENTED_SEED),
+            *[f"--keep={','.join(KEPT)}"] * self._keeps,
             *more,
         ]
         self._drivers.append((self._sandbox.popen("knn", *urls, *options), k))
@@ -229,11 +236,29 @@ class Run:
         )
         if self._is_connected:
             self._make_connected(folder)
+        if self._keeps:
+            self._add_columns(folder)
         self._sandbox.s3.upload(folder, f"{self._prefix}/in")
 
     @property
     def _is_connected(self) -> bool:
         return self._seed >= FIRST_CONNECTED_SEED
+
+    @property
+    def _keeps(self) -> bool:
+        return self._seed >= FIRST_KEPT_SEED
+
+    def _add_columns(self, folder: Path) -> None:
+        """Adds the `KEPT` columns, one with nulls, and for an even seed turns the ids into strings."""
+        rng = np.random.default_rng(self._seed)
+        for path in sorted(folder.glob("*.parquet")):
+            table = pq.read_table(path)
+            rows = len(table)
+            if self._seed % 2 == 0:
+                table = table.set_column(0, "id", [[f"payment-{each}" for each in table["id"].to_pylist()]])
+            table = table.append_column("card", [[f"card-{each}" for each in rng.integers(10**6, size=rows)]])
+            table = table.append_column("amount", [pa.array(rng.random(rows), mask=rng.random(rows) < 0.1)])
+            pq.write_table(table, path, row_group_size=7000)
 
     def _make_connected(self, folder: Path) -> None:
         """Replaces every vector by a point of a lattice, so that many cross a border and many distances tie."""
@@ -251,6 +276,8 @@ class Run:
         moments = (LATE_MOMENTS if self._is_connected else MOMENTS) + DRIVER_MOMENTS
         if self._seed >= FIRST_SEGMENTED_SEED:
             moments = SEGMENTED_MOMENTS + DRIVER_MOMENTS
+        if self._keeps:
+            moments = KEPT_MOMENTS + DRIVER_MOMENTS
         for fault in faults:
             # By the time of the commit there are no workers left to break.
             apt = [
@@ -279,8 +306,18 @@ class Run:
             return lists.combine_chunks().flatten().to_numpy().reshape(len(lists), -1)
 
         points = points.sort_by("id")
-        lists = pa.concat_tables(pq.read_table(io.BytesIO(data)) for data in files).sort_by("id")
+        lists = pa.concat_tables(pq.read_table(io.BytesIO(data)) for data in files)
+        if pa.types.is_string(points["id"].type):
+            # Any numbering will do, if each key has a number of its own and the lists are exact under it.
+            lists = lists.sort_by("key")
+            assert points["id"].to_pylist() == lists["key"].to_pylist(), "a key is missing or repeated"
+            assert len(lists["id"].unique()) == len(lists), "two keys have one number"
+            points, lists = points.set_column(0, "id", lists["id"]).sort_by("id"), lists.drop_columns("key")
+        lists = lists.sort_by("id")
         assert points["id"].equals(lists["id"]), "the result does not have one row for each point"
+        for name in KEPT * self._keeps:
+            assert points[name].to_pylist() == lists[name].to_pylist(), f"{name} has other rows' values"
+            lists = lists.drop_columns(name)
         assert (lists.num_columns > 3) == self._scores
         rows = np.random.default_rng(self._seed).choice(len(points), SAMPLE)
         ids, distances = brute_force.neighbors(points["id"].to_numpy(), matrix(points["vector"]), k, rows)

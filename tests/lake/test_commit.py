@@ -10,8 +10,8 @@ import kestrel
 import numpy as np
 import pytest
 from kestrel import cli, errors
-from kestrel.lake import manifest, store
-from kestrel.lake.manifest import Output
+from kestrel.io.lake import manifest, store
+from kestrel.io.lake.manifest import Output
 
 
 @pytest.fixture(params=["bucket", "disk"])

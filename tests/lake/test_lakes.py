@@ -17,9 +17,10 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from kestrel import errors
-from kestrel.lake import store
-from kestrel.lake.manifest import Output
-from kestrel.ray.shards import PinnedInput, Reading
+from kestrel.io.lake import store
+from kestrel.io.lake.manifest import Output
+from kestrel.io.shards import PinnedInput
+from kestrel.io.source import Reading
 from pyiceberg import manifest
 from pyiceberg.catalog.memory import InMemoryCatalog
 from pyiceberg.typedef import Record
@@ -233,3 +234,28 @@ def test_a_tables_columns_and_partitions_can_be_kept(tmp_path):
     write_deltalake(tmp_path / "t", table, partition_by="day")
     found = kestrel.knn(tmp_path / "t", 3, keep=["card", "day"])
     assert found.kept.to_pylist() == table.select(["card", "day"]).take(found.ids).to_pylist()
+
+
+def test_an_iceberg_tables_keys_and_renamed_columns_skip_its_deleted_rows(tmp_path):
+    given = rows(0, 3000).set_column(0, "id", [[f"p{row}" for row in range(3000)]])
+    given = given.append_column("old", [np.arange(3000) * 3])
+    catalog = InMemoryCatalog("lake", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("bank")
+    (table := catalog.create_table("bank.cards", given.schema)).append(given)
+    (task,), deleted = table.scan().plan_files(), [0, 7, 2999]
+    _delete_by_position(table, task.file.file_path, deleted, tmp_path)
+    table.update_schema().rename_column("old", "card").commit()
+    live = np.delete(np.arange(3000), deleted)
+    expected = {"key": [f"p{row}" for row in live], "card": (live * 3).tolist()}
+
+    found = kestrel.knn(table.metadata_location, 3, keep=["card"])
+    assert found.kept.to_pydict() == expected
+    assert found.report["digest"] == kestrel.knn(VECTORS[live], 3).report["digest"]
+    source = PinnedInput([table.metadata_location], Reading())
+    shards = (pa.BufferReader(bytes(source.load(shard))) for shard in range(len(source.cut(workers=2))))
+    loaded = pa.concat_tables(map(pq.read_table, shards)).sort_by("id")
+    assert np.array_equal(loaded["vector"].to_pylist(), VECTORS[live])
+    kept = pa.concat_tables(source.kept(["card"]).pieces())
+    assert kept.to_pydict() == {"id": loaded["id"].to_pylist(), **expected}
+    with pytest.raises(errors.InputError, match="has no column 'old' to keep"):
+        kestrel.knn(table.metadata_location, 3, keep=["old"])

@@ -11,7 +11,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
-from kestrel import cards, errors
+from kestrel import errors
+from kestrel.datasets import cards
 
 from .faults import require_nothing_held
 from .sandbox import S3Server, finish, wait_for

@@ -13,9 +13,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import scipy.sparse
-from kestrel import _knn, _transformer, brute_force, inputs, local
+from kestrel.api import knn, transformer
+from kestrel.core.options import JobOptions
 from kestrel.errors import InputError
-from kestrel.options import JobOptions
+from kestrel.io import inputs
+from kestrel.runtime import local
+from kestrel.verify import brute_force
 from sklearn.neighbors import LocalOutlierFactor, NearestNeighbors
 
 VECTORS = np.random.default_rng(0).integers(50, size=(500, 4)).astype(np.float32)
@@ -184,7 +187,7 @@ def test_an_observer_that_raises_stops_the_job(tmp_path):
     assert not any(tmp_path.iterdir())
 
 
-@pytest.mark.parametrize("module", [_knn, _transformer])
+@pytest.mark.parametrize("module", [knn, transformer])
 def test_the_documented_examples_run(module):
     failed, attempted = doctest.testmod(module)
     assert attempted and not failed

@@ -15,7 +15,8 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import cards, demo
+from kestrel.cli import demo
+from kestrel.datasets import cards
 
 KNN = [sys.executable, "-m", "kestrel", "knn"]
 

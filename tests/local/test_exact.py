@@ -15,8 +15,12 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
-from kestrel import _native, brute_force, cards, inputs, local
-from kestrel.options import JobOptions
+from kestrel import _native
+from kestrel.core.options import JobOptions
+from kestrel.datasets import cards
+from kestrel.io import inputs
+from kestrel.runtime import local
+from kestrel.verify import brute_force
 
 F32 = np.finfo(np.float32)
 EXAMPLES = os.environ.get("KESTREL_EXAMPLES")
@@ -66,7 +70,7 @@ def all_equal(random, n, dim):
     return np.tile(random.normal(size=dim), (n, 1))
 
 
-def piles(random, n, dim):
+def copies(random, n, dim):
     """Repeats of every multiplicity, among single points."""
     return sheet(random, n, dim)[np.minimum(random.zipf(1.2, n), random.integers(n, size=n))]
 
@@ -113,7 +117,7 @@ def steps_in_density(random, n, dim):
 
 
 SHAPES = [
-    *(clusters, noise, sheet, lattice, slanted_line, knots, few_values, all_equal, piles, signed_zeros),
+    *(clusters, noise, sheet, lattice, slanted_line, knots, few_values, all_equal, copies, signed_zeros),
     *(subnormals, near_maximum, huge_offset, mixed_point_scales, mixed_axis_scales, bot_and_outliers),
     steps_in_density,
 ]
@@ -280,7 +284,7 @@ def test_lists_are_shorter_when_there_are_too_few_points(n, regions):
     assert_exact(distinct_ids(random, n), noise(random, n, 5).astype(np.float32), 20, regions)
 
 
-@pytest.mark.parametrize("shape", [sheet, lattice, slanted_line, piles, huge_offset, bot_and_outliers])
+@pytest.mark.parametrize("shape", [sheet, lattice, slanted_line, copies, huge_offset, bot_and_outliers])
 @pytest.mark.parametrize("exchange", LIMITS)
 def test_regions_large_enough_to_be_pruned_inside_are_exact(shape, exchange):
     random, n = np.random.default_rng(5), 12_000

@@ -28,7 +28,7 @@ def test_the_forecast_holds_whether_or_not_a_sample_can_see_the_neighbours(tmp_p
 
 
 def test_one_process_packs_points_only_if_the_limit_needs_it(tmp_path):
-    subprocess.run([sys.executable, "-m", "kestrel.cards", "2e6", tmp_path / "in"], check=True)
+    subprocess.run([sys.executable, "-m", "kestrel.datasets.cards", "2e6", tmp_path / "in"], check=True)
 
     def run(limit: float) -> dict:
         out = tmp_path / f"out-{limit}"

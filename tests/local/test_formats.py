@@ -6,7 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import brute_force, cli
+from kestrel import cli
+from kestrel.verify import brute_force
 
 ROWS = 700
 VECTORS = np.random.default_rng(0).integers(1, 100, (ROWS, 5)).astype(np.float32)

@@ -6,8 +6,9 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import cli, inputs
+from kestrel import cli
 from kestrel._native import Input
+from kestrel.io import inputs
 
 ROWS, DIM = 3000, 7
 IDS = np.arange(ROWS, dtype=np.uint64) * 3
@@ -120,9 +121,9 @@ BAD_TABLES = {
     "row 1503 has a vector that is null, is empty or holds a null": with_vector(1503, [1] * 6 + [None]),
     "row 1504 has 3 values, but the first vector has 7": with_vector(1504, [1] * 3),
     "row 2999 has 6 values": with_vector(2999, [1] * 6),
-    "row 2999 has more than 7 values": with_vector(2999, [1] * 14),
+    "row 2999 has 14 values": with_vector(2999, [1] * 14),
     "row 1500 has 6 values": table(vectors=ONE_SHORT_ONE_LONG),
-    "row 1500 has more than 7 values": table(vectors=ONE_LONG_ONE_SHORT),
+    "row 1500 has 8 values": table(vectors=ONE_LONG_ONE_SHORT),
     "row 1500 has a null id": with_id(1500, None),
     "row 1500 has the negative id -4": with_id(1500, -4),
     "row 1500 repeats id 6, from row 2 of": with_id(1500, 6),
@@ -185,7 +186,7 @@ def test_files_that_disagree_are_both_at_hand(tmp_path, refusal):
     with pytest.raises(ValueError, match=message):
         Input.open([tmp_path]).validate()
     pq.write_table(table([70_000], [[2, 3]]), second)
-    assert f"{second}: row 0 has more than 1 values, but the first vector has 1" in refusal(tmp_path)
+    assert f"{second}: row 0 has 2 values, but the first vector has 1" in refusal(tmp_path)
 
 
 def test_missing_and_broken_files(tmp_path, refusal):

@@ -10,7 +10,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import _outliers, cli, errors, kept
+from kestrel import cli, errors
+from kestrel.io import kept
+from kestrel.results import ranking
 
 ROWS = 6000
 KEEP = ["card", "day", "amount"]
@@ -85,7 +87,7 @@ def expected(out, top: int, where: dict, by: str | None) -> list[dict]:
 )
 def test_filters_and_groups_equal_a_plain_computation(out, monkeypatch, where, by, limits):
     for name, value in limits.items():
-        monkeypatch.setattr(_outliers, name, value)
+        monkeypatch.setattr(ranking, name, value)
     for top in 1, 30, 10**6:
         found = kestrel.outliers(out, top, where=where, by=by)
         assert found.drop_columns("k_distance").to_pylist() == expected(out, top, where, by)

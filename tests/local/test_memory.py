@@ -47,6 +47,16 @@ def test_a_job_stays_within_its_memory_and_gives_the_same_rows(tmp_path, shape, 
     assert report["digest"] == expected["digest"] and report["plan"]["chosen"]["segments"] > 1
 
 
+def test_points_that_a_whole_cloud_would_list_are_searched_for_within_memory(tmp_path):
+    """In 64 dimensions, the centre of a cloud is nearer to each of its points than any other point is."""
+    points = np.random.default_rng(0).standard_normal((24_000, 64), np.float32)
+    points[:4_000] *= 1e-3
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    _, expected = run(points, tmp_path / "whole", "--regions=1")
+    peak, report = run(points, tmp_path / "tight", "--regions=2", "--memory=128MiB")
+    assert peak - interpreter < 128 and report["digest"] == expected["digest"]
+
+
 def test_too_little_memory_is_refused_with_an_amount_that_will_do(tmp_path, capsys):
     np.save(source := tmp_path / "in.npy", cloud(2_000, 4096, 2))
     command = ["knn", str(source), str(tmp_path / "out"), "--quiet"]

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
 
-PILE, POINTS = 300, 5300
+DUPLICATES, POINTS = 300, 5300
 HOSTILE = "</svg></title><script>alert(1)</script><img src='//x/\"&amp;"
 
 #: Runs beside the page, which allows no script of its own, and leaves its findings in the outer document.
@@ -71,13 +71,15 @@ def job(folder, points: np.ndarray, *options):
     return folder / "out"
 
 
-def with_pile() -> np.ndarray:
-    return np.vstack([np.random.default_rng(0).normal(size=(POINTS - PILE, 3)), np.zeros((PILE, 3))])
+def with_duplicates() -> np.ndarray:
+    return np.vstack(
+        [np.random.default_rng(0).normal(size=(POINTS - DUPLICATES, 3)), np.zeros((DUPLICATES, 3))]
+    )
 
 
 @pytest.fixture(scope="module")
 def scored(tmp_path_factory):
-    return job(tmp_path_factory.mktemp("scored"), with_pile(), "--scores", "--regions=5")
+    return job(tmp_path_factory.mktemp("scored"), with_duplicates(), "--scores", "--regions=5")
 
 
 def report_of(folder) -> dict:
@@ -105,7 +107,7 @@ def test_the_page_shows_every_task_and_every_score(scored, tmp_path, width):
     assert [float(row[1].replace(",", "")) for row in page["outliers"]] == pytest.approx(
         top["score"].to_pylist(), rel=1e-3
     )
-    assert [(row[0], row[3]) for row in page["groups"]] == [(str(PILE), str(POINTS - PILE))]
+    assert [(row[0], row[3]) for row in page["groups"]] == [(str(DUPLICATES), str(POINTS - DUPLICATES))]
     assert page["sections"][:3] == ["groups", "outliers", "timeline"]
 
 
@@ -121,7 +123,10 @@ def test_an_open_row_shows_its_neighbours_at_their_true_distances(scored, tmp_pa
 
 
 def test_cards_are_listed_with_their_kept_columns_as_text(tmp_path):
-    points, cards = with_pile().astype(np.float32), [f"<img src=//x/{row % 50}>" for row in range(POINTS)]
+    points, cards = (
+        with_duplicates().astype(np.float32),
+        [f"<img src=//x/{row % 50}>" for row in range(POINTS)],
+    )
     pq.write_table(
         pa.table({"id": range(POINTS), "vector": list(points), "card": cards}), tmp_path / "in.parquet"
     )
@@ -129,7 +134,7 @@ def test_cards_are_listed_with_their_kept_columns_as_text(tmp_path):
     assert run("knn", tmp_path / "in.parquet", out, "--scores", "--keep=card").returncode == 0
     page, top = view(out, tmp_path, options=["--by=card"]), kestrel.outliers(out, 20, by="card").to_pylist()
     assert [row[1:3] for row in page["outliers"]] == [[row["card"], str(row["count"])] for row in top]
-    assert page["groups"][0][-1] == cards[POINTS - PILE]
+    assert page["groups"][0][-1] == cards[POINTS - DUPLICATES]
 
 
 @pytest.mark.parametrize("limit", [1.0, 3.0])
@@ -167,8 +172,8 @@ def test_names_are_text_and_never_markup(scored, tmp_path):
     ("points", "options", "scores"),
     [
         (np.zeros((1, 1)), ["--scores"], 1),
-        (with_pile(), ["--scoring=scikit-learn"], POINTS),
-        (with_pile(), ["--max-replication=inf"], 0),
+        (with_duplicates(), ["--scoring=scikit-learn"], POINTS),
+        (with_duplicates(), ["--max-replication=inf"], 0),
     ],
     ids=["one point", "enormous scores", "no scores and no limit"],
 )

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 import sklearn
-from kestrel import KNeighborsTransformer, brute_force
+from kestrel import KNeighborsTransformer
+from kestrel.verify import brute_force
 from scipy import sparse
 from sklearn import neighbors
 from sklearn.cluster import DBSCAN
@@ -35,7 +36,7 @@ def test_graphs_equal_scikit_learns(mode, k):
         np.testing.assert_allclose(found.data, expected.data, rtol=1e-14)
 
 
-def test_ties_go_to_the_earlier_row_even_in_a_pile():
+def test_ties_go_to_the_earlier_row_even_among_duplicates():
     points = RANDOM.integers(4, size=(400, 2)).astype(np.float32)
     distances, rows = KNeighborsTransformer(n_neighbors=22).fit(points).kneighbors()
     true_rows, true_distances = brute_force.neighbors(np.arange(400), points, 22, range(400))

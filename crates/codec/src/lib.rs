@@ -3,6 +3,8 @@
 //! [`pack`] loses nothing. [`write_sketches`] loses a known amount, and [`write_details`] makes up for it
 //! later. All gain most when consecutive points lie close together, and give the same bytes on any machine.
 
+#![deny(missing_docs)]
+
 /// Evaluates an expression in a function that is compiled for this processor's instructions, with `$simd` bound to them,
 /// and once more for 24 dimensions, so that there its loops unroll. What it calls must be `#[inline(always)]`.
 macro_rules! compiled_for {
@@ -49,7 +51,6 @@ mod sorted;
 mod testing;
 mod twins;
 
-pub use cells::{read_cells, write_cells};
 pub use numbers::{
     read_flags, read_ids, read_numbers, read_steps, read_wide_numbers, write_flags, write_ids, write_numbers,
     write_steps, write_wide_numbers,

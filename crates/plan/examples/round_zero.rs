@@ -15,7 +15,7 @@ use std::process::Command;
 
 use kestrel_search::Points;
 use kestrel_tables::{Input, InputOptions};
-use kestrel_task::{Kind, Scoring, glimpse_rows};
+use kestrel_task::{Kind, Scoring, presample_rows};
 use support::{Planned, Source};
 
 fn main() {
@@ -27,7 +27,7 @@ fn main() {
     let pretended = value("as=");
     let points = pretended.map_or(input.rows(), |points| points as u64);
     let count = points.div_ceil(input.shard_rows_max());
-    let each = glimpse_rows((points / count) as usize) as u64;
+    let each = presample_rows((points / count) as usize) as u64;
     let shards = if pretended.is_some() {
         (0..count).map(|at| at * each..(at + 1) * each).collect()
     } else {
@@ -66,7 +66,7 @@ fn main() {
     };
 
     let source =
-        if pretended.is_some() { Source::Glimpses(&shard, &printed) } else { Source::Shards(&shard) };
+        if pretended.is_some() { Source::Presamples(&shard, &printed) } else { Source::Shards(&shard) };
     let planned = support::run_round_zero(&spec, source);
     describe(&planned);
 }

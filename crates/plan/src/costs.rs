@@ -9,46 +9,51 @@ use std::ops::{Add, Mul};
 use kestrel_task::{Exchange, JobSpec};
 
 use crate::tuning::prices::*;
-use crate::tuning::{CUT_VISITS, TASK_MEMORY_SHARE};
+use crate::tuning::{CUT_REMOTE_QUERIES, TASK_MEMORY_SHARE};
 
 /// What some points ask of other regions, counted as if every ball were followed in full. The exchange sends about
 /// half of that, and its prices allow for it.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Traffic {
+pub struct RemoteWork {
     /// The points whose balls touch another region.
     pub open: f64,
     /// For each point, the other regions that its ball touches after the home search.
-    pub visits: f64,
-    /// For each point, the square root of its visits times its candidates. A search takes the square root of its
-    /// candidates, and the visits share those.
-    pub visit_depth: f64,
+    pub remote_queries: f64,
+    /// For each point, the square root of its remote queries times its candidates. A search takes the square root of its
+    /// candidates, and the remote queries share those.
+    pub remote_depth: f64,
 }
 
-impl Traffic {
-    /// The typical traffic of one point with so many candidates and visits, where no probe has measured it.
-    pub fn guess(candidates: f64, visits: f64) -> Self {
-        Self { open: visits / (visits + 0.7), visits, visit_depth: (visits * candidates).sqrt() }
+impl RemoteWork {
+    /// The typical remote work of one point with so many candidates and remote queries, where no probe has measured it.
+    pub fn guess(candidates: f64, remote_queries: f64) -> Self {
+        Self {
+            open: remote_queries / (remote_queries + 0.7),
+            remote_queries,
+            remote_depth: (remote_queries * candidates).sqrt(),
+        }
     }
 
-    /// Combines two traffics, quantity by quantity.
+    /// Combines two of these, quantity by quantity.
     pub fn zip(self, other: Self, combine: impl Fn(f64, f64) -> f64) -> Self {
         Self {
             open: combine(self.open, other.open),
-            visits: combine(self.visits, other.visits),
-            visit_depth: combine(self.visit_depth, other.visit_depth),
+            remote_queries: combine(self.remote_queries, other.remote_queries),
+            remote_depth: combine(self.remote_depth, other.remote_depth),
         }
     }
 
     /// The CPU seconds that all rounds after the home search spend on it.
     pub fn seconds(&self, spec: &JobSpec, exchange: Exchange) -> f64 {
-        let searching = SECONDS_PER_VISIT * self.visits + SECONDS_PER_VISIT_DEPTH * self.visit_depth;
+        let searching =
+            SECONDS_PER_REMOTE_QUERY * self.remote_queries + SECONDS_PER_REMOTE_DEPTH * self.remote_depth;
         let sketched =
             width(spec) * searching + SECONDS_PER_OPEN_NEIGHBOUR * self.open * spec.list_length() as f64;
         sketched * if exchange == Exchange::Direct { DIRECT_TIME_SHARE } else { 1.0 }
     }
 }
 
-impl Add for Traffic {
+impl Add for RemoteWork {
     type Output = Self;
 
     fn add(self, other: Self) -> Self {
@@ -56,7 +61,7 @@ impl Add for Traffic {
     }
 }
 
-impl Mul<f64> for Traffic {
+impl Mul<f64> for RemoteWork {
     type Output = Self;
 
     fn mul(self, factor: f64) -> Self {
@@ -64,9 +69,9 @@ impl Mul<f64> for Traffic {
     }
 }
 
-impl Sum for Traffic {
-    fn sum<I: Iterator<Item = Self>>(traffics: I) -> Self {
-        traffics.fold(Self::default(), Self::add)
+impl Sum for RemoteWork {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), Self::add)
     }
 }
 
@@ -117,9 +122,9 @@ pub fn refining_seconds(dim: usize, parts: usize) -> f64 {
     (REFINING_SECONDS_PER_ROW + REFINING_SECONDS_PER_SCORE * parts as f64) * (dim + 8) as f64 / 32.0
 }
 
-/// The mean visits of a cloud's points, if it is cut into so many parts and its radii are `reach` times its spread.
-pub fn cut_visits(reach: f64, parts: f64) -> f64 {
-    (CUT_VISITS * reach * libm::log2(parts)).min(parts - 1.0)
+/// The mean remote queries of a cloud's points, if it is cut into so many parts and its radii are `reach` times its spread.
+pub fn cut_remote_queries(reach: f64, parts: f64) -> f64 {
+    (CUT_REMOTE_QUERIES * reach * libm::log2(parts)).min(parts - 1.0)
 }
 
 /// What a region costs however small it is, chiefly its fetches from every node.

@@ -1,39 +1,36 @@
-//! Round 0: pivots, cells, regions, their bounds, and the forecast.
+//! Round 0: chooses a job's regions from a sample, and forecasts their cost.
 //!
 //! ```text
-//! partition/   the plan, and the proven bounds from a ball to a region
 //! tuning.rs    the planner's numbers; costs.rs and sizes.rs apply them to a job
 //! estimate/    what a sample says about the data
 //! build/       a plan with a given number of regions
 //! choose/      forecasts, and the choice among plans
 //! ```
 //!
-//! Each imports only from those above it. Exactness rests on `partition` alone. The rest only estimates: a bad guess
+//! Each imports only from those above it. This crate only estimates, and exactness rests on `kestrel_partition`: a bad guess
 //! costs time or bytes, never a neighbour. Everything gives the same bits on any processor, hence `libm` in place of
 //! the system's library.
+
+#![deny(missing_docs)]
 
 mod build;
 mod choose;
 mod costs;
 mod estimate;
-mod partition;
 mod sizes;
 mod stats;
 mod tuning;
 
-use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskId};
+use kestrel_task::{Files, JobSpec, Result, Stage, TaskId, TaskOutput};
 
 use choose::planner;
+pub use costs::width;
 use estimate::{density, probes, survey};
-pub use partition::plan::Plan;
-pub use partition::separator::Separator;
-pub use partition::storage::read_layout;
-pub use partition::visits::{Visit, Walk};
-pub use tuning::{SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
+pub use tuning::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 
 /// Runs one task of round 0.
-pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
-    let mut facts = Facts::default();
+pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
+    let mut output = TaskOutput::default();
     match task.stage {
         Stage::Sample => survey::sample(task.index, spec, files)?,
         Stage::Survey => survey::survey(spec, files)?,
@@ -44,10 +41,10 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
             let survey = survey::Survey::read(spec, files)?;
             let scanned = probes::Scanned::read(&survey, files)?;
             let (plan, summary) = planner::choose(spec, &density::DensityModel::new(spec, survey, scanned))?;
-            plan.write(&summary.chosen, files)?;
-            facts.plan = Some(summary);
+            plan.write(summary.chosen.layout, files)?;
+            output.plan = Some(summary);
         }
         stage => panic!("{stage:?} is not a stage of round 0"),
     }
-    Ok(facts)
+    Ok(output)
 }

@@ -65,6 +65,11 @@ pub fn host_workers(spec: &JobSpec) -> u32 {
     spec.host_workers_max.max(spec.workers.div_ceil(spec.host_count()))
 }
 
+/// The share of so many regions that the fullest host owns.
+pub fn host_share(spec: &JobSpec, regions: u32) -> f64 {
+    f64::from((regions * host_workers(spec)).div_ceil(spec.workers)) / f64::from(regions)
+}
+
 /// The most regions, up to this count, that give every host as many for each of its cores. Any more would make the
 /// busiest host slower, and copy more too.
 pub fn even_over_hosts(spec: &JobSpec, regions: u32) -> u32 {

@@ -1,8 +1,7 @@
 //! Small statistics that give the same bits on every machine.
 
+use kestrel_partition::Frame;
 use kestrel_search::{Points, squared_distance};
-
-use crate::partition::frame::Frame;
 
 /// The upper median, or `None` of nothing.
 pub fn median(values: impl IntoIterator<Item = f64>) -> Option<f64> {

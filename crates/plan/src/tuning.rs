@@ -5,7 +5,7 @@
 
 // The sample.
 
-/// Sampled points for each region of a connected cloud. With 200, walls fit the sample's noise and 6% more bytes cross
+/// Sampled points for each region of a connected cloud. With 200, faces fit the sample's noise and 6% more bytes cross
 /// them; 1,700 gained nothing (the journal).
 pub const SAMPLED_ROWS_PER_LARGE_REGION: f64 = 900.0;
 /// Sampled points for each region of clustered data, which gives its size to about 7%.
@@ -25,6 +25,34 @@ pub const LISTED_POINTS_MIN: usize = 64;
 pub const LISTED_K_MAX: usize = 50;
 /// The scan sorts points into districts of about this many probes, and tries only the probes that reach a point's district.
 pub const PROBES_PER_DISTRICT: usize = 24;
+/// Each probe keeps this many neighbours from the sample.
+pub const NEIGHBOURS: usize = 24;
+/// Neighbours are sought among this many sampled points at most.
+pub const POOL_MAX: usize = 1 << 17;
+/// With one region only the report needs the sample, and this many shards are enough for that.
+pub const GLANCED_SHARDS: u32 = 2;
+/// A sampled point borrows its radius from the nearest of about this many probes, and not of all, which saves time.
+pub const DISTRICT_PROBES: usize = 256;
+/// The nearest points from which a probe's dimension is estimated.
+pub const SLOPE_POINTS: usize = 24;
+
+// Growing the tree of cells.
+
+/// The deepest tree. It only stops data that no cut can part.
+pub const DEPTH_MAX: usize = 64;
+/// A cluster gets a bounding ball only if it has this many sampled rows. Fewer say too little about how far it extends.
+pub const BOUNDED_ROWS_MIN: usize = 64;
+/// The rows searched for a dense core of a twelfth of a cloud.
+pub const LARGE_CORE_ROWS: usize = 256;
+/// And for one of a two-hundredth.
+pub const CORE_ROWS: usize = 4096;
+/// A cluster is left whole if it is at most this share of one worker's work. It may cost twice its forecast, and its
+/// worker has another region queued.
+pub const WORKER_SHARE_MAX: f64 = 0.35;
+/// The share of the differences among a cloud's probes that is real, and not chance.
+pub const PROBE_TRUST_MAX: f64 = 0.45;
+/// With this many probes in a cloud, half of that share is trusted.
+pub const HALF_TRUSTED_PROBES: f64 = 256.0;
 
 // Cutting a connected cloud.
 
@@ -32,8 +60,8 @@ pub const PROBES_PER_DISTRICT: usize = 24;
 pub const DIAGRAM_PARTS_MAX: usize = 1536;
 /// The rows for each part that k-means looks at. It only gives the descent its start.
 pub const SHAPING_ROWS_PER_PART: usize = 100;
-/// Walls are refined if a typical radius lies between these multiples of the cloud's greatest standard deviation.
-/// Below them few balls cross any wall, and above them nearly all do.
+/// Faces are refined if a typical radius lies between these multiples of the cloud's greatest standard deviation.
+/// Below them few balls cross any face, and above them nearly all do.
 pub const REFINED_RADII: std::ops::Range<f64> = 0.05..1.5;
 /// The rows that the descent scores for each part, at most. A quarter of this left 2% more bytes, and three times as
 /// many gained nothing (the journal).
@@ -44,7 +72,7 @@ pub const REFINING_ROWS_FEW_PARTS: usize = 2_000_000;
 pub const REFINING_ROWS_PER_PART_MIN: usize = 1500;
 /// The distinct rows for each part below which the descent only fits their noise.
 pub const REFINED_SAMPLE_PER_PART_MIN: usize = 150;
-/// The share of the time spent on a cloud's crossings that may go to refining its walls, which saves about 8% of it.
+/// The share of the time spent on a cloud's crossings that may go to refining its faces, which saves about 8% of it.
 pub const REFINING_TIME_SHARE: f64 = 0.08;
 /// The share of the work after the home search that is charged to a region's own crossings. The rest goes by its points.
 /// Crossings predict twice this share, but `balance` moves that work between neighbours (`journal/forecast.md`).
@@ -58,13 +86,11 @@ pub const CORE_LOAD_MIN: f64 = 0.4;
 
 // Forecasting.
 
-/// A search examines about as many candidates as lie within this many radii of its point (`journal/balance.md`).
-pub const SEARCHED_RADII: f64 = 2.4;
-/// A point's visits for each halving of its cloud, if its radius equals the cloud's greatest standard deviation
-/// (`journal/full-load-plan.md`). It only shares out the visits that the probes measure.
-pub const CUT_VISITS: f64 = 0.9;
-/// The visits of a point in a whole cluster, which has outliers, and neighbours that the sample missed.
-pub const STRAY_VISITS: f64 = 0.06;
+/// A point's remote queries for each halving of its cloud, if its radius equals the cloud's greatest standard deviation
+/// (`journal/full-load-plan.md`). It only shares out the remote queries that the probes measure.
+pub const CUT_REMOTE_QUERIES: f64 = 0.9;
+/// The remote queries of a point in a whole cluster, which has outliers, and neighbours that the sample missed.
+pub const STRAY_REMOTE_QUERIES: f64 = 0.06;
 /// A region's few probes are pooled with this many that behave as the draft guessed.
 pub const PRIOR_PROBES: f64 = 12.0;
 /// The support radii that the forecast tries, in typical radii of their borders.
@@ -83,6 +109,9 @@ pub const STOLEN_STRAGGLER_RATIO: f64 = 1.15;
 
 // The exchange's own numbers, which the forecast must share.
 
+/// A search examines about as many candidates as lie within this many radii of its point. From 2 to 3 did about as
+/// well (`journal/balance.md`).
+pub const SEARCHED_RADII: f64 = 2.4;
 /// A coarse sketch's typical error is between half of this share of its radius and all of it. Bytes are within 1%
 /// from 0.08 to 0.18, and a finer sketch is searched faster.
 pub const SKETCH_ERROR_MAX: f64 = 0.11;
@@ -134,7 +163,7 @@ pub const LARGE_PIECES_SAVING: f64 = 0.04;
 pub const DIRECT_REPLICATION_ELASTICITY: f64 = 0.28;
 /// With less than this share of the regions, their unevenness would cost more time than the direct exchange saves.
 pub const COARSER_SHARE_MIN: f64 = 0.65;
-/// How fast the bytes that cross walls grow with the region count on connected data: twice the regions send about 1.4
+/// How fast the bytes that cross borders grow with the region count on connected data: twice the regions send about 1.4
 /// times as many (the journal). It only picks the next count to try.
 pub const BOUNDARY_BYTES_ELASTICITY: f64 = 0.5;
 /// Likewise for speed: twice the regions, on as many workers, are about 1.6 times as fast.
@@ -152,22 +181,89 @@ pub const FILL_MAX: f64 = 0.85;
 /// The standard errors by which a region's sampled size is raised before it is compared with memory.
 pub const SIZE_STANDARD_ERRORS: f64 = 2.0;
 
-/// The descent that refines a diagram's walls. All were swept on `ledger` with 64 and 400 parts (the journal).
+/// The search for clusters with empty space between them. A row is *snug* if it is much nearer to its seed than to the next.
+pub mod gaps {
+    /// The most clusters that one diagram parts.
+    pub const PIVOTS_MAX: usize = 1024;
+    /// The most rows that are searched for clusters.
+    pub const ROWS_MAX: usize = 6144;
+    /// A row is snug if its squared distance to its seed is under this share of that to the next seed.
+    pub const SNUG_RATIO: f32 = 0.45;
+    /// The best count of seeds is kept for each of these shares of snug rows, in case a laxer one's gaps prove false.
+    pub const SNUG_SHARES: [f64; 3] = [0.6, 0.75, 0.9];
+    /// A split must part at least this share of all pairs of rows.
+    pub const PARTED_SHARE_MIN: f64 = 0.05;
+    /// A row is *at a face* if it is within this share of the distance between the pivots on either side.
+    pub const FACE_WIDTH: f32 = 0.1;
+    /// A gap is real if at most this share of the rows outside the largest cluster are at a face. A cut through a
+    /// Gaussian, wherever it lies, gives over 0.25.
+    pub const FACE_SHARE_MAX: f64 = 0.1;
+}
+
+/// The choice of spheres: around dense cores, between scales, and around whole clusters.
+pub mod spheres {
+    /// One row in this many is tried as a dense core's centre.
+    pub const CENTRE_STRIDE: usize = 16;
+    /// A dense core holds more sampled rows than this, so that a few close ones do not make one by chance.
+    pub const CORE_ROWS_MIN: usize = 20;
+    /// A dense core ends where the distance must grow this many times over to take in a twentieth more rows.
+    pub const CONTRAST: f64 = 8.0;
+    /// A cloud spans too many scales for one diagram if its middle three fifths of distances from its centre differ this much.
+    pub const SCALES_RATIO: f64 = 12.0;
+    /// A bounding ball's centre is found from this many rows.
+    pub const BALL_ROWS: usize = 512;
+    /// And in this many steps towards the farthest.
+    pub const BALL_STEPS: usize = 24;
+    /// Its radius is this many times that of the cluster's sampled rows, to hold most of the unsampled ones too.
+    pub const BALL_MARGIN: f64 = 1.08;
+}
+
+/// The balanced k-means that cuts a connected cloud, and gives the descent its start.
+pub mod k_means {
+    /// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
+    pub const STRAY_LENGTH: f32 = 5.0;
+    /// The rounds in which pivots move.
+    pub const SHAPING_ROUNDS: usize = 12;
+    /// The most rounds after those, in which only biases move.
+    pub const BALANCING_ROUNDS: usize = 24;
+    /// They stop once every part's load is within this of its target.
+    pub const TOLERANCE: f64 = 0.03;
+    /// The share of the load that may end up in parts that were already full.
+    pub const EXCESS_MAX: f64 = 0.2;
+    /// The density at zero of exponential leads on both sides of a face, in terms of their mean root.
+    pub const CONDUCTANCE: f64 = 0.4;
+    /// Damps each Newton step, since adding one amount to all biases changes nothing and they would otherwise drift.
+    pub const LEAK: f64 = 1.03;
+}
+
+/// The packing of light cells into regions, which *taper*: the last are small, to go to whichever workers are early.
+pub mod bundles {
+    /// A cell up to this heavy is left whole.
+    pub const LOAD_MAX: f64 = 1.15;
+    /// No region is made lighter than this on purpose.
+    pub const TAPER_MIN: f64 = 0.2;
+    /// Regions begin to shrink when each worker has this much left.
+    pub const TAPERED_LOAD: f64 = 1.7;
+    /// A bundle up to this many times the size that the taper wants is left whole.
+    pub const OVERSIZE: f64 = 1.3;
+}
+
+/// The descent that refines a diagram's faces. All were swept on `ledger` with 64 and 400 parts (the journal).
 pub mod descent {
     /// The rows for each part in one step. Half as many did as well.
     pub const BATCH_ROWS_PER_PART: usize = 16;
-    /// The most steps. Effort beyond that makes each step less noisy, which matters where few rows lie near a wall.
+    /// The most steps. Effort beyond that makes each step less noisy, which matters where few rows lie near a face.
     pub const STEPS_MAX: usize = 800;
-    /// A wall this many radii from a row no longer counts. At 1 there were 3% more bytes, and at 2.5 as many.
+    /// A face this many radii from a row no longer counts. At 1 there were 3% more bytes, and at 2.5 as many.
     pub const KERNEL_RADII: f32 = 1.75;
     /// A radius counts as at least this share of the median, so that no row's gradient drowns the rest.
     pub const RADIUS_SHARE_MIN: f32 = 0.3;
     /// The first step moves a pivot by this share of the distance to the next; steps then shrink to nothing.
     /// At 0.04 there were 2% more bytes, and at 0.25 some parts were left empty.
     pub const RATE: f32 = 0.12;
-    /// The share of a part's surplus of load that one step sheds.
+    /// The share of a part's excess of load that one step sheds.
     pub const BIAS_GAIN: f32 = 0.2;
-    /// The most that one step moves a part's walls, as a share of the distance to the next pivot.
+    /// The most that one step moves a part's faces, as a share of the distance to the next pivot.
     pub const BIAS_STEP_MAX: f32 = 0.05;
     /// The share of a price's error that one step corrects.
     pub const PRICE_GAIN: f32 = 0.05;
@@ -233,7 +329,7 @@ pub mod bytes {
 }
 
 /// The cost model's prices. Seconds are CPU seconds of one recent server core, for vectors of 24 dimensions.
-/// [`crate::costs::Traffic`] defines the quantities, and the journal says how well the prices hold.
+/// [`crate::costs::RemoteWork`] defines the quantities, and the journal says how well the prices hold.
 pub mod prices {
     // Fitted by `bench/fit_costs.py`, which prints these values.
 
@@ -247,10 +343,10 @@ pub mod prices {
     pub const SEARCH_SECONDS_PER_DEPTH: f64 = 1.14e-8;
     /// Seconds of search for each candidate, which is what counts where nothing prunes.
     pub const SEARCH_SECONDS_PER_CANDIDATE: f64 = 8.64e-11;
-    /// Seconds of the sketch exchange for each visit.
-    pub const SECONDS_PER_VISIT: f64 = 8.81e-8;
-    /// And for the square root of a point's visits times its candidates.
-    pub const SECONDS_PER_VISIT_DEPTH: f64 = 3.99e-8;
+    /// Seconds of the sketch exchange for each remote query.
+    pub const SECONDS_PER_REMOTE_QUERY: f64 = 8.81e-8;
+    /// And for the square root of a point's remote queries times its candidates.
+    pub const SECONDS_PER_REMOTE_DEPTH: f64 = 3.99e-8;
     /// And for each neighbour of an open point.
     pub const SECONDS_PER_OPEN_NEIGHBOUR: f64 = 100e-9;
     /// Seconds that scores add for each neighbour.
@@ -258,8 +354,8 @@ pub mod prices {
 
     // Read from reports, or timed, by hand.
 
-    /// Bytes that regions keep on disk for each visit.
-    pub const STATE_BYTES_PER_VISIT: f64 = 65.0;
+    /// Bytes that regions keep on disk for each remote query.
+    pub const STATE_BYTES_PER_REMOTE_QUERY: f64 = 65.0;
     /// Bytes of result files for each neighbour.
     pub const RESULT_BYTES_PER_NEIGHBOUR: f64 = 6.5;
     /// The direct exchange's time, as a share of the sketch exchange's.

@@ -1,8 +1,10 @@
-//! Whatever the data, `visits` names every region that holds a point within the radius.
+//! Whatever the data, `remote_queries` names every region that holds a point within the radius.
 
 mod support;
 
-use kestrel_plan::Plan;
+use std::ops::Range;
+
+use kestrel_partition::{Plan, Strips, Walk};
 use kestrel_search::{Points, squared_distance};
 use proptest::prelude::*;
 use support::{Dice, plan_of};
@@ -11,7 +13,7 @@ use support::{Dice, plan_of};
 enum Shape {
     Cloud,
     Clusters,
-    Knot,
+    DenseCore,
     Lattice,
     AnyBits,
     MixedScales,
@@ -29,7 +31,7 @@ struct Data {
 
 fn any_data() -> impl Strategy<Value = Data> {
     use Shape::*;
-    let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, Knot, Lattice, AnyBits, MixedScales]);
+    let shapes = prop::sample::select(vec![Cloud, Cloud, Clusters, DenseCore, Lattice, AnyBits, MixedScales]);
     let dims = prop::sample::select(vec![1, 1, 2, 2, 3, 5, 17, 24, 24, 100, 1024, 4096]);
     let offsets = prop::sample::select(vec![0.0, 0.0, 0.0, 3.0, 1e5, -4e6]);
     let scales = prop::sample::select(vec![1.0, 1.0, 0.1, 1e-44, 1e-39, 1e-22, 1e19, 1e31, 3e38]);
@@ -55,7 +57,7 @@ fn generate(data: &Data) -> Points {
             // Few axes matter, so that even in 4,096 dimensions there is something to prune.
             Shape::Cloud => dice.signed() * if axis < 4 { 1.0 } else { 0.001 },
             Shape::Clusters => cluster.signed() + 0.02 * dice.signed(),
-            Shape::Knot => dice.signed() * if id % 3 == 0 { 0.001 } else { 1.0 },
+            Shape::DenseCore => dice.signed() * if id % 3 == 0 { 0.001 } else { 1.0 },
             Shape::Lattice => (3.0 * dice.signed()).round(),
             Shape::AnyBits => dice.signed() * 10f64.powf(45.0 * dice.signed()),
             Shape::MixedScales => size * dice.signed(),
@@ -90,7 +92,7 @@ fn straddle(plan: &Plan, points: &mut Points) {
 }
 
 /// Asks with a radius that just touches each other region, and with no limit at all.
-fn check_visits(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
+fn check_remote_queries(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
     let homes = regions_of(plan, points);
     for (row, &home) in homes.iter().enumerate() {
         let mut nearest = vec![f64::INFINITY; plan.regions() as usize];
@@ -98,14 +100,16 @@ fn check_visits(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
             let square = squared_distance(points.vector(row), points.vector(other));
             nearest[region as usize] = nearest[region as usize].min(square);
         }
-        let visits = plan.visits(home, &points.select(&vec![row as u32; nearest.len()]), &nearest);
+        let remote_queries =
+            plan.remote_queries(home, &points.select(&vec![row as u32; nearest.len()]), &nearest);
         for (ask, &limit) in (0..).zip(&nearest) {
             for (region, &square) in
                 (0..).zip(&nearest).filter(|(_, square)| square.is_finite() && **square <= limit)
             {
-                let visit = visits.iter().find(|visit| (visit.row, visit.region) == (ask, region));
-                prop_assert!(visit.is_some(), "row {row} misses region {region} at {square:e} of {limit:e}");
-                let bound = f64::from(visit.unwrap().bound);
+                let remote =
+                    remote_queries.iter().find(|remote| (remote.row, remote.region) == (ask, region));
+                prop_assert!(remote.is_some(), "row {row} misses region {region} at {square:e} of {limit:e}");
+                let bound = f64::from(remote.unwrap().bound);
                 prop_assert!(
                     bound * bound <= square,
                     "row {row}: {bound:e} is no bound on {:e}",
@@ -117,6 +121,24 @@ fn check_visits(plan: &Plan, points: &Points) -> Result<(), TestCaseError> {
     Ok(())
 }
 
+/// The regions that a walk names for a ball, if it is told its own radius and each border's strip, given the depth there.
+fn reached(
+    plan: &Plan,
+    vector: &[f32],
+    home: u32,
+    radii: Range<f64>,
+    strip: impl Fn(f64) -> [f64; 3],
+) -> Vec<u32> {
+    let (separators, radius) = (plan.separators(home), radii.end);
+    let strips =
+        Strips::new(plan, separators.iter().map(|separator| (separator, strip(separator.depth(vector)))));
+    let mut walk = Walk::new(plan, vector.len());
+    walk.reach_each(vector, radii, &(home..home + 1), &strips, |_, _| Some(radius))
+        .iter()
+        .map(|found| found.0)
+        .collect()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { max_shrink_iters: 0, failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -126,7 +148,7 @@ proptest! {
         let plan = plan_of(&points, 3, regions).plan;
         prop_assert_eq!(plan.regions(), regions);
         straddle(&plan, &mut points);
-        check_visits(&plan, &points)?;
+        check_remote_queries(&plan, &points)?;
     }
 
     #[test]
@@ -136,7 +158,26 @@ proptest! {
         let strangers = generate(&Data { dim: planned.dim, count: planned.count.min(60), ..actual });
         points = Points { dim: planned.dim, ids: [strangers.ids, points.ids].concat(), coords: [strangers.coords, points.coords].concat() };
         straddle(&plan, &mut points);
-        check_visits(&plan, &points)?;
+        check_remote_queries(&plan, &points)?;
+    }
+
+    /// The point lies on the very edge of every strip, by each of its three numbers in turn.
+    #[test]
+    fn a_strip_keeps_the_points_on_its_edge(data in any_data(), regions in 2..40u32) {
+        let mut points = generate(&data);
+        let plan = plan_of(&points, 3, regions).plan;
+        straddle(&plan, &mut points);
+        for (row, home) in regions_of(&plan, &points).into_iter().enumerate().rev().step_by(3).take(30) {
+            let (vector, any) = (points.vector(row), f64::MAX);
+            let radius = squared_distance(vector, points.vector(row / 2)).sqrt();
+            let needed = reached(&plan, vector, home, 0.0..radius, |_| [0.0, any, 0.0]);
+            let edges: [&dyn Fn(f64) -> [f64; 3]; 3] =
+                [&|_| [radius.next_down(), -any, any], &|depth| [any, depth, any], &|depth| [any, -any, radius - depth]];
+            for edge in edges {
+                let found = reached(&plan, vector, home, radius..radius, edge);
+                prop_assert!(needed.iter().all(|region| found.contains(region)), "row {row}: {found:?} of {needed:?}");
+            }
+        }
     }
 
     #[test]
@@ -152,9 +193,9 @@ proptest! {
     }
 }
 
-/// Only clusters of many sampled points and several regions are fenced.
+/// Only clusters of many sampled points and several regions get a bounding ball.
 #[test]
-fn bounds_hold_on_both_sides_of_a_fence() {
+fn bounds_hold_on_both_sides_of_a_bounding_ball() {
     for (dim, scale) in [(2, 1.0), (24, 1.0), (5, 1e-22), (5, 1e-39), (5, 1e19), (3, 1e31)] {
         let data = Data { shape: Shape::Clusters, dim, count: 60_000, offset: 0.0, scale, seed: 3 };
         let clusters = generate(&data);
@@ -167,20 +208,36 @@ fn bounds_hold_on_both_sides_of_a_fence() {
             points.push(0, clusters.vector(row));
         }
         straddle(&plan, &mut points);
-        check_visits(&plan, &points).unwrap();
+        check_remote_queries(&plan, &points).unwrap();
     }
 }
 
 #[test]
-fn a_negative_radius_skips_its_row_and_an_infinite_one_visits_everything() {
+fn a_negative_radius_skips_its_row_and_an_infinite_one_reaches_everything() {
     let points =
         generate(&Data { shape: Shape::Cloud, dim: 3, count: 2000, offset: 0.0, scale: 1.0, seed: 1 });
     let plan = plan_of(&points, 3, 8).plan;
     let home = regions_of(&plan, &points)[0];
-    let visits = plan.visits(home, &points.select(&[0, 0, 0]), &[-1.0, 0.0, f64::INFINITY]);
+    let remote_queries = plan.remote_queries(home, &points.select(&[0, 0, 0]), &[-1.0, 0.0, f64::INFINITY]);
     let expected: Vec<(u32, u32)> =
         (0..8).filter(|&region| region != home).map(|region| (2, region)).collect();
-    assert_eq!(visits.iter().map(|visit| (visit.row, visit.region)).collect::<Vec<_>>(), expected);
+    assert_eq!(remote_queries.iter().map(|remote| (remote.row, remote.region)).collect::<Vec<_>>(), expected);
+}
+
+#[test]
+fn strips_leave_out_regions_and_a_walk_that_stops_early_adds_almost_none() {
+    let points =
+        generate(&Data { shape: Shape::Cloud, dim: 4, count: 2000, offset: 0.0, scale: 1.0, seed: 1 });
+    let plan = plan_of(&points, 3, 30).plan;
+    let homes = regions_of(&plan, &points);
+    let count = |own_radius: f64, width: f64| -> usize {
+        let each = |row| {
+            reached(&plan, points.vector(row), homes[row], own_radius..0.4, |_| [1.0, width, 1.0]).len()
+        };
+        (0..points.len()).map(each).sum()
+    };
+    let (all, early, narrow) = (count(0.0, 1.0), count(0.4, 1.0), count(0.4, 0.1));
+    assert!((all..=all + all / 1000).contains(&early) && narrow < all / 2, "{all}, {early}, {narrow}");
 }
 
 #[test]
@@ -195,15 +252,6 @@ fn hostile_data_large_enough_for_a_probe_sample_has_a_finite_forecast() {
             (planned.summary.chosen.replication + planned.summary.chosen.seconds).is_finite(),
             "{shape:?}"
         );
-        check_visits(&planned.plan, &points.select(&Vec::from_iter(0..300))).unwrap();
-    }
-}
-
-#[test]
-fn the_bounds_import_none_of_the_planners_guesses() {
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/partition")).unwrap() {
-        let path = file.unwrap().path();
-        let source = std::fs::read_to_string(&path).unwrap().replace("crate::partition", "");
-        assert!(!source.contains("crate::") && !source.contains("super::super"), "{path:?}");
+        check_remote_queries(&planned.plan, &points.select(&Vec::from_iter(0..300))).unwrap();
     }
 }

@@ -5,7 +5,7 @@ mod support;
 use std::collections::BTreeSet;
 use std::process::Command;
 
-use kestrel_plan::Plan;
+use kestrel_partition::Plan;
 use kestrel_search::{Index, Kernel, Points, squared_distance};
 use kestrel_task::{Exchange, JobSpec, TaskError};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
@@ -49,14 +49,14 @@ fn fullest_over_mean(plan: &Plan, points: &Points) -> f64 {
     fullest as f64 * f64::from(plan.regions()) / points.len() as f64
 }
 
-/// Visits for each point, with the radii that its home would find.
-fn visits(plan: &Plan, points: &Points) -> f64 {
+/// Remote queries for each point, with the radii that its home would find.
+fn remote_queries(plan: &Plan, points: &Points) -> f64 {
     let count = |(region, rows): (u32, Vec<u32>)| {
         let index = Index::build(points.select(&rows));
         let lists = index.self_neighbours(20, None, &|| false).unwrap();
         let radii: Vec<f64> =
             (0..rows.len()).map(|row| lists.row(row).1.get(19).copied().unwrap_or(f64::INFINITY)).collect();
-        plan.visits(region, index.points(), &radii).len()
+        plan.remote_queries(region, index.points(), &radii).len()
     };
     (0..).zip(members(plan, points)).map(count).sum::<usize>() as f64 / points.len() as f64
 }
@@ -65,12 +65,12 @@ fn visits(plan: &Plan, points: &Points) -> f64 {
 fn boundaries_run_through_gaps() {
     let points = points(100_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
     let plan = plan_of(&points, 20, 15).plan;
-    assert_eq!(visits(&plan, &points), 0.0);
+    assert_eq!(remote_queries(&plan, &points), 0.0);
     assert!(fullest_over_mean(&plan, &points) < 1.4);
 }
 
 #[test]
-fn an_outlier_asks_only_one_region_of_a_cluster_whose_wall_it_crosses() {
+fn an_outlier_asks_only_one_region_of_a_cluster_whose_face_it_crosses() {
     let points = points(200_000, |row, dice| in_cluster(row % 20, 3, 0.1, dice));
     let plan = plan_of(&points, 20, 160).plan;
     let homes = Vec::from_iter(plan.assign(&points).into_iter().map(|cell| plan.region_of(cell)));
@@ -78,10 +78,10 @@ fn an_outlier_asks_only_one_region_of_a_cluster_whose_wall_it_crosses() {
     let (own, other) = (points.vector(0), points.vector(1));
     let coords = Vec::from_iter(own.iter().zip(other).map(|(own, other)| 0.6 * own + 0.4 * other));
     let (radius, outlier) = (squared_distance(&coords, own), Points { dim: DIM, ids: vec![0], coords });
-    let visits = plan.visits(plan.region_of(plan.assign(&outlier)[0]), &outlier, &[radius]);
+    let remote_queries = plan.remote_queries(plan.region_of(plan.assign(&outlier)[0]), &outlier, &[radius]);
     let asked_of = |cluster: usize| {
         let regions = BTreeSet::from_iter(homes.iter().skip(cluster).step_by(20));
-        visits.iter().filter(|visit| regions.contains(&visit.region)).count()
+        remote_queries.iter().filter(|remote| regions.contains(&remote.region)).count()
     };
     assert!(asked_of(0) > 1);
     assert_eq!(asked_of(1), 1);
@@ -119,7 +119,7 @@ fn tight_jitter_is_split_at_its_own_scale() {
         assert!(fullest_over_mean(&plan, &points) < 1.6);
         // The same shape at one scale.
         let plain = self::points(200_000, |_, dice| cloud(4, dice));
-        assert!(visits(&plan, &points) < 1.5 * visits(&plan_of(&plain, 20, 20).plan, &plain));
+        assert!(remote_queries(&plan, &points) < 1.5 * remote_queries(&plan_of(&plain, 20, 20).plan, &plain));
     }
 }
 
@@ -130,7 +130,7 @@ fn a_cluster_that_one_worker_can_finish_stays_whole() {
     let planned = plan_job(&job(&points, 8), &points);
     let seconds = &planned.summary.region_seconds;
     assert!(seconds.len() > 32 && seconds.iter().any(|&small| seconds[0] > 4.0 * small), "{seconds:?}");
-    assert_eq!(visits(&planned.plan, &points), 0.0);
+    assert_eq!(remote_queries(&planned.plan, &points), 0.0);
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn pieces_of_a_cut_cluster_are_smaller_and_forecast_to_owe_the_later_rounds() {
 }
 
 #[test]
-fn a_pile_of_repeats_weighs_only_what_travels() {
+fn a_group_of_duplicates_weighs_only_what_travels() {
     let points = points(200_000, |row, dice| if row % 4 == 0 { cloud(3, dice) } else { vec![0.5] });
     let planned = plan_of(&points, 20, 8);
     assert!(
@@ -203,7 +203,7 @@ fn distinct_vectors_with_one_hash_are_not_planned_for_as_one() {
 fn tight_groups_that_a_sample_takes_for_noise_stay_together() {
     let points = points(120_000, |row, dice| in_cluster(row % 5000, DIM, 1e-4, dice));
     let plan = plan_of(&points, 20, 8).plan;
-    assert!(visits(&plan, &points) < 0.1 && fullest_over_mean(&plan, &points) < 1.3);
+    assert!(remote_queries(&plan, &points) < 0.1 && fullest_over_mean(&plan, &points) < 1.3);
 }
 
 #[test]
@@ -215,19 +215,19 @@ fn scales_that_span_many_decades_are_cut_as_cheaply_as_one_scale() {
         });
         let plan = plan_of(&points, 20, 32).plan;
         assert!(fullest_over_mean(&plan, &points) < 2.0);
-        visits(&plan, &points)
+        remote_queries(&plan, &points)
     };
     let (wide, plain) = (cost(3.5), cost(0.0));
-    assert!(wide < 3.0 * plain, "{wide} and {plain} visits");
+    assert!(wide < 3.0 * plain, "{wide} and {plain} remote queries");
 }
 
 /// Plans a job that is said to be 32 times as large as these points, which round 0 then reads in full.
 fn plan_larger(spec: JobSpec, points: &Points) -> Planned {
     let spec = JobSpec { points: 32 * points.len() as u64, ..spec };
-    let glimpse = |shard: u32| {
+    let presample = |shard: u32| {
         points.select(&Vec::from_iter((shard..points.len() as u32).step_by(spec.shards as usize)))
     };
-    support::run_round_zero(&spec, Source::Glimpses(&glimpse, &|_| Points::with_capacity(DIM, 0)))
+    support::run_round_zero(&spec, Source::Presamples(&presample, &|_| Points::with_capacity(DIM, 0)))
 }
 
 #[test]
@@ -238,14 +238,14 @@ fn connected_data_gets_one_convex_region_for_each_node_from_one_draft() {
     });
     let Planned { plan, summary, .. } = plan_larger(job(&points, 64), &points);
     assert_eq!((plan.regions(), plan.cells(), summary.alternatives.len()), (64, 64, 1), "{summary:?}");
-    assert!(summary.chosen.parts > 1 && summary.warning.is_none());
+    assert!(summary.chosen.layout.parts > 1 && summary.warning.is_none());
     let is_mixed =
         |rows: &&Vec<u32>| (1..rows.len() - 5).contains(&rows.iter().filter(|&row| row % 50 == 0).count());
     assert_eq!(members(&plan, &points).iter().filter(is_mixed).count(), 0);
 }
 
 #[test]
-fn a_long_job_moves_its_walls_to_where_fewer_balls_cross() {
+fn a_long_job_moves_its_faces_to_where_fewer_balls_cross() {
     // A valley, too narrow to count as a gap, crosses the cloud's long axis at a slant. k-means cuts square across.
     let points = points(300_000, |_, dice| {
         let mut vector = cloud(5, dice);
@@ -257,7 +257,7 @@ fn a_long_job_moves_its_walls_to_where_fewer_balls_cross() {
         let plan = plan_larger(JobSpec { regions: Some(2), worker_threads, ..job(&points, 1) }, &points).plan;
         assert!(fullest_over_mean(&plan, &points) < 1.4);
         let asked = |(region, rows): (u32, Vec<u32>)| {
-            plan.visits(region, &points.select(&rows), &vec![0.04; rows.len()]).len()
+            plan.remote_queries(region, &points.select(&rows), &vec![0.04; rows.len()]).len()
         };
         (0..).zip(members(&plan, &points)).map(asked).sum::<usize>() as f64
     };
@@ -283,9 +283,26 @@ fn a_plan_that_cannot_fit_is_refused_with_what_it_needs_unless_the_user_insists(
 }
 
 #[test]
+fn only_the_disks_of_hosts_that_own_regions_count() {
+    let points = points(100_000, |_, dice| cloud(8, dice));
+    let spec = |regions, disk| JobSpec { regions, worker_disk_bytes: disk, ..job(&points, 16) };
+    // Each host has a quarter of what the job needs, so all of them have four times enough.
+    let quarter = Some(plan_job(&spec(Some(2), None), &points).summary.chosen.disk_bytes / 4);
+    let refusal = support::try_plan_job(&spec(Some(2), quarter), &points).err().expect("it is refused");
+    assert!(refusal.to_string().contains("the fullest host needs"), "{refusal}");
+    assert_eq!(plan_job(&spec(Some(16), quarter), &points).summary.warning, None);
+
+    // A limit on replication asks for one region. The disks force more, but not one for each node.
+    let lean = |disk| JobSpec { max_replication: Some(0.5), ..spec(None, disk) };
+    let regions = |disk| plan_job(&lean(disk), &points).summary.chosen.layout.regions;
+    assert_eq!(regions(None), 1);
+    assert!((3..12).contains(&regions(quarter)), "{}", regions(quarter));
+}
+
+#[test]
 fn parts_are_for_large_regions_and_for_memory() {
     let points = points(200_000, |row, dice| in_cluster(row % 90, 5, 0.2, dice));
-    let parts = |spec| plan_larger(spec, &points).summary.chosen.parts;
+    let parts = |spec| plan_larger(spec, &points).summary.chosen.layout.parts;
     assert_eq!(parts(job(&points, 4)), 1);
     assert_eq!(parts(JobSpec { regions: Some(4), ..job(&points, 4) }), 16);
     assert!(parts(JobSpec { regions: Some(1), worker_memory_bytes: 7 << 29, ..job(&points, 1) }) > 1);
@@ -297,7 +314,7 @@ fn the_limit_is_kept_by_using_fewer_regions() {
     let summary = |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 32) }, &points).summary;
     let (limited, free) = (summary(Some(1.0)), summary(None));
     assert!(limited.chosen.replication <= 1.0 && free.chosen.replication > 1.0, "{limited:?} {free:?}");
-    assert!(1 < limited.chosen.regions && limited.chosen.regions < free.chosen.regions);
+    assert!(1 < limited.chosen.layout.regions && limited.chosen.layout.regions < free.chosen.layout.regions);
     assert!(free.chosen.seconds < limited.chosen.seconds);
     assert_eq!((limited.warning, free.warning), (None, None));
 }
@@ -311,11 +328,13 @@ fn a_cluster_keeps_room_for_a_lost_host_and_gives_its_hosts_equal_shares() {
         plan_job(&spec, &points).summary.chosen
     };
     let ample = chosen(4, 3.9);
-    assert_eq!((ample.regions, chosen(40, 3.9).regions), (40, 39));
+    assert_eq!((ample.layout.regions, chosen(40, 3.9).layout.regions), (40, 39));
     // The same plan would fit this limit, but not with a loss.
     let tight = chosen(4, 1.1 * ample.replication);
     assert!(
-        tight.regions < 40 && tight.regions % 4 == 0 && tight.replication < 0.95 * ample.replication,
+        tight.layout.regions < 40
+            && tight.layout.regions % 4 == 0
+            && tight.replication < 0.95 * ample.replication,
         "{tight:?}"
     );
 }
@@ -331,7 +350,7 @@ fn groups_that_a_sample_cannot_see_are_counted_as_they_are() {
                 .collect()
         });
         let Planned { plan, summary, .. } = plan_of(&points, 20, 16);
-        (summary.quantities["visits"] / 600_000.0, visits(&plan, &points))
+        (summary.quantities["remote_queries"] / 600_000.0, remote_queries(&plan, &points))
     };
     let ((loose_forecast, loose), (tight_forecast, tight)) = (sketches(1), sketches(30));
     assert!((loose_forecast / loose - 1.0).abs() < 0.15, "{loose_forecast} for {loose}");
@@ -350,7 +369,7 @@ fn bytes_are_spent_on_the_direct_exchange_only_far_under_the_limit() {
     let free = chosen(None);
     let (ample, tight) = (chosen(Some(1.4 * free.replication)), chosen(Some(1.2 * free.replication)));
     assert_eq!(
-        [free.exchange, ample.exchange, tight.exchange],
+        [free.layout.exchange, ample.layout.exchange, tight.layout.exchange],
         [Exchange::Direct, Exchange::Direct, Exchange::Sketch]
     );
     assert!(tight.replication < ample.replication && tight.seconds > ample.seconds, "{tight:?} {ample:?}");
@@ -365,7 +384,7 @@ fn the_deadline_outranks_the_limit_and_memory_does_not() {
 
     let cramped = plan_job(&JobSpec { worker_memory_bytes: 40 << 20, ..strict.clone() }, &points).summary;
     assert!(cramped.chosen.task_memory_bytes < 40 << 20);
-    assert!(cramped.chosen.segments > 1 && cramped.warning.is_none(), "{cramped:?}");
+    assert!(cramped.chosen.layout.segments > 1 && cramped.warning.is_none(), "{cramped:?}");
 
     let fastest = plan_job(&JobSpec { max_replication: None, ..strict.clone() }, &points).summary.chosen;
     let deadline = fastest.seconds.midpoint(lean.chosen.seconds);
@@ -377,11 +396,11 @@ fn the_deadline_outranks_the_limit_and_memory_does_not() {
 #[test]
 fn regions_larger_than_memory_get_few_segments_that_fit() {
     let points = points(200_000, |_, dice| cloud(4, dice));
-    assert_eq!(plan_job(&job(&points, 1), &points).summary.chosen.layout().segments, 1);
+    assert_eq!(plan_job(&job(&points, 1), &points).summary.chosen.layout.segments, 1);
     for regions in [None, Some(1), Some(3)] {
         let spec = JobSpec { regions, worker_memory_bytes: 16 << 20, ..job(&points, 1) };
         let Planned { plan, summary, .. } = plan_job(&spec, &points);
-        let mut sizes = vec![0; (plan.regions() * summary.chosen.segments) as usize];
+        let mut sizes = vec![0; (plan.regions() * summary.chosen.layout.segments) as usize];
         for (row, cell) in plan.assign(&points).into_iter().enumerate() {
             sizes[plan.segment_of(cell, points.vector(row)) as usize] += 1;
         }
@@ -405,7 +424,7 @@ fn explaining_adds_alternatives_and_leaves_the_choice() {
     );
     assert_eq!(brief.summary.chosen, full.summary.chosen);
     assert!(full.summary.alternatives.len() >= 4 && full.summary.alternatives.contains(&full.summary.chosen));
-    assert!(full.summary.alternatives.is_sorted_by_key(|forecast| forecast.regions));
+    assert!(full.summary.alternatives.is_sorted_by_key(|forecast| forecast.layout.regions));
 }
 
 #[test]
@@ -441,18 +460,19 @@ fn threads_change_no_file() {
 
 /// A process chooses its kernel once, so the test runs itself again for each.
 #[test]
-fn every_kernel_gives_the_same_plan_cells_and_visits() {
+fn every_kernel_gives_the_same_plan_cells_and_remote_queries() {
     if std::env::var("PRINT_DIGEST").is_ok() {
         let points =
             points(150_000, |row, dice| in_cluster(if row % 2 == 0 { 0 } else { row % 31 }, 7, 0.3, dice));
-        // Said to be larger than it is, so that its walls are refined.
+        // Said to be larger than it is, so that its faces are refined.
         let spec = JobSpec { points: 50_000_000, regions: Some(8), ..job(&points, 1) };
-        let glimpse = |shard: u32| points.select(&Vec::from_iter((shard..150_000).step_by(7)));
+        let presample = |shard: u32| points.select(&Vec::from_iter((shard..150_000).step_by(7)));
         let Planned { plan, summary, .. } = support::run_round_zero(
             &JobSpec { shards: 7, ..spec },
-            Source::Glimpses(&glimpse, &|_| Points::with_capacity(DIM, 0)),
+            Source::Presamples(&presample, &|_| Points::with_capacity(DIM, 0)),
         );
-        let bits = (summary, plan.assign(&points), plan.visits(0, &points, &vec![0.05; points.len()]));
+        let bits =
+            (summary, plan.assign(&points), plan.remote_queries(0, &points, &vec![0.05; points.len()]));
         return println!("digest {}", xxhash_rust::xxh3::xxh3_64(format!("{bits:?}").as_bytes()));
     }
     let digest = |kernel: Kernel| {

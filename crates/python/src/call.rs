@@ -22,10 +22,12 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// `class` is the name of an exception in `kestrel.errors`.
     pub fn new(class: &'static str, message: impl ToString) -> Self {
         Self { class, message: message.to_string() }
     }
 
+    /// Reports a panic as a bug, with its message.
     pub fn from_panic(panic: &(dyn Any + Send)) -> Self {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         Self::new("KestrelError", format!("a bug in Kestrel: {}", text.unwrap_or("panic")))

@@ -28,14 +28,14 @@ fn new_key() -> PyResult<KeyPair> {
 
 /// A certificate and its key, in PEM.
 #[pyfunction]
-fn new_authority() -> PyResult<(String, String)> {
+pub fn new_authority() -> PyResult<(String, String)> {
     let key = new_key()?;
     Ok((authority().self_signed(&key).map_err(invalid)?.pem(), key.serialize_pem()))
 }
 
 /// A certificate for `names` (or addresses), good for clients and servers, and its key, in PEM.
 #[pyfunction]
-fn new_identity(authority_key: &str, names: Vec<String>) -> PyResult<(String, String)> {
+pub fn new_identity(authority_key: &str, names: Vec<String>) -> PyResult<(String, String)> {
     let issuer = Issuer::new(authority(), KeyPair::from_pem(authority_key).map_err(invalid)?);
     let mut params = CertificateParams::new(names).map_err(invalid)?;
     params.distinguished_name.push(DnType::CommonName, "kestrel");
@@ -44,9 +44,4 @@ fn new_identity(authority_key: &str, names: Vec<String>) -> PyResult<(String, St
     params.use_authority_key_identifier_extension = true;
     let key = new_key()?;
     Ok((params.signed_by(&key, &issuer).map_err(invalid)?.pem(), key.serialize_pem()))
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_function(wrap_pyfunction!(new_authority, module)?)?;
-    module.add_function(wrap_pyfunction!(new_identity, module)?)
 }

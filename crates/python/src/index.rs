@@ -11,8 +11,9 @@ use rayon::prelude::*;
 use crate::call::{Failure, interruptible};
 use crate::input::Input;
 
+/// An index of all the rows of an `Input`, in memory.
 #[pyclass(frozen, module = "kestrel._native")]
-struct Index(kestrel_search::Index);
+pub struct Index(kestrel_search::Index);
 
 fn pool(threads: usize) -> Result<rayon::ThreadPool, Failure> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
@@ -63,13 +64,8 @@ impl Index {
 
 /// The names of the kernels that this processor can run, with the one in use first.
 #[pyfunction]
-fn kernels() -> Vec<&'static str> {
+pub fn kernels() -> Vec<&'static str> {
     let mut names: Vec<_> = Kernel::available().into_iter().map(Kernel::name).collect();
     names.sort_by_key(|&name| name != Kernel::chosen().name());
     names
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_class::<Index>()?;
-    module.add_function(wrap_pyfunction!(kernels, module)?)
 }

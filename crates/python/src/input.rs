@@ -31,7 +31,7 @@ fn parse_metric(name: &str) -> Result<Metric, Failure> {
     found.ok_or_else(|| Failure::new("InputError", format!("metric is '{name}': choose euclidean or cosine")))
 }
 
-/// The rows of some Parquet or .npy files, or of an array. See `kestrel.inputs`.
+/// The rows of some Parquet or .npy files, or of an array. See `kestrel.io.inputs`.
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Input(pub kestrel_tables::Input);
 
@@ -158,14 +158,10 @@ impl Input {
         }
         let encode = |mut points: kestrel_search::Points| {
             points.ids.iter_mut().for_each(|id| *id = id.wrapping_add(id_offset));
-            kestrel_task::lead_with_glimpse(&mut points);
+            kestrel_task::lead_with_presample(&mut points);
             kestrel_tables::encode_shard(&points)
         };
         let shard = py.detach(|| self.0.read(start..stop).map(encode));
         Ok(Blob(shard.map_err(Failure::from)?.into()))
     }
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_class::<Input>()
 }

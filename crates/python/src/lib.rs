@@ -1,4 +1,6 @@
-//! Python bindings: the module `kestrel._native`. Each area has a module here, with a `register`.
+//! Python bindings: the module `kestrel._native`. Each area has a module here, and all that Python sees is listed below.
+
+#![deny(missing_docs)]
 
 mod allocator;
 mod buffers;
@@ -13,25 +15,39 @@ mod schedule;
 mod store;
 mod worker;
 
-use pyo3::prelude::*;
-
 /// Keeps freed memory for the next task, where the system's allocator would fault it in again.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[pymodule]
-fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    // By default it hands blocks above 32 MiB straight back, and a region's arrays are all such blocks.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (16 << 20).into());
-    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
-    certificates::register(module)?;
-    etcd::register(module)?;
-    index::register(module)?;
-    input::register(module)?;
-    local::register(module)?;
-    results::register(module)?;
-    store::register(module)?;
-    worker::register(module)?;
-    schedule::register(module)?;
-    Ok(())
+#[pyo3::pymodule]
+mod _native {
+    use pyo3::prelude::*;
+
+    #[pymodule_export]
+    use crate::certificates::{new_authority, new_identity};
+    #[pymodule_export]
+    use crate::etcd::{EtcdClient, EtcdError};
+    #[pymodule_export]
+    use crate::index::{Index, kernels};
+    #[pymodule_export]
+    use crate::input::Input;
+    #[pymodule_export]
+    use crate::local::{run_local, usable_cores};
+    #[pymodule_export]
+    use crate::results::{
+        attach_columns, attach_columns_in_place, cast_ids, cast_ids_in_place, common_id_type,
+    };
+    #[pymodule_export]
+    use crate::schedule::Schedule;
+    #[pymodule_export]
+    use crate::store::{Blob, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint};
+    #[pymodule_export]
+    use crate::worker::Worker;
+
+    #[pymodule_init]
+    fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
+        // By default it hands blocks above 32 MiB straight back, and a region's arrays are all such blocks.
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (16 << 20).into());
+        module.add("__version__", env!("CARGO_PKG_VERSION"))
+    }
 }

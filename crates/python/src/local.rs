@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
-use kestrel_job::local::{Event, Matrices, Options, run};
+use kestrel_runtime::local::{Event, Matrices, Options, run};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
@@ -18,7 +18,7 @@ use crate::input::Input;
 /// `arrays` are the rows' ids, and matrices of neighbours and of distances, which are then filled in place of `folder`.
 #[pyfunction]
 #[pyo3(signature = (input, options, folder, observe, queries=None, arrays=None))]
-fn run_local(
+pub fn run_local(
     py: Python<'_>,
     input: &Input,
     options: &str,
@@ -58,11 +58,6 @@ fn run_local(
 
 /// Allowing for this process's affinity and its container's quota.
 #[pyfunction]
-fn usable_cores() -> usize {
+pub fn usable_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_function(wrap_pyfunction!(usable_cores, module)?)?;
-    module.add_function(wrap_pyfunction!(run_local, module)?)
 }

@@ -12,7 +12,7 @@ use pyo3::types::PyBytes;
 
 /// The Parquet file `rows` with the columns of the Parquet file `more` added.
 #[pyfunction]
-fn attach_columns<'py>(py: Python<'py>, rows: &[u8], more: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
+pub fn attach_columns<'py>(py: Python<'py>, rows: &[u8], more: &[u8]) -> PyResult<Bound<'py, PyBytes>> {
     let mut joined = Vec::with_capacity(rows.len() + more.len());
     py.detach(|| {
         kestrel_tables::attach_columns(
@@ -26,7 +26,7 @@ fn attach_columns<'py>(py: Python<'py>, rows: &[u8], more: &[u8]) -> PyResult<Bo
 
 /// Adds the columns of the Parquet file at `more` to the one at `path`.
 #[pyfunction]
-fn attach_columns_in_place(py: Python<'_>, path: PathBuf, more: PathBuf) -> PyResult<()> {
+pub fn attach_columns_in_place(py: Python<'_>, path: PathBuf, more: PathBuf) -> PyResult<()> {
     Ok(py.detach(|| {
         let draft = path.with_extension("wide");
         let sink = BufWriter::new(File::create(&draft)?);
@@ -37,21 +37,21 @@ fn attach_columns_in_place(py: Python<'_>, path: PathBuf, more: PathBuf) -> PyRe
 
 /// The result file `rows`, with ids of `id_type`.
 #[pyfunction]
-fn cast_ids<'py>(py: Python<'py>, rows: &[u8], id_type: &str) -> PyResult<Bound<'py, PyBytes>> {
+pub fn cast_ids<'py>(py: Python<'py>, rows: &[u8], id_type: &str) -> PyResult<Bound<'py, PyBytes>> {
     let id_type = parse_id_type(id_type)?;
     Ok(PyBytes::new(py, &py.detach(|| kestrel_tables::cast_ids(Bytes::copy_from_slice(rows), id_type))?))
 }
 
 /// Changes the ids of the result file at `path` to `id_type`.
 #[pyfunction]
-fn cast_ids_in_place(py: Python<'_>, path: PathBuf, id_type: &str) -> PyResult<()> {
+pub fn cast_ids_in_place(py: Python<'_>, path: PathBuf, id_type: &str) -> PyResult<()> {
     let id_type = parse_id_type(id_type)?;
     Ok(py.detach(|| kestrel_tables::cast_ids_in_place(&path, id_type))?)
 }
 
 /// The narrowest type that holds the ids of all these types.
 #[pyfunction]
-fn common_id_type(names: Vec<String>) -> PyResult<String> {
+pub fn common_id_type(names: Vec<String>) -> PyResult<String> {
     let types = names.iter().map(|name| parse_id_type(name)).collect::<PyResult<Vec<_>>>()?;
     Ok(types.into_iter().reduce(IdType::common).unwrap_or(IdType::UINT64).to_string())
 }
@@ -59,12 +59,4 @@ fn common_id_type(names: Vec<String>) -> PyResult<String> {
 /// Raises `ValueError` unless `name` is an integer type's, such as "int64".
 pub fn parse_id_type(name: &str) -> PyResult<IdType> {
     name.parse().map_err(PyValueError::new_err)
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_function(wrap_pyfunction!(attach_columns_in_place, module)?)?;
-    module.add_function(wrap_pyfunction!(cast_ids, module)?)?;
-    module.add_function(wrap_pyfunction!(cast_ids_in_place, module)?)?;
-    module.add_function(wrap_pyfunction!(common_id_type, module)?)?;
-    module.add_function(wrap_pyfunction!(attach_columns, module)?)
 }

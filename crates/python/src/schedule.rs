@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::call::Failure;
 
 #[pyclass(module = "kestrel._native")]
-struct Schedule(schedule::Schedule);
+pub struct Schedule(schedule::Schedule);
 
 /// A node, an attempt and its assignment.
 type Run = (String, AttemptId, String);
@@ -67,8 +67,4 @@ impl Schedule {
     fn report(&mut self, seconds: f64) -> String {
         encode(&self.0.report(seconds))
     }
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_class::<Schedule>()
 }

@@ -44,8 +44,9 @@ type Address = (String, String);
 /// An id, its neighbours and their distances.
 type ResultRow = (u64, Vec<u64>, Vec<f32>);
 
+/// A file's name, size and checksum, and in a listing its age.
 #[pyclass(frozen, get_all, module = "kestrel._native")]
-struct StoredFile {
+pub struct StoredFile {
     name: String,
     bytes: u64,
     checksum: String,
@@ -64,8 +65,9 @@ impl StoredFile {
     }
 }
 
+/// A [`Folder`]: this node's own files. Its writes are durable when they return.
 #[pyclass(frozen, module = "kestrel._native")]
-struct StoreFolder(Folder);
+pub struct StoreFolder(Folder);
 
 #[pymethods]
 impl StoreFolder {
@@ -106,6 +108,7 @@ impl StoreFolder {
     }
 }
 
+/// A [`Client`]. Its calls release the GIL, and end on Ctrl-C.
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct StoreClient(pub Client);
 
@@ -263,8 +266,9 @@ impl StoreClient {
     }
 }
 
+/// A [`Server`], which runs until it is stopped or collected.
 #[pyclass(frozen, module = "kestrel._native")]
-struct StoreServer {
+pub struct StoreServer {
     #[pyo3(get)]
     port: u16,
     /// `None` once stopped.
@@ -310,11 +314,13 @@ impl StoreServer {
     }
 }
 
+/// Lets a test hold, fail or kill Python code at a named place.
 #[pyfunction]
-fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
+pub fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
     Ok(py.detach(|| kestrel_store::failpoint::hit(name))?)
 }
 
+/// Runs `work` without the GIL, and raises its error as a `StoreError`.
 pub fn on_disk<T: Send>(py: Python<'_>, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
     py.detach(work).map_err(raise)
 }
@@ -346,14 +352,4 @@ fn under(prefix: &str) -> Result<Option<Name>> {
 
 fn duration(seconds: f64) -> PyResult<Duration> {
     Duration::try_from_secs_f64(seconds).map_err(|error| PyValueError::new_err(error.to_string()))
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add("StoreError", module.py().get_type::<StoreError>())?;
-    module.add_class::<Blob>()?;
-    module.add_class::<StoredFile>()?;
-    module.add_class::<StoreFolder>()?;
-    module.add_class::<StoreClient>()?;
-    module.add_class::<StoreServer>()?;
-    module.add_function(wrap_pyfunction!(failpoint, module)?)
 }

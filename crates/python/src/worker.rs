@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kestrel_job::worker::ShardLoader;
+use kestrel_runtime::worker::ShardLoader;
 use kestrel_scheduler::protocol::{Assignment, AttemptId};
 use kestrel_store::Folder;
 use kestrel_task::TaskError;
@@ -17,7 +17,7 @@ use crate::store::{Blob, StoreClient, on_disk};
 const FREED_MEMORY_KEPT_MS: std::ffi::c_long = 6_000;
 
 #[pyclass(frozen, module = "kestrel._native")]
-struct Worker(kestrel_job::worker::Worker);
+pub struct Worker(kestrel_runtime::worker::Worker);
 
 #[pymethods]
 impl Worker {
@@ -35,9 +35,15 @@ impl Worker {
         set_retention(FREED_MEMORY_KEPT_MS, false);
         let folder = on_disk(py, || Folder::open(path))?;
         Ok(Self(
-            kestrel_job::worker::Worker::new(node, folder, client.0.clone(), threads, kestrel_rounds::run)
-                .with_host_cores(host_cores)
-                .with_shard_loader(load_shard.map(shard_loader)),
+            kestrel_runtime::worker::Worker::new(
+                node,
+                folder,
+                client.0.clone(),
+                threads,
+                kestrel_rounds::run,
+            )
+            .with_host_cores(host_cores)
+            .with_shard_loader(load_shard.map(shard_loader)),
         ))
     }
 
@@ -100,8 +106,4 @@ fn shard_loader(load: Py<PyAny>) -> ShardLoader {
             })
         })
     })
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add_class::<Worker>()
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::vec::Drain;
 
 use kestrel_task::messages::RemoteNeighbours;
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
 
 use crate::Context;
@@ -15,7 +15,7 @@ use crate::rows::{Group, GroupWriter, group_rows};
 use crate::scores::Wants;
 
 /// The `Finish` stage.
-pub fn finish(context: Context) -> Result<Facts> {
+pub fn finish(context: Context) -> Result<TaskOutput> {
     let segment = Segment::of(context)?;
     let (index, k, mut found) =
         (segment.unsearched_index()?, context.spec.list_length(), load_found(segment)?);
@@ -33,9 +33,9 @@ pub fn finish(context: Context) -> Result<Facts> {
         let mut lists = lists?;
         enter(&mut lists.siblings, &mut dictionary, &mut owners);
         is_listed.resize_with(owners.len(), AtomicBool::default);
-        let pairs =
-            found.iter().chain([&lists.siblings]).flat_map(|found| found.pairs.iter().zip(&found.squared));
-        let remote = lists.group(k, pairs.map(|(&[position, slot], &squared)| (position, (squared, slot))));
+        let sources = Vec::from_iter(found.iter().chain([&lists.siblings]));
+        let pairs = Vec::from_iter(sources.iter().map(|found| &found.pairs[..]));
+        let remote = lists.group(k, &pairs, |source, at| (sources[source].squared[at], pairs[source][at][1]));
         lists.siblings = RemoteNeighbours::default();
         let merge = |&first: &usize| {
             let rows = first..lists.rows().len().min(first + group_rows(k));
@@ -64,11 +64,11 @@ pub fn finish(context: Context) -> Result<Facts> {
         let kept = shared - points.len();
         note_listed(&mut wants, dictionary.drain(shared..), owners.drain(kept..), is_listed.drain(kept..));
     }
-    let facts = writer.finish()?;
+    let output = writer.finish()?;
     drop(found);
     note_listed(&mut wants, dictionary.drain(points.len()..), owners.drain(..), is_listed.drain(..));
     wants.send(context)?;
-    Ok(facts)
+    Ok(output)
 }
 
 /// Moves the ids of `found` to the dictionary, and makes its pairs name their slots.

@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
-use kestrel_plan::{Plan, Walk};
+use kestrel_partition::{Plan, Walk};
 use kestrel_search::{Index, Kernel, Lists, Points};
 use kestrel_task::messages::{
     HOME_LISTS, HomeLists, PART_RADII, REGION_SAMPLE, Radii, RegionSample, RemoteNeighbours, SEGMENT_MATCHES,
     SETTLED, Settled, Vectors,
 };
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -27,9 +27,9 @@ use crate::{Context, repeats};
 const NEIGHBOURS_AT_ONCE: usize = 2 << 20;
 
 /// The `Home` stage.
-pub fn home(context: Context) -> Result<Facts> {
+pub fn home(context: Context) -> Result<TaskOutput> {
     let plan = Plan::read(context.files)?;
-    let Some(index) = build_index(context)? else { return Ok(Facts::default()) };
+    let Some(index) = build_index(context)? else { return Ok(TaskOutput::default()) };
     let (points, stride) = (index.points(), profile_stride(index.points().len()));
     let (sample, was_open) = (profile_rows(points, stride), still_open(context, points.len())?);
     let wanted = was_open.clone().map(|mut wanted| {
@@ -59,20 +59,20 @@ pub fn home(context: Context) -> Result<Facts> {
     if !settled.is_empty() {
         SETTLED.write(context.files, [(0, Settled { bits: kestrel_codec::write_flags(&is_open) })])?;
     }
-    let facts = store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &settled)?;
+    let output = store_rows(context, Kind::HomeRows, &points.ids, points, &lists, &settled)?;
     drop(lists);
     Segment::of(context)?.save_index(index)?;
-    Ok(facts)
+    Ok(output)
 }
 
 /// The `Index` and `QueryIndex` stages.
-pub fn index(context: Context) -> Result<Facts> {
+pub fn index(context: Context) -> Result<TaskOutput> {
     build_index(context)?.map_or(Ok(()), |index| Segment::of(context)?.save_index(index))?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Profile` stage. It searches only a sample, so that the borders' rules are chosen while the search goes on.
-pub fn profile(context: Context) -> Result<Facts> {
+pub fn profile(context: Context) -> Result<TaskOutput> {
     let (first, dim) = (Segment::of_region(context)?, context.spec.dim);
     let (mut vectors, mut stride) = (Vec::new(), None);
     for segment in first.siblings() {
@@ -95,17 +95,17 @@ pub fn profile(context: Context) -> Result<Facts> {
         RegionSample { stride: stride.unwrap_or(1), vectors: Vectors(vectors), radii: nearest.radii() };
     send_profiles(context, &Plan::read(context.files)?, &sample, true)?;
     REGION_SAMPLE.write(context.files, [(0, sample)])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Search` stage: the neighbours within their region of one part of a segment's positions.
-pub fn search(context: Context) -> Result<Facts> {
+pub fn search(context: Context) -> Result<TaskOutput> {
     let (own, part) = Segment::of_part(context)?;
     let (index, k) = (own.index()?, context.spec.list_length());
     let points = index.points();
     let [start, end] = [part, part + 1].map(|edge| points.len() * edge as usize / own.layout.parts as usize);
     if start == end {
-        return Ok(Facts::default());
+        return Ok(TaskOutput::default());
     }
     let lists = context.search(|stop| index.self_neighbours_in(start..end, k, None, stop))?;
     save_lists(context, part, &lists, start as u32, Vec::from_iter(start as u32..end as u32))?;
@@ -116,13 +116,13 @@ pub fn search(context: Context) -> Result<Facts> {
         let first_copy =
             |row| (row == start || points.is_first_copy(row)).then(|| points.first_copy(row, k) as u32);
         let positions = Vec::from_iter((start..end).map(first_copy));
-        let cell_starts = within(index.cell_starts(), start..end);
+        let patch_starts = within(index.patch_starts(), start..end);
         drop(index);
-        let matches = search_siblings(own, vectors, &cell_starts, &positions, &mut nearest)?;
+        let matches = search_siblings(own, vectors, &patch_starts, &positions, &mut nearest)?;
         SEGMENT_MATCHES.write(context.files, [(part, matches)])?;
     }
     PART_RADII.write(context.files, [(0, nearest.radii())])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// Searches the region's other segments, one at a time, and returns what they add to the lists. `positions` has
@@ -130,7 +130,7 @@ pub fn search(context: Context) -> Result<Facts> {
 fn search_siblings(
     own: Segment,
     vectors: Vec<f32>,
-    cell_starts: &[usize],
+    patch_starts: &[usize],
     positions: &[Option<u32>],
     nearest: &mut Nearest,
 ) -> Result<RemoteNeighbours> {
@@ -140,7 +140,7 @@ fn search_siblings(
     let mut found = Vec::new();
     for other in siblings {
         let (index, mut matches) = (other.index()?, Vec::new());
-        nearest.search(own.context, &index, &vectors, Some(cell_starts), |row, position, squared| {
+        nearest.search(own.context, &index, &vectors, Some(patch_starts), |row, position, squared| {
             matches.push((row as u32, index.points().ids[position as usize], squared));
         })?;
         found.push((other.number(), matches));
@@ -197,13 +197,13 @@ impl Nearest {
     }
 
     /// Searches one more index. `note` gets each row, position and squared distance that is within the row's new limit.
-    /// `cell_starts` is given if the vectors are consecutive points of an index.
+    /// `patch_starts` is given if the vectors are consecutive points of an index.
     fn search(
         &mut self,
         context: Context,
         index: &Index,
         vectors: &[f32],
-        cell_starts: Option<&[usize]>,
+        patch_starts: Option<&[usize]>,
         mut note: impl FnMut(usize, u32, f64),
     ) -> Result<()> {
         let (k, dim) = (self.k, context.spec.dim);
@@ -213,7 +213,7 @@ impl Nearest {
             let limits = Vec::from_iter(rows.clone().map(|row| self.limit(row)));
             let vectors = &vectors[rows.start * dim..rows.end * dim];
             let lists = context.search(|stop| {
-                match cell_starts.map(|starts| within(starts.iter().copied(), rows.clone())) {
+                match patch_starts.map(|starts| within(starts.iter().copied(), rows.clone())) {
                     Some(starts) => index.neighbours_of_arranged(vectors, &starts, &limits, k, stop),
                     None => index.neighbours_of(vectors, &limits, k, stop),
                 }
@@ -242,12 +242,12 @@ impl Nearest {
 
 /// Indexes the segment's points, and answers the shards that kept duplicates back. `None` if it has no points.
 pub fn build_index(context: Context) -> Result<Option<Index>> {
-    let (points, piles) = read_routed(context)?;
+    let (points, leaders) = read_routed(context)?;
     if points.is_empty() {
         return Ok(None);
     }
     let index = context.search(|stop| Index::build_with(points, Kernel::chosen(), stop))?;
-    repeats::reply(context, index.points(), &piles)?;
+    repeats::reply(context, index.points(), &leaders)?;
     Ok(Some(index))
 }
 
@@ -299,7 +299,7 @@ pub fn store_rows(
     points: &Points,
     lists: &Lists,
     rows: &[u32],
-) -> Result<Facts> {
+) -> Result<TaskOutput> {
     let groups = Vec::from_iter(rows.chunks(group_rows(lists.k)));
     write_groups(context, kind, &points.ids, &groups, |rows| {
         let mut group = Group::with_capacity(rows.len(), lists.k, context.spec.metric);

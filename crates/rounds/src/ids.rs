@@ -12,7 +12,7 @@
 
 use kestrel_codec::{read_sorted, write_sorted};
 use kestrel_task::messages::{BucketIds, ID_COLLISIONS, IDS, IdCollisions, WHOLE_IDS};
-use kestrel_task::{Channel, Facts, JobSpec, Result, TaskError};
+use kestrel_task::{Channel, JobSpec, Result, TaskError, TaskOutput};
 use rayon::prelude::*;
 
 use crate::Context;
@@ -110,11 +110,11 @@ fn receive(context: Context, channel: Channel<BucketIds>) -> Result<(Lists<u64>,
 }
 
 /// The `CheckIds` stage.
-pub fn check(context: Context) -> Result<Facts> {
+pub fn check(context: Context) -> Result<TaskOutput> {
     let (whole, mut lists) = receive(context, IDS)?;
     require_distinct(&whole)?;
     if lists.is_empty() {
-        return Ok(Facts::default());
+        return Ok(TaskOutput::default());
     }
     let fingerprint = fingerprinter(context.spec);
     lists.extend(
@@ -136,11 +136,11 @@ pub fn check(context: Context) -> Result<Facts> {
         (!colliding.is_empty()).then(|| (*shard, IdCollisions(encode(colliding.into_iter()))))
     });
     ID_COLLISIONS.write(context.files, blocks)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `ResendIds` stage.
-pub fn resend(context: Context) -> Result<Facts> {
+pub fn resend(context: Context) -> Result<TaskOutput> {
     let (spec, fingerprint) = (context.spec, fingerprinter(context.spec));
     let buckets = deal(spec, &context.files.shard_ids()?);
     let block = |(bucket, IdCollisions(bytes)): (u32, IdCollisions)| {
@@ -158,20 +158,20 @@ pub fn resend(context: Context) -> Result<Facts> {
     };
     let blocks = ID_COLLISIONS.read(context.files, context.index)?.into_par_iter().map(block);
     WHOLE_IDS.write(context.files, blocks.collect::<Result<Vec<_>>>()?)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `RecheckIds` stage.
-pub fn recheck(context: Context) -> Result<Facts> {
+pub fn recheck(context: Context) -> Result<TaskOutput> {
     require_distinct(&receive(context, WHOLE_IDS)?.0)
 }
 
 /// Fails if an id appears twice in these lists, each of which comes with its shard.
-pub fn require_distinct(lists: &[(u32, Vec<u64>)]) -> Result<Facts> {
+pub fn require_distinct(lists: &[(u32, Vec<u64>)]) -> Result<TaskOutput> {
     let mut ids = Vec::from_iter(lists.iter().map(|(_, ids)| &ids[..])).concat();
     ids.par_sort_unstable();
     let Some(id) = ids.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0]) else {
-        return Ok(Facts::default());
+        return Ok(TaskOutput::default());
     };
     let holders =
         lists.iter().flat_map(|(shard, ids)| ids.iter().filter(|&&other| other == id).map(|_| *shard));

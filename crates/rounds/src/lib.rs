@@ -11,6 +11,8 @@
 //!
 //! The messages between them are in [`kestrel_task::messages`].
 
+#![deny(missing_docs)]
+
 mod exchange;
 mod finish;
 mod home;
@@ -25,10 +27,10 @@ mod rows;
 mod scores;
 
 use kestrel_search::{Cancelled, Index};
-use kestrel_task::{Facts, Files, JobSpec, Result, Stage, TaskError, TaskId};
+use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};
 
 /// Runs one task of any stage.
-pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<Facts> {
+pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
     let context = Context { index: task.index, spec, files };
     match task.stage {
         Stage::Route if spec.holds_queries(task.index) => queries::route(context),

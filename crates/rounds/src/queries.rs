@@ -13,13 +13,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kestrel_plan::{Plan, Walk, read_layout};
+use kestrel_partition::{Plan, Walk, read_layout};
 use kestrel_search::{Index, Lists, Points};
 use kestrel_task::messages::{
     QUERIES, QUERY_ANSWERS, QUERY_IDS, QUERY_LISTS, Queries, QueryIds, QueryLists, REMOTE_QUERIES,
     RemoteQueries,
 };
-use kestrel_task::{Facts, JobSpec, Kind, QuerySet, Result, TaskId};
+use kestrel_task::{JobSpec, Kind, QuerySet, Result, TaskId, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -38,10 +38,10 @@ const NEIGHBOUR_BYTES: u64 = 48;
 const MEMORY_DIVISOR: u64 = 4;
 
 /// A task of round 0, which sees only the points.
-pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<Facts> {
+pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOutput> {
     let Context { spec, files, .. } = context;
     if spec.holds_queries(task.index) {
-        return Ok(Facts::default());
+        return Ok(TaskOutput::default());
     }
     let bytes = queries.rows
         * (QUERY_COPIES * (8 + 4 * spec.dim as u64) + NEIGHBOUR_BYTES * spec.list_length() as u64);
@@ -57,17 +57,17 @@ pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<Facts> 
         max_replication: None,
         ..spec.clone()
     };
-    let mut facts = kestrel_plan::run(task, &points_alone, files)?;
-    if let Some(plan) = &mut facts.plan {
+    let mut output = kestrel_plan::run(task, &points_alone, files)?;
+    if let Some(plan) = &mut output.plan {
         // Nothing is known of where the queries lie, so only the move home can be forecast.
         plan.chosen.replication = 1.0;
         plan.alternatives = vec![plan.chosen.clone()];
     }
-    Ok(facts)
+    Ok(output)
 }
 
 /// The `Route` stage, for a shard of queries.
-pub fn route(context: Context) -> Result<Facts> {
+pub fn route(context: Context) -> Result<TaskOutput> {
     let (plan, parts, queries) =
         (Plan::read(context.files)?, read_layout(context.files)?.parts, context.files.shard()?);
     let (mut buckets, mut tasks) = (BTreeMap::<u32, Vec<u64>>::new(), BTreeMap::<u32, Vec<u32>>::new());
@@ -83,17 +83,17 @@ pub fn route(context: Context) -> Result<Facts> {
         (task, Queries { ids, coords })
     };
     QUERIES.write(context.files, tasks.into_iter().map(block))?;
-    Ok(Facts { copies: queries.len() as u64, ..Facts::default() })
+    Ok(TaskOutput { copies: queries.len() as u64, ..TaskOutput::default() })
 }
 
 /// The `CheckQueryIds` stage.
-pub fn check_ids(context: Context) -> Result<Facts> {
+pub fn check_ids(context: Context) -> Result<TaskOutput> {
     let blocks = QUERY_IDS.read(context.files, context.index)?;
     ids::require_distinct(&Vec::from_iter(blocks.into_iter().map(|(shard, ids)| (shard, ids.0))))
 }
 
 /// The `QueryHome` stage. With one region it also stores the rows, and if that has one part, builds its index too.
-pub fn home(context: Context) -> Result<Facts> {
+pub fn home(context: Context) -> Result<TaskOutput> {
     let (plan, parts, k) =
         (Plan::read(context.files)?, read_layout(context.files)?.parts, context.spec.list_length());
     let index = match (plan.regions(), parts) {
@@ -118,9 +118,10 @@ pub fn home(context: Context) -> Result<Facts> {
         Vec::from_iter(regions.iter().map(|&(other, _)| (other, row)))
     };
     let rows = (0..queries.len()).into_par_iter().with_min_len(256);
-    let visits: Vec<_> = rows.map_init(|| Walk::new(&plan, queries.dim), touched).flatten_iter().collect();
+    let remote_queries: Vec<_> =
+        rows.map_init(|| Walk::new(&plan, queries.dim), touched).flatten_iter().collect();
     let mut blocks = BTreeMap::<u32, RemoteQueries>::new();
-    for &(other, row) in &visits {
+    for &(other, row) in &remote_queries {
         let block = blocks.entry(other * parts + part).or_default();
         block.places.push(row as u64);
         block.limits.push(limit(row));
@@ -129,11 +130,11 @@ pub fn home(context: Context) -> Result<Facts> {
     REMOTE_QUERIES.write(context.files, blocks)?;
     QUERY_LISTS
         .write(context.files, [(0, named(&index, &lists, queries.ids.iter().copied().enumerate()))])?;
-    Ok(Facts { copies: visits.len() as u64, ..Facts::default() })
+    Ok(TaskOutput { copies: remote_queries.len() as u64, ..TaskOutput::default() })
 }
 
 /// The `QueryRemote` stage.
-pub fn remote(context: Context) -> Result<Facts> {
+pub fn remote(context: Context) -> Result<TaskOutput> {
     let (index, blocks) =
         (Segment::of_part(context)?.0.index()?, REMOTE_QUERIES.read(context.files, context.index)?);
     let answer = |(sender, block): (u32, RemoteQueries)| {
@@ -143,11 +144,11 @@ pub fn remote(context: Context) -> Result<Facts> {
     };
     let answers: Vec<_> = blocks.into_par_iter().map(answer).collect::<Result<_>>()?;
     QUERY_ANSWERS.write(context.files, answers.into_iter().filter(|(_, lists)| !lists.queries.is_empty()))?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `QueryMerge` stage.
-pub fn merge(context: Context) -> Result<Facts> {
+pub fn merge(context: Context) -> Result<TaskOutput> {
     let mut own = QUERY_LISTS.read_one(context.files, 0)?.ok_or_else(|| QUERY_LISTS.malformed())?;
     let ids = std::mem::replace(&mut own.queries, (0..own.lengths.len() as u64).collect());
     let answers = QUERY_ANSWERS.read(context.files, context.index)?.into_iter().map(|(_, lists)| lists);

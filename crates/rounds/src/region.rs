@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, Mutex};
 
-use kestrel_plan::read_layout;
+use kestrel_partition::read_layout;
 use kestrel_search::{Index, Points};
 use kestrel_task::messages::{
     HOME_LISTS, HomeLists, INDEX, IndexSlice, Radii, RemoteNeighbours, SEGMENT_MATCHES, lane_key,
 };
 use kestrel_task::{Channel, Layout, Result};
+use rayon::prelude::*;
 
 use crate::Context;
 use crate::ragged::Ragged;
@@ -151,20 +152,41 @@ impl OpenLists {
         &self.home.rows
     }
 
-    /// Groups by position those of `values` that belong to this part, or to the `before` positions ahead of it.
+    /// Groups by position those pairs that belong to this part, or to the `before` positions ahead of it. Each pair of
+    /// each of the `sources` begins with a position, and `value` gets its source's number and its place there.
     pub fn group<T: Copy + Default>(
         &self,
         before: usize,
-        values: impl Iterator<Item = (u32, T)> + Clone,
+        sources: &[&[[u32; 2]]],
+        value: impl Fn(usize, usize) -> T + Copy,
     ) -> ByPosition<T> {
         let rows = self.rows();
         let first = rows[0].saturating_sub(before as u32);
         let count = rows[rows.len() - 1] + 1 - first;
-        let ours = values.map(move |(position, value)| (position.wrapping_sub(first), value));
-        ByPosition {
-            first,
-            values: Ragged::grouped(count as usize, ours.filter(move |value| value.0 < count)),
-        }
+        // Every part looks through all the segment's pairs, which is most of the work.
+        let find = |pairs: &&[[u32; 2]]| {
+            let mut places = Vec::new();
+            for (chunk, start) in pairs.chunks(32).zip((0u32..).step_by(32)) {
+                // Most chunks have none, and this test vectorises.
+                let is_ours = |pair: &[u32; 2]| pair[0].wrapping_sub(first) < count;
+                if chunk.iter().fold(false, |any, pair| any | is_ours(pair)) {
+                    let (mut ours, mut length) = ([0; 32], 0);
+                    for (pair, place) in chunk.iter().zip(start..) {
+                        ours[length] = place;
+                        length += usize::from(is_ours(pair));
+                    }
+                    places.extend_from_slice(&ours[..length]);
+                }
+            }
+            places
+        };
+        let places: Vec<Vec<u32>> = sources.par_iter().with_max_len(1).map(find).collect();
+        let ours = places.iter().enumerate().flat_map(|(source, places)| {
+            places
+                .iter()
+                .map(move |&at| (sources[source][at as usize][0] - first, value(source, at as usize)))
+        });
+        ByPosition { first, values: Ragged::grouped(count as usize, ours) }
     }
 
     /// The positions of the neighbours of the open point `at`, nearest first. `squared` becomes their squared distances.

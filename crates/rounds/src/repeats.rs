@@ -1,28 +1,30 @@
 //! Exact repeats, which no pivot can split.
 //!
 //! Ties go to the lower id, so only the k + 1 lowest ids of a vector can be anyone's neighbours. A shard
-//! therefore sends at most that many of a *pile*, and keeps the *surplus*. The pile's region replies with
-//! the k lowest ids that it got from all shards, which is every surplus point's list, at distance zero.
+//! therefore sends at most that many of a group of duplicates, and keeps the *excess*. Their region replies with
+//! the k lowest ids that it got from all shards, which is every excess point's list, at distance zero.
 
 use std::collections::HashMap;
 
 use kestrel_search::Points;
-use kestrel_task::messages::{Excess, LowestIds, PILES, SURPLUS};
-use kestrel_task::{Facts, Kind, Result};
+use kestrel_task::messages::{EXCESS, Excess, LOWEST_IDS, LowestIds};
+use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
 
 use crate::Context;
 use crate::rows::{Group, group_rows, write_groups};
 use crate::scores::score_excess;
 
-pub struct Pile {
-    /// The row with the lowest id. That id names the pile in messages.
+/// A shard's copies of one vector, where there are more than can be anyone's neighbours.
+pub struct Duplicates {
+    /// The row with the lowest id. That id names the group in messages.
     pub leader: u32,
-    pub surplus: Vec<u32>,
+    /// The rows that stay in the shard: all but the `k + 1` with the lowest ids.
+    pub excess: Vec<u32>,
 }
 
 /// The vectors that appear more than `k + 1` times.
-pub fn find_piles(points: &Points, k: usize) -> Vec<Pile> {
+pub fn find_duplicates(points: &Points, k: usize) -> Vec<Duplicates> {
     // Counting fingerprints in a small table clears nearly every point without comparing vectors.
     let mask = (points.len() / 2).next_power_of_two() - 1;
     let prints: Vec<u64> = points.coords.chunks_exact(points.dim).map(fingerprint).collect();
@@ -43,8 +45,11 @@ pub fn find_piles(points: &Points, k: usize) -> Vec<Pile> {
     }
     suspects
         .chunk_by(|a, b| a.0 == b.0 && vector(a) == vector(b))
-        .filter(|pile| pile.len() > k + 1)
-        .map(|pile| Pile { leader: pile[0].2, surplus: pile[k + 1..].iter().map(|point| point.2).collect() })
+        .filter(|group| group.len() > k + 1)
+        .map(|group| Duplicates {
+            leader: group[0].2,
+            excess: group[k + 1..].iter().map(|point| point.2).collect(),
+        })
         .collect()
 }
 
@@ -58,18 +63,20 @@ fn fingerprint(vector: &[f32]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(&mixed.to_le_bytes())
 }
 
-/// Keeps the ids of each pile's surplus for [`answer`].
-pub fn keep_surplus(context: Context, points: &Points, piles: &[Pile]) -> Result<()> {
-    if piles.is_empty() {
+/// Keeps the ids of each group's excess for [`answer`].
+pub fn keep_excess(context: Context, points: &Points, duplicates: &[Duplicates]) -> Result<()> {
+    if duplicates.is_empty() {
         return Ok(());
     }
     let id = |row: &u32| points.ids[*row as usize];
-    let excess =
-        |pile: &Pile| Excess { representative: id(&pile.leader), ids: pile.surplus.iter().map(id).collect() };
-    SURPLUS.write(context.files, [(0, piles.iter().map(excess).collect())])
+    let excess = |group: &Duplicates| Excess {
+        representative: id(&group.leader),
+        ids: group.excess.iter().map(id).collect(),
+    };
+    EXCESS.write(context.files, [(0, duplicates.iter().map(excess).collect())])
 }
 
-/// Tells each `(shard, leader)` the lowest ids of its pile. In `points`, repeats are adjacent and ascend by id.
+/// Tells each `(shard, leader)` the lowest ids of its group. In `points`, repeats are adjacent and ascend by id.
 pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<()> {
     if asked.is_empty() {
         return Ok(());
@@ -77,41 +84,42 @@ pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<
     let k = context.spec.list_length();
     let mut starts: HashMap<u64, usize> = asked.iter().map(|&(_, leader)| (leader, 0)).collect();
     let are_equal = |a: usize, b: usize| points.vector(a) == points.vector(b);
-    let starts_a_pile = |&row: &usize| are_equal(row, row + k) && (row == 0 || !are_equal(row, row - 1));
-    for start in (0..points.len() - k).into_par_iter().filter(starts_a_pile).collect::<Vec<_>>() {
+    let starts_a_group = |&row: &usize| are_equal(row, row + k) && (row == 0 || !are_equal(row, row - 1));
+    for start in (0..points.len() - k).into_par_iter().filter(starts_a_group).collect::<Vec<_>>() {
         for row in (start..points.len()).take_while(|&row| are_equal(start, row)) {
             starts.entry(points.ids[row]).and_modify(|found| *found = start);
         }
     }
     let blocks = asked.chunk_by(|a, b| a.0 == b.0).map(|asked| {
-        let representatives: Vec<u64> = asked.iter().map(|pile| pile.1).collect();
+        let representatives: Vec<u64> = asked.iter().map(|group| group.1).collect();
         let lowest = representatives.iter().flat_map(|id| &points.ids[starts[id]..][..k]).copied().collect();
         (asked[0].0, LowestIds { representatives, lowest })
     });
-    PILES.write(context.files, blocks)
+    LOWEST_IDS.write(context.files, blocks)
 }
 
-/// Round 2: writes the rows of one shard's surplus.
-pub fn answer(context: Context) -> Result<Facts> {
+/// Round 2: writes the rows of one shard's excess.
+pub fn answer(context: Context) -> Result<TaskOutput> {
     let k = context.spec.list_length();
     let (mut dictionary, mut first_slots) = (Vec::new(), HashMap::new());
-    for (_, block) in PILES.read(context.files, context.index)? {
+    for (_, block) in LOWEST_IDS.read(context.files, context.index)? {
         first_slots.extend(block.representatives.into_iter().zip((dictionary.len() as u32..).step_by(k)));
         dictionary.extend(block.lowest);
     }
-    let mut surplus = Vec::new();
-    for excess in SURPLUS.read_one(context.files, 0)?.unwrap_or_default() {
-        let first = *first_slots.get(&excess.representative).ok_or_else(|| PILES.malformed())?;
-        surplus.extend(excess.ids.into_iter().map(|id| (id, first)));
+    let mut excess = Vec::new();
+    for Excess { representative, ids } in EXCESS.read_one(context.files, 0)?.unwrap_or_default() {
+        let first = *first_slots.get(&representative).ok_or_else(|| LOWEST_IDS.malformed())?;
+        excess.extend(ids.into_iter().map(|id| (id, first)));
     }
-    let groups: Vec<_> = surplus.chunks(group_rows(k)).collect();
-    let mut facts = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |surplus| Group {
-        ids: surplus.iter().map(|point| point.0).collect(),
-        slots: surplus.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
-        distances: vec![0.0; surplus.len() * k],
+    let groups: Vec<_> = excess.chunks(group_rows(k)).collect();
+    let mut output = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |excess| Group {
+        ids: excess.iter().map(|point| point.0).collect(),
+        slots: excess.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
+        distances: vec![0.0; excess.len() * k],
         metric: context.spec.metric,
     })?;
-    let copies = surplus.chunk_by(|a, b| a.1 == b.1).map(|pile| (dictionary[pile[0].1 as usize], pile.len()));
-    facts.duplicates = score_excess(context, groups.iter().map(|group| group.len()), copies)?;
-    Ok(facts)
+    let copies =
+        excess.chunk_by(|a, b| a.1 == b.1).map(|group| (dictionary[group[0].1 as usize], group.len()));
+    output.duplicates = score_excess(context, groups.iter().map(|group| group.len()), copies)?;
+    Ok(output)
 }

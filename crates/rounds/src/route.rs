@@ -1,10 +1,10 @@
 //! Round 1, first half: each point of a shard goes to the region of its cell.
 
 use kestrel_codec::{pack, read_sorted, unpack, write_sorted};
-use kestrel_plan::{Plan, read_layout};
+use kestrel_partition::{Plan, read_layout};
 use kestrel_search::Points;
 use kestrel_task::messages::{POINTS, PointRun, RoutedPoints};
-use kestrel_task::{Facts, Result};
+use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
 
 use crate::{Context, ids, repeats};
@@ -13,27 +13,27 @@ use crate::{Context, ids, repeats};
 const RUN_COORDS: usize = 1 << 18;
 
 /// The `Route` stage.
-pub fn route(context: Context) -> Result<Facts> {
+pub fn route(context: Context) -> Result<TaskOutput> {
     let Context { spec, files, .. } = context;
     let plan = Plan::read(files)?;
     let points = files.shard()?;
     let layout = read_layout(files)?;
-    let is_packed = !spec.stays_in_place(layout);
+    let is_packed = !spec.routes_unpacked(layout);
     ids::send(context, &points.ids, is_packed)?;
 
     let cells = plan.assign(&points);
     let segment_of = |row: u32| plan.segment_of(cells[row as usize], points.vector(row as usize)) as usize;
     let segments = plan.regions() * layout.segments;
-    let piles = repeats::find_piles(&points, spec.list_length());
+    let duplicates = repeats::find_duplicates(&points, spec.list_length());
 
     let mut travels = vec![true; points.len()];
     let mut representatives = vec![Vec::new(); segments as usize];
-    for pile in &piles {
-        pile.surplus.iter().for_each(|&row| travels[row as usize] = false);
-        representatives[segment_of(pile.leader)].push(points.ids[pile.leader as usize]);
+    for group in &duplicates {
+        group.excess.iter().for_each(|&row| travels[row as usize] = false);
+        representatives[segment_of(group.leader)].push(points.ids[group.leader as usize]);
     }
     match spec.queries {
-        None => repeats::keep_surplus(context, &points, &piles)?,
+        None => repeats::keep_excess(context, &points, &duplicates)?,
         // Only queries have rows, so the copies that stay behind need no answer.
         Some(_) => representatives.iter_mut().for_each(Vec::clear),
     }
@@ -52,7 +52,7 @@ pub fn route(context: Context) -> Result<Facts> {
         .collect();
     drop(points);
     POINTS.write(files, blocks)?;
-    Ok(Facts { copies: rows.iter().map(|rows| rows.len() as u64).sum(), ..Facts::default() })
+    Ok(TaskOutput { copies: rows.iter().map(|rows| rows.len() as u64).sum(), ..TaskOutput::default() })
 }
 
 /// Packed points go in order of id. That saves about a byte on each id, which is more than an order in space saves on a vector.

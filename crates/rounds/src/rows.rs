@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use kestrel_tables::{EncodedGroup, ResultWriter, Rows, Written, encode_group};
-use kestrel_task::{Facts, Kind, Metric, Result, TaskError};
+use kestrel_task::{Kind, Metric, Result, TaskError, TaskOutput};
 use rayon::prelude::*;
 
 use crate::Context;
@@ -53,7 +53,7 @@ pub fn write_groups<T: Sync>(
     dictionary: &[u64],
     groups: &[T],
     fill: impl Fn(&T) -> Group + Sync,
-) -> Result<Facts> {
+) -> Result<TaskOutput> {
     let mut writer = GroupWriter::new(context, kind);
     writer.write(dictionary, groups, fill)?;
     writer.finish()
@@ -117,13 +117,13 @@ impl<'a> GroupWriter<'a> {
     }
 
     /// Ends the file.
-    pub fn finish(self) -> Result<Facts> {
+    pub fn finish(self) -> Result<TaskOutput> {
         let mut written = self.sunk;
         if let Some(mut file) = self.file {
             self.encoded.into_iter().try_for_each(|group| file.append(group)).map_err(storage)?;
             written = file.finish().map_err(storage)?;
         }
-        Ok(Facts { rows: written.rows, digest: written.digest, ..Facts::default() })
+        Ok(TaskOutput { rows: written.rows, digest: written.digest, ..TaskOutput::default() })
     }
 }
 

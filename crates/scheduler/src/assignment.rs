@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Class, Input, Kind, StageSpec};
+use kestrel_task::{Class, Input, JobSpec, Kind, Stage, StageSpec};
 
 use crate::budget::Budget;
 use crate::cores::borrowed_threads_max;
@@ -22,7 +22,7 @@ pub fn assign(
     borrowed_threads: u32,
     budget: &Budget,
 ) -> Assignment {
-    let mirrors = mirrors(job, node);
+    let mirrors = mirrors(job, node, need.task.stage);
     let mut is_named = vec![false; job.nodes.ids().len()];
     mirrors.iter().chain([&node]).for_each(|node| is_named[*node as usize] = true);
     let (mut shard, mut inputs) = (None, BTreeMap::<Kind, Vec<Source>>::new());
@@ -52,9 +52,9 @@ pub fn assign(
         folder: job.setup.folder.clone(),
         task: need.task,
         attempt,
-        spec: job.setup.spec.clone(),
+        spec: JobSpec { pace: job.pace.clone().filter(|_| stage.reads_pace()), ..job.setup.spec.clone() },
         stage: stage.clone(),
-        mail: stage.outputs.iter().copied().filter(|kind| job.graph.is_mail(*kind)).collect(),
+        shuffled: stage.outputs.iter().copied().filter(|kind| job.graph.is_shuffled(*kind)).collect(),
         node,
         start: job.now,
         peers: named.map(|id| (id, (job.nodes[id].name.clone(), job.nodes[id].address.clone()))).collect(),
@@ -92,16 +92,18 @@ fn best_holders(job: &Job, file: &File, reader: NodeId) -> Vec<NodeId> {
     holders
 }
 
-/// Nodes on other hosts. Each task of a node looks a different distance round the ring, so its second
-/// copies scatter; all nodes use the same distances, so each receives about as many as it sends.
-fn mirrors(job: &Job, node: NodeId) -> Vec<NodeId> {
+/// Nodes on other hosts. All the tasks of a stage look the same distance round a ring of hosts, so each receives about as
+/// many copies as it sends. The distance changes with the stage, so that a node's copies scatter.
+fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
     const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
-    let count = job.nodes.ids().end;
-    let turn = (f64::from(job.attempts.started_on(node)) * GOLDEN_RATIO).fract();
-    let first = node + 1 + (turn * f64::from(count - 1)) as u32;
-    let ring = (0..count).map(|step| (first + step) % count);
+    let is_fit = |other: &NodeId| *other == node || job.nodes.can_store(*other) && !job.nodes.is_slow(*other);
+    let mut ring = Vec::from_iter(job.nodes.hosts().flatten().copied().filter(is_fit));
+    let turn = (f64::from(stage as u8) * GOLDEN_RATIO).fract();
+    let own = ring.iter().position(|other| *other == node).expect("every node is on a host");
+    let first = (own + 1 + (turn * (ring.len() - 1) as f64) as usize) % ring.len();
+    ring.rotate_left(first);
     let mut mirrors: Vec<NodeId> = Vec::new();
-    for other in ring.filter(|other| job.nodes.can_store(*other) && !job.nodes.is_slow(*other)) {
+    for other in ring {
         if mirrors.iter().chain([&node]).all(|taken| job.nodes[*taken].host != job.nodes[other].host) {
             mirrors.push(other);
             if mirrors.len() == MIRRORS {

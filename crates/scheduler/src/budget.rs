@@ -61,7 +61,7 @@ impl Budget {
 
         let input_bytes = spec.input_bytes() as f64;
         let host_share = job.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
-        let lost_share = host_share.max(1.0 / f64::from(plan.chosen.regions)).min(HOST_SHARE_MAX);
+        let lost_share = host_share.max(1.0 / f64::from(plan.chosen.layout.regions)).min(HOST_SHARE_MAX);
         let [least, most] =
             RESERVED_COPIES_PER_REGION.map(|copies| lost_share * (ordinary + copies * input_bytes));
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);

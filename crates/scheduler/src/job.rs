@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kestrel_task::{Class, FileId, Graph, Kind, PlanSummary, TaskId, Width};
+use kestrel_task::{Class, FileId, Graph, Kind, Pace, PlanSummary, TaskId, Width};
 
 use crate::attempts::{Attempt, Attempts};
 use crate::lineage::{File, Lineage};
@@ -18,6 +18,8 @@ use crate::times::{TimeModel, remainder};
 /// The record of one job, as one coordinator knows it.
 pub struct Job {
     pub setup: Setup,
+    /// Once it has been recorded. It is kept apart from the spec, which every assignment has.
+    pub pace: Option<Pace>,
     pub graph: Arc<Graph>,
     /// Seconds since the job was submitted.
     pub now: f64,
@@ -33,7 +35,8 @@ pub struct Job {
 
 impl Job {
     /// A job of which only the shards exist.
-    pub fn new(setup: Setup, now: f64) -> Job {
+    pub fn new(mut setup: Setup, now: f64) -> Job {
+        let pace = setup.spec.pace.take();
         let graph = Arc::new(Graph::new(&setup.spec, None));
         assert_eq!(setup.shards.len(), setup.spec.shards as usize);
         let mut nodes = Nodes::default();
@@ -46,6 +49,7 @@ impl Job {
         let (threads, rows) = (setup.spec.worker_threads.max(1), setup.shards.iter().map(|shard| shard.rows));
         Job {
             now,
+            pace,
             lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             needs: Needs::default(),
             nodes,

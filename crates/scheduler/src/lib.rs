@@ -26,6 +26,8 @@
 //!
 //! Every tuning number is in `policy`.
 
+#![deny(missing_docs)]
+
 mod assignment;
 mod attempts;
 mod budget;

@@ -1,10 +1,9 @@
 //! Which tasks have run, which files they wrote, and where those are.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 
-use kestrel_task::{Correspondents, FileId, Graph, Input, Kind, Stage, TaskId};
+use kestrel_task::{Dependencies, FileId, Graph, Input, Kind, Stage, TaskId};
 
 use crate::protocol::{NodeId, Receipt};
 
@@ -56,9 +55,9 @@ pub struct Lineage {
     /// By kind and key, the files that hold that key.
     inboxes: Vec<Vec<Vec<u32>>>,
     /// By kind and key, about how many bytes those hold under it.
-    inbox_bytes: HashMap<Kind, Vec<u64>>,
-    /// For each region, whether it is a late sender of the first pass. Empty until that is known.
-    is_late: Vec<bool>,
+    shuffle_bytes: HashMap<Kind, Vec<u64>>,
+    /// See [`kestrel_task::Revision::early_senders`]. Empty until that is known.
+    early_senders: Vec<Vec<Vec<u32>>>,
 }
 
 impl Lineage {
@@ -70,8 +69,8 @@ impl Lineage {
             ran_counts: Vec::new(),
             files: Vec::new(),
             inboxes: Vec::new(),
-            inbox_bytes: HashMap::new(),
-            is_late: Vec::new(),
+            shuffle_bytes: HashMap::new(),
+            early_senders: Vec::new(),
         };
         lineage.extend(graph);
         lineage.files[Kind::Shard as usize] = shards.into_iter().map(Some).collect();
@@ -177,35 +176,32 @@ impl Lineage {
         self.inboxes[kind as usize].get(key as usize).map_or(&[], Vec::as_slice)
     }
 
-    /// For each reader, the bytes of its mail of `kind` so far. Readers past the end have none.
-    pub fn inbox_bytes(&self, kind: Kind) -> &[u64] {
-        self.inbox_bytes.get(&kind).map_or(&[], Vec::as_slice)
+    /// For each reader, the bytes of its shuffle blocks of `kind` so far. Readers past the end have none.
+    pub fn shuffle_bytes(&self, kind: Kind) -> &[u64] {
+        self.shuffle_bytes.get(&kind).map_or(&[], Vec::as_slice)
     }
 
-    /// The only tasks that can send mail to `reader` by this rule, if enough has run to tell.
-    pub fn correspondents(
-        &self,
-        those: Correspondents,
-        reader: u32,
-        first_is_complete: bool,
-    ) -> Option<&[u32]> {
+    /// The only tasks that can send shuffle blocks to `reader` by this rule, if enough has run to tell.
+    pub fn dependencies(&self, those: Dependencies, reader: u32, first_is_complete: bool) -> Option<&[u32]> {
         match those {
-            Correspondents::AddressedBy(first) => {
+            Dependencies::AddressedBy(first) => {
                 let has_run = self.has_run(self.graph.producer(first)?.stage, reader) == Some(true);
                 has_run.then(|| {
                     self.file(FileId { kind: first, index: reader }).map_or(&[][..], |file| &file.keys)
                 })
             }
-            Correspondents::Addressing(first) => first_is_complete.then(|| self.inbox(first, reader)),
+            Dependencies::Addressing(first) => first_is_complete.then(|| self.inbox(first, reader)),
         }
     }
 
-    /// The parts of any receiver that this writer of `kind` may address, if that is known to be only some.
-    pub fn parts_addressed(&self, kind: Kind, writer: u32) -> Option<Range<u32>> {
+    /// The only regions that may write blocks of `kind` to this part, if those are known to be only some.
+    pub fn early_senders(&self, kind: Kind, reader: u32) -> Option<&[u32]> {
         let layout = self.graph.layout();
-        let is_late =
-            self.is_late.get((writer / layout.segments) as usize).filter(|_| kind == Kind::FIRST_PASS);
-        is_late.map(|is_late| layout.parts_for(*is_late))
+        let of_region = self.early_senders.get((reader / layout.parts / layout.segments) as usize)?;
+        of_region
+            .get((reader % layout.parts) as usize)
+            .map(Vec::as_slice)
+            .filter(|_| kind == Kind::FIRST_PASS)
     }
 
     /// Whether a file is addressed to a task that would not have waited for it.
@@ -216,18 +212,18 @@ impl Lineage {
             let file = self.file(FileId { kind: first, index: from });
             is_unknown || file.is_some_and(|file| file.keys.binary_search(&to).is_ok())
         };
-        let (those, parts) = (self.graph.correspondents(id.kind), self.parts_addressed(id.kind, id.index));
+        let (those, region) = (self.graph.dependencies(id.kind), id.index / self.graph.layout().segments);
         keys.iter().any(|&key| match those {
-            Some(Correspondents::AddressedBy(first)) => !addresses(first, key, id.index),
-            Some(Correspondents::Addressing(first)) => !addresses(first, id.index, key),
-            None => parts.as_ref().is_some_and(|parts| !parts.contains(&(key % self.graph.parts()))),
+            Some(Dependencies::AddressedBy(first)) => !addresses(first, key, id.index),
+            Some(Dependencies::Addressing(first)) => !addresses(first, id.index, key),
+            None => self.early_senders(id.kind, key).is_some_and(|senders| !senders.contains(&region)),
         })
     }
 
     /// The files behind one of a task's inputs, in ascending order.
     pub fn input_files(&self, task: TaskId, input: Input) -> Vec<(FileId, &File)> {
         let mut indexes = match input {
-            Input::Mail(kind) => self.inbox(kind, task.index).to_vec(),
+            Input::Shuffle(kind) => self.inbox(kind, task.index).to_vec(),
             _ => self.graph.sources(task, input).collect(),
         };
         indexes.sort_unstable();
@@ -238,11 +234,11 @@ impl Lineage {
     /// Learns from a success which files exist, though not where.
     pub fn record(&mut self, receipt: &Receipt) -> Result<(), Contradiction> {
         let TaskId { stage, index } = receipt.task;
-        let (Ok(facts), Some(has_run)) = (&receipt.outcome, self.has_run(stage, index)) else {
+        let (Ok(output), Some(has_run)) = (&receipt.outcome, self.has_run(stage, index)) else {
             return Ok(());
         };
-        if let Some(revision) = &facts.revision {
-            self.is_late.clone_from(&revision.is_late);
+        if let Some(revision) = &output.revision {
+            self.early_senders.clone_from(&revision.early_senders);
         }
         if has_run {
             return self.compare(receipt);
@@ -252,7 +248,7 @@ impl Lineage {
             return Ok(());
         }
         for written in &receipt.written {
-            let rows = if written.kind.scores().is_some() { facts.rows } else { 0 };
+            let rows = if written.kind.scores().is_some() { output.rows } else { 0 };
             let id = FileId { kind: written.kind, index };
             if self.is_unsolicited(id, &written.keys) {
                 return Err(Contradiction::Unsolicited(id));
@@ -263,7 +259,7 @@ impl Lineage {
                 inboxes.resize(inboxes.len().max(key as usize + 1), Vec::new());
                 inboxes[key as usize].push(index);
             }
-            let totals = self.inbox_bytes.entry(written.kind).or_default();
+            let totals = self.shuffle_bytes.entry(written.kind).or_default();
             totals.resize(inboxes.len(), 0);
             written
                 .keys

@@ -1,6 +1,6 @@
 //! All that a schedule hears from the world, and all that it asks of it. Nodes go by name.
 
-use kestrel_task::{JobSpec, TaskError};
+use kestrel_task::{JobSpec, Pace, TaskError};
 use serde::{Deserialize, Serialize};
 
 use crate::metrics::Fault;
@@ -12,8 +12,11 @@ pub type OperationId = u64;
 /// What a schedule starts from.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Setup {
+    /// The folder of this job's files, the same in every store.
     pub folder: String,
+    /// What every task is told about the job.
     pub spec: JobSpec,
+    /// The input, in the order of the shards' numbers.
     pub shards: Vec<StoredFile>,
     /// Above every attempt of every earlier coordinator.
     pub first_attempt: AttemptId,
@@ -32,18 +35,26 @@ pub struct Setup {
 /// A shard or a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredFile {
+    /// Its name in every store.
     pub path: String,
+    /// The size of one copy.
     pub bytes: u64,
+    /// The store's checksum of the whole file.
     pub checksum: String,
+    /// The points or result rows in it.
     pub rows: u64,
+    /// The nodes that hold a copy.
     pub nodes: Vec<String>,
 }
 
 /// A node, as the cluster lists it.
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Member {
+    /// Unique in the cluster, and the same after a restart.
     pub name: String,
+    /// Its machine. Nodes of one host are lost together, so two copies never share one.
     pub host: String,
+    /// Where its store listens.
     pub address: String,
     /// Changes whenever the node restarts, and so may have lost what it had not synced.
     pub incarnation: u64,
@@ -56,6 +67,7 @@ pub struct Member {
 /// A reading of a busy worker.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Meters {
+    /// The worker's node.
     pub node: String,
     /// Its process's CPU time so far.
     pub cpu_seconds: f64,
@@ -73,30 +85,44 @@ pub enum Event {
     Up(Member),
     /// The node does not answer. It may come back, with or without its files.
     Down(String),
+    /// An attempt has ended, well or badly.
     Receipt(Box<Receipt>),
+    /// A busy worker's meters were read, which tells a slow or hung node from a long task.
     Cpu(Meters),
     /// The worker died, or the call to it failed.
     Crashed {
+        /// The attempt that will never report.
         attempt: AttemptId,
+        /// The error, in words for the user.
         reason: String,
     },
     /// The answer to [`Action::Copy`] or [`Action::Confirm`], with the paths that were not there intact.
     OperationDone {
+        /// The operation that has ended.
         operation: OperationId,
+        /// The paths that were missing or corrupt.
         absent: Vec<String>,
     },
+    /// A copy or a confirmation could not be made.
     OperationFailed {
+        /// The operation that failed.
         operation: OperationId,
+        /// Whether the fault was in reaching a store, and not in the node's own disk.
         unreachable: bool,
+        /// The error, in words for the user.
         reason: String,
     },
     /// The nodes that the catalog now lists for each shard.
     ShardsLocated(Vec<Vec<String>>),
     /// What earlier coordinators left: receipts, and each node's files as (path, checksum).
     Inherited {
+        /// The receipts that stores still hold, which tell what has run.
         receipts: Vec<Receipt>,
+        /// Each node's name, with the files that it holds.
         files: Vec<(String, Vec<(String, String)>)>,
     },
+    /// The answer to [`Action::Record`].
+    Recorded(Pace),
     /// Only for the report.
     Fault(Fault),
 }
@@ -105,54 +131,85 @@ pub enum Event {
 #[derive(Clone, Debug, Serialize)]
 #[serde(rename_all = "kebab-case", tag = "do")]
 pub enum Action {
+    /// `node` is to begin an attempt at a task.
     Run {
+        /// The node whose worker runs it.
         node: String,
+        /// All that the worker needs to know.
         assignment: Box<Assignment>,
     },
+    /// `node` is to stop an attempt. Its receipt is still expected.
     Cancel {
+        /// The node that is running it.
         node: String,
+        /// The attempt to stop.
         attempt: AttemptId,
     },
     /// From `time` on, `node` may use this many threads beyond its own. See [`Assignment::borrowed_threads`].
     Lend {
+        /// The borrower.
         node: String,
+        /// The whole loan, which replaces any earlier one.
         threads: u32,
+        /// Seconds into the job, so that a message that arrives late cannot undo a newer one.
         time: f64,
     },
     /// `node` is to fetch a file from `source`, and to fsync it if it is durable.
     Copy {
+        /// To be quoted in the answer.
         operation: OperationId,
+        /// The node that takes the copy.
         node: String,
+        /// A node that holds the file.
         source: String,
+        /// The file's name in both stores.
         path: String,
+        /// What the copy must match.
         checksum: String,
+        /// Whether the copy must be fsynced before the answer.
         is_durable: bool,
         /// It only saves time, and so is made only while the limit on replication has room for it.
         is_optional: bool,
     },
     /// `node` is to say which of these (path, checksum) it lacks, once the others are fsynced.
     Confirm {
+        /// To be quoted in the answer.
         operation: OperationId,
+        /// The node that is asked.
         node: String,
+        /// The results that it is thought to hold.
         files: Vec<(String, String)>,
     },
     /// The busy workers are to stop waiting for `node`: altogether if it is down, and else as a mirror.
     GiveUp {
+        /// The node not to wait for.
         node: String,
+        /// Where its store listens, which is how workers know it.
         address: String,
+        /// Whether reads from it are given up too.
         is_down: bool,
     },
-    /// Needs no answer.
+    /// This is to become the job's [`JobSpec::pace`] for every later schedule. Only then may a task read it, since
+    /// a second attempt must write the same bytes.
+    Record {
+        /// What the schedule has measured.
+        pace: Pace,
+    },
+    /// `node` is to delete these files. It needs no answer.
     Delete {
+        /// The node whose copies go.
         node: String,
+        /// Scratch files that not even a recovery would read.
         paths: Vec<String>,
     },
     /// Every row is in `files`, each confirmed on two live hosts. The last action.
     Commit {
+        /// The result.
         files: Vec<StoredFile>,
     },
-    /// The last action.
+    /// The job has failed. The last action.
     Fail {
+        /// Why the job cannot commit.
         failure: Failure,
     },
 }
@@ -164,7 +221,10 @@ pub enum Failure {
     /// A task found a fault in the input, or a bug. No retry can help.
     Task(TaskError),
     /// No copy of this shard could be read for the whole of the stall time.
-    ShardLost { index: u32 },
+    ShardLost {
+        /// The shard's number.
+        index: u32,
+    },
     /// Anything else, in words for the user.
     Stuck(String),
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kestrel_task::{
-    Class, DuplicateGroup, DuplicatePart, Facts, Graph, JobSpec, Kind, Metric, PlanSummary, Revision,
-    Scoring, Stage, TaskId,
+    Class, DuplicateGroup, DuplicatePart, Graph, JobSpec, Kind, Metric, PlanSummary, Revision, Scoring,
+    Stage, TaskError, TaskId, TaskOutput,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,12 @@ use crate::protocol::{Read, Receipt, Waits};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Ending {
+    /// It succeeded.
     Done,
+    /// It reported an error.
     Failed,
+    /// It was stopped, as when another attempt at its task finished first.
+    Cancelled,
     /// Its node was never heard from again.
     Lost,
 }
@@ -23,27 +27,39 @@ pub enum Ending {
 /// One attempt on the timeline. Times are seconds since the job was submitted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Span {
+    /// The task that it was an attempt at.
     pub task: TaskId,
+    /// The name of the node that ran it.
     pub node: String,
+    /// When it was assigned.
     pub start: f64,
+    /// When it ended, or was given up for lost.
     pub end: f64,
+    /// Its own CPU time. Zero if it was lost.
     pub cpu_seconds: f64,
+    /// The seconds in which it did not compute.
     pub waits: Waits,
+    /// How it ended.
     pub ending: Ending,
 }
 
 /// Something that went wrong, for the timeline.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
+    /// Seconds since the job was submitted.
     pub time: f64,
+    /// The node that it happened to, if it was one.
     pub node: Option<String>,
+    /// What happened, in words for the user.
     pub what: String,
 }
 
 /// The bytes of one kind of file, over all attempts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
+    /// Written by tasks, one copy of each file.
     pub written_bytes: u64,
+    /// Read by tasks, from any node.
     pub read_bytes: u64,
     /// Read from other nodes, or sent to them as second copies.
     pub network_bytes: u64,
@@ -62,12 +78,17 @@ impl Traffic {
 /// The totals of one round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Round {
+    /// Its number, from 0 to 4.
     pub round: u8,
+    /// The stages that this job has in it.
     pub stages: Vec<Stage>,
+    /// When its first task started, in seconds since the job was submitted.
     pub start: f64,
     /// From the start of its first task to the end of its last. Rounds overlap.
     pub seconds: f64,
+    /// Of all its attempts.
     pub cpu_seconds: f64,
+    /// Its attempts, whatever their outcome.
     pub tasks_run: u64,
     /// The share of the job's replication that is in files written in this round.
     pub replication: f64,
@@ -76,44 +97,68 @@ pub struct Round {
 /// The contents of `_report.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// How many points the input has.
     pub points: u64,
     /// How many queries there were, if the rows are theirs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub queries: Option<u64>,
+    /// The number of coordinates in each vector.
     pub dim: usize,
+    /// How many neighbours were asked for.
     pub k: usize,
+    /// What the distances mean.
     #[serde(default)]
     pub metric: Metric,
+    /// How many regions the plan has.
     pub regions: u32,
+    /// The bytes that were exchanged, over the input's, retries included.
     pub replication: f64,
+    /// What the plan expected that to be.
     pub forecast_replication: f64,
+    /// The limit on it that the job was given, if any.
     pub max_replication: Option<f64>,
     /// When a cluster found that the job must end above that limit, and stopped holding back copies for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit_out_of_reach_at: Option<f64>,
+    /// The vectors and sketches that were sent, for each point. The papers count replication in this way.
     pub copies: f64,
+    /// The denominator of replication.
     pub input_bytes: u64,
+    /// Samples, the plan and the like, which are not replication.
     pub control_bytes: u64,
     /// Kept by a region or shard for its own next task. Replication only when another node reads it.
     pub state_bytes: u64,
     /// Every copy.
     pub result_bytes: u64,
+    /// All that passed between nodes, of any class.
     pub network_bytes: u64,
+    /// The whole job, by the clock.
     pub seconds: f64,
+    /// Of all attempts.
     pub cpu_seconds: f64,
     /// Spent on attempts other than each task's first success.
     pub cpu_seconds_redone: f64,
+    /// The busiest worker's time over the mean.
     pub straggler_ratio: f64,
+    /// All attempts, whatever their outcome.
     pub tasks_run: u64,
+    /// Those other than each task's first success.
     pub tasks_redone: u64,
+    /// A hash of all rows in any order, by which two results can be compared.
     pub digest: String,
+    /// The totals of each round.
     pub rounds: Vec<Round>,
+    /// The bytes of each kind of file.
     pub kinds: BTreeMap<Kind, Traffic>,
+    /// The plan and its forecast. `None` if the job ended before it had one.
     pub plan: Option<PlanSummary>,
+    /// The score that was computed, if any.
     pub scores: Option<Scoring>,
     /// With scores, the largest groups of near-duplicates.
     pub duplicate_groups: Vec<DuplicateGroup>,
+    /// Every attempt.
     pub timeline: Vec<Span>,
+    /// What went wrong along the way.
     pub faults: Vec<Fault>,
 }
 
@@ -180,7 +225,11 @@ impl Metrics {
             self.add_copy(file.kind, file.bytes);
         }
         let (cpu_seconds, waits) = (receipt.cpu_seconds, receipt.waits);
-        let ending = if receipt.outcome.is_ok() { Ending::Done } else { Ending::Failed };
+        let ending = match receipt.outcome {
+            Ok(_) => Ending::Done,
+            Err(TaskError::Cancelled) => Ending::Cancelled,
+            Err(_) => Ending::Failed,
+        };
         self.timeline.push(Span {
             task,
             node,
@@ -190,26 +239,26 @@ impl Metrics {
             waits,
             ending,
         });
-        if let Ok(facts) = &receipt.outcome {
-            self.add_facts(task, facts, &written);
+        if let Ok(output) = &receipt.outcome {
+            self.add_output(task, output, &written);
             if !self.first_successes.contains_key(&task) {
                 add_traffic(&mut self.first_kinds, &written, &receipt.read);
             }
-            let cost = || Cost { written, read: receipt.read.clone(), copies: facts.copies, cpu_seconds };
+            let cost = || Cost { written, read: receipt.read.clone(), copies: output.copies, cpu_seconds };
             self.first_successes.entry(task).or_insert_with(cost);
         }
     }
 
-    fn add_facts(&mut self, task: TaskId, facts: &Facts, written: &[(Kind, u64)]) {
-        self.copies += facts.copies;
+    fn add_output(&mut self, task: TaskId, output: &TaskOutput, written: &[(Kind, u64)]) {
+        self.copies += output.copies;
         if self.plan.is_none() {
-            self.plan.clone_from(&facts.plan);
+            self.plan.clone_from(&output.plan);
         }
         if self.revision.is_none() {
-            self.revision.clone_from(&facts.revision);
+            self.revision.clone_from(&output.revision);
         }
         if !self.first_successes.contains_key(&task) {
-            self.duplicates.extend_from_slice(&facts.duplicates);
+            self.duplicates.extend_from_slice(&output.duplicates);
         }
         for &(kind, bytes) in written {
             if kind.class() != Class::Result || !self.counted.insert((kind, task.index)) {
@@ -217,14 +266,14 @@ impl Metrics {
             }
             self.result_bytes += bytes;
             if kind.scores().is_some() {
-                self.rows += facts.rows;
-                self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(facts.digest[lane]));
+                self.rows += output.rows;
+                self.digest = [0, 1].map(|lane| self.digest[lane].wrapping_add(output.digest[lane]));
             }
         }
     }
 
     /// Counts an attempt that will never report. It is charged as if it had run to its end.
-    pub fn add_lost(&mut self, task: TaskId, node: String, start: f64, end: f64) {
+    pub(crate) fn add_lost(&mut self, task: TaskId, node: String, start: f64, end: f64) {
         self.timeline.push(Span {
             task,
             node,
@@ -237,14 +286,14 @@ impl Metrics {
     }
 
     /// Counts a second copy.
-    pub fn add_copy(&mut self, kind: Kind, bytes: u64) {
+    pub(crate) fn add_copy(&mut self, kind: Kind, bytes: u64) {
         let traffic = self.kinds.entry(kind).or_default();
         traffic.network_bytes += bytes;
         traffic.copied_bytes += bytes;
     }
 
     /// Counts a copy of state that lets another node work on its region.
-    pub fn add_move(&mut self, kind: Kind, bytes: u64) {
+    pub(crate) fn add_move(&mut self, kind: Kind, bytes: u64) {
         self.add_copy(kind, bytes);
         self.moved_bytes += bytes;
     }
@@ -282,12 +331,12 @@ impl Metrics {
     }
 
     /// All that tasks have written so far, second copies included.
-    pub fn written_bytes(&self) -> u64 {
+    pub(crate) fn written_bytes(&self) -> u64 {
         self.kinds.values().map(|traffic| traffic.written_bytes + traffic.copied_bytes).sum()
     }
 
     /// The spare copies of scratch files so far.
-    pub fn spare_bytes(&self) -> u64 {
+    pub(crate) fn spare_bytes(&self) -> u64 {
         self.kinds
             .iter()
             .filter(|(kind, _)| !kind.is_durable())
@@ -297,7 +346,7 @@ impl Metrics {
     }
 
     /// Puts a fault on the timeline.
-    pub fn add_fault(&mut self, fault: Fault) {
+    pub(crate) fn add_fault(&mut self, fault: Fault) {
         self.faults.push(fault);
     }
 
@@ -351,7 +400,7 @@ impl Metrics {
             dim: self.spec.dim,
             k: self.spec.k,
             metric: self.spec.metric,
-            regions: forecast.map_or(0, |forecast| forecast.regions),
+            regions: forecast.map_or(0, |forecast| forecast.layout.regions),
             replication: self.share_of_input(kinds.values()),
             forecast_replication: forecast.map_or(0.0, |forecast| forecast.replication),
             max_replication: self.spec.max_replication,

@@ -2,7 +2,7 @@
 //!
 //! Nothing is remembered of what was lost or why. The search starts from the results and walks the
 //! stages backwards, so a task runs again only if a file that is still needed has no readable copy.
-//! It is linear in tasks and files, and looks at pairs only for mail that is lost or still awaited.
+//! It is linear in tasks and files, and looks at pairs only for a shuffle that is lost or still awaited.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -77,6 +77,12 @@ impl Needs {
             .map_or(if graph.regions() == 0 { 0 } else { LAST_ROUND }, |stage| graph.spec(stage).round)
     }
 
+    /// Makes the stage's tasks wait, and says whether any was ready.
+    pub fn hold_back(&mut self, stage: Stage) -> bool {
+        let needs = self.needs.iter_mut().filter(|need| need.task.stage == stage);
+        needs.map(|need| usize::from(std::mem::take(&mut need.is_ready))).sum::<usize>() > 0
+    }
+
     /// Whether any task of the stage must run.
     pub fn has_stage(&self, stage: Stage) -> bool {
         !self.among(stage, 0..u32::MAX).is_empty()
@@ -84,29 +90,20 @@ impl Needs {
 }
 
 impl Lineage {
-    /// Returns a test of whether a task's mail of `kind` has all been written.
-    fn mail_is_in(&self, kind: Kind) -> impl Fn(u32) -> bool {
+    /// Returns a test of whether a task's shuffle blocks of `kind` have all been written.
+    fn is_delivered(&self, kind: Kind) -> impl Fn(u32) -> bool {
         let is_complete = self.is_complete(kind);
-        let those = self.graph().correspondents(kind);
+        let those = self.graph().dependencies(kind);
         let first_is_complete = those.is_some_and(|those| self.is_complete(those.first()));
-        let producer = self.graph().producer(kind).expect("mail has a writer").stage;
-        // For each of a receiver's parts, whether some writer that has yet to run may address it.
-        let (parts, writers) = (self.graph().parts(), self.graph().tasks(producer));
-        let mut is_awaited = vec![kind != Kind::FIRST_PASS; parts as usize];
-        for writer in (0..writers)
-            .filter(|index| kind == Kind::FIRST_PASS && self.has_run(producer, *index) != Some(true))
-        {
-            self.parts_addressed(kind, writer)
-                .unwrap_or(0..parts)
-                .for_each(|part| is_awaited[part as usize] = true);
-        }
+        let producer = self.graph().producer(kind).expect("a shuffle has a writer").stage;
         move |reader| {
-            let have_run =
-                |writers: &[u32]| writers.iter().all(|index| self.has_run(producer, *index) == Some(true));
+            let has_run = move |index| self.has_run(producer, index) == Some(true);
+            let have_run = |writers: &[u32]| writers.iter().copied().all(has_run);
+            let has_sent = |region: &u32| self.graph().tasks_of(producer, *region).all(has_run);
             is_complete
-                || !is_awaited[(reader % parts) as usize]
+                || self.early_senders(kind, reader).is_some_and(|regions| regions.iter().all(has_sent))
                 || those
-                    .and_then(|those| self.correspondents(those, reader, first_is_complete))
+                    .and_then(|those| self.dependencies(those, reader, first_is_complete))
                     .is_some_and(have_run)
         }
     }
@@ -120,9 +117,9 @@ impl Lineage {
                 continue;
             };
             let open = (0..graph.tasks(stage)).filter(|index| self.has_run(stage, *index) == Some(false));
-            let idle: Vec<u32> = if let Input::Mail(kind) = input {
-                let mail_is_in = self.mail_is_in(kind);
-                open.filter(|&index| self.inbox(kind, index).is_empty() && mail_is_in(index)).collect()
+            let idle: Vec<u32> = if let Input::Shuffle(kind) = input {
+                let is_delivered = self.is_delivered(kind);
+                open.filter(|&index| self.inbox(kind, index).is_empty() && is_delivered(index)).collect()
             } else {
                 let kind = input.kind();
                 let producer = graph.producer(kind).expect("a task cannot lack its shard").stage;
@@ -212,15 +209,15 @@ impl Lineage {
                 lost.iter_mut().for_each(|loss| loss.is_missed = true);
                 !lost.is_empty() || !self.is_complete(kind)
             }
-            Input::Mail(kind) => {
+            Input::Shuffle(kind) => {
                 for loss in lost {
                     let file =
                         self.file(FileId { kind, index: loss.index }).expect("only a file can be lost");
                     file.keys.iter().for_each(|key| loss.is_missed |= block(needs.get_mut(*key as usize)));
                 }
-                let mail_is_in = self.mail_is_in(kind);
+                let is_delivered = self.is_delivered(kind);
                 for need in needs.iter_mut().flatten().filter(|need| need.is_ready) {
-                    need.is_ready = mail_is_in(need.task.index);
+                    need.is_ready = is_delivered(need.task.index);
                 }
                 false
             }

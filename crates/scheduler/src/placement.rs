@@ -128,7 +128,7 @@ impl Step<'_> {
         self.job.is_divided() && need.region.is_some()
     }
 
-    /// Whether the task should start again in its turn. Racing it at the end would cost a whole task.
+    /// Whether the task should start again in its turn. A speculative attempt at the end would cost a whole task.
     fn is_hopeless(&self, attempt: &Attempt, budget: &Budget) -> bool {
         let (job, need) = (self.job, &attempt.need);
         if job.is_fit(attempt.node) {

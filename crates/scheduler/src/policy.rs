@@ -59,6 +59,10 @@ pub const COPY_BYTES_PER_SECOND: f64 = 300e6;
 /// The bytes of timed copies that weigh as much as that guess. Chosen, as half of one region's index.
 pub const COPY_GUESS_BYTES: f64 = 150e6;
 
+/// The hosts' pace is recorded, and the borders' rules chosen, once this share of the home search has run. Measured:
+/// with a fifth of it, the error in a host's `match` was 8%, and with all of it 5%. Any later, and hosts run out of work.
+pub const PACE_SHARE: f64 = 0.6;
+
 // Lending cores.
 
 /// The share of a part's work that more threads do not speed up, and the same for a region's other tasks. Measured
@@ -146,7 +150,7 @@ pub const LATE_FACTOR_UNPREDICTABLE: f64 = 2.0;
 pub const HEALTHY_PATIENCE_FACTOR: f64 = 3.0;
 /// No task is late sooner than this, for a second attempt has its own fixed costs. Chosen.
 pub const SLACK_SECONDS: f64 = 0.25;
-/// Each race that the first attempt wins raises its stage's limit by this factor. Chosen.
+/// Each speculative attempt that ends after the first one raises its stage's limit by this factor. Chosen.
 pub const FALSE_ALARM_FACTOR: f64 = 1.25;
 /// A node that is this many times later than its limit is stuck, and its pinned tasks leave it. Chosen.
 pub const STUCK_LATENESS: f64 = 2.0;
@@ -162,7 +166,7 @@ pub const COMPUTING_SHARE_MIN: f64 = 0.05;
 pub const OWN_PAUSE_SECONDS: f64 = 1.0;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for. Chosen.
 pub const CANCEL_SECONDS: f64 = 1.0;
-/// An attempt this old and this late is stopped, even if no node is free to race it. Chosen.
+/// An attempt this old and this late is stopped, even if no node is free for a speculative attempt. Chosen.
 pub const HUNG_SECONDS: f64 = 600.0;
 pub const HUNG_LATENESS: f64 = 50.0;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
@@ -211,7 +215,7 @@ pub const COPIES_PER_NODE_MAX: u32 = 2;
 /// No copy or confirmation is overdue sooner than this. Chosen.
 pub const OPERATION_PATIENCE_SECONDS: f64 = 2.0;
 /// However little the forecast says is left to write, a node wants room for this many times its share of
-/// the input. Chosen, as what one region writes in a round: an index, its lists and its mail.
+/// the input. Chosen, as what one region writes in a round: an index, its lists and its shuffle files.
 pub const FREE_PER_INPUT_MIN: u64 = 3;
 /// Spare copies of scratch stop at this share of the input, and need this much replication to be free under
 /// the limit. Measured; see `journal/recovery.md`.

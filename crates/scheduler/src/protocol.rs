@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Facts, FileId, JobSpec, Kind, StageSpec, TaskError, TaskId};
+use kestrel_task::{FileId, JobSpec, Kind, StageSpec, TaskError, TaskId, TaskOutput};
 use serde::{Deserialize, Serialize};
 
 /// A node's number, as one coordinator counts them.
@@ -16,13 +16,16 @@ pub type AttemptId = u64;
 pub struct Assignment {
     /// The folder of this job's files, the same in every store. See [`path`].
     pub folder: String,
+    /// The task to run.
     pub task: TaskId,
+    /// Names this run of it, in its receipt and in a cancellation.
     pub attempt: AttemptId,
+    /// What every task is told about the job.
     pub spec: JobSpec,
     /// The task's stage, as this job's graph has it.
     pub stage: StageSpec,
     /// The outputs whose keys the receipt must list.
-    pub mail: Vec<Kind>,
+    pub shuffled: Vec<Kind>,
     /// The node that is to run it, and to keep its outputs.
     pub node: NodeId,
     /// Seconds into the job, by the coordinator's clock.
@@ -55,8 +58,11 @@ pub struct Assignment {
 /// One stored file of a dataset.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shard {
+    /// Its name in every store.
     pub path: String,
+    /// What a copy must match.
     pub checksum: String,
+    /// The points in it.
     pub rows: u64,
     /// Best first.
     pub holders: Vec<NodeId>,
@@ -80,7 +86,9 @@ pub fn receipt_path(folder: &str, attempt: AttemptId) -> String {
 /// What became of an attempt. One that failed or was cancelled still reports what it moved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
+    /// The task that was run.
     pub task: TaskId,
+    /// The assignment's.
     pub attempt: AttemptId,
     /// The assignment's. An output that was wanted and is not in `written` does not exist.
     pub wanted: Vec<Kind>,
@@ -88,16 +96,21 @@ pub struct Receipt {
     pub start: f64,
     /// The name of the node that ran it. Numbers mean nothing to the next coordinator.
     pub node: String,
-    pub outcome: Result<Facts, TaskError>,
+    /// What the task reports, or why it stopped.
+    pub outcome: Result<TaskOutput, TaskError>,
+    /// The files that it stored.
     pub written: Vec<Written>,
+    /// The bytes that it read, by kind.
     pub read: Vec<Read>,
     /// Nodes that did not answer this worker, whether or not it managed without them.
     pub unreachable: Vec<String>,
     /// Inputs that a node did not have, or had corrupt. A shard is listed as its task's index.
     pub missing: Vec<(FileId, String)>,
+    /// From its start to its end, by the clock.
     pub seconds: f64,
     /// This task's alone, though others shared the process.
     pub cpu_seconds: f64,
+    /// The part of `seconds` in which it did not compute.
     pub waits: Waits,
     /// The space that was free on its node's disk when it ended, if that could be told.
     #[serde(default)]
@@ -118,12 +131,13 @@ pub struct Waits {
 /// A file that an attempt stored.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Written {
+    /// What the file holds.
     pub kind: Kind,
     /// The size of one copy.
     pub bytes: u64,
     /// The store's checksum of the whole file.
     pub checksum: String,
-    /// The distinct keys of its sections, ascending. Only for the kinds in [`Assignment::mail`].
+    /// The distinct keys of its sections, ascending. Only for the kinds in [`Assignment::shuffled`].
     pub keys: Vec<u32>,
     /// About how many bytes each of those keys has, which tells how much work its reader will have.
     #[serde(default)]
@@ -135,7 +149,9 @@ pub struct Written {
 /// What an attempt read of one kind.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
+    /// The kind of file.
     pub kind: Kind,
+    /// All that it read of that kind, from any node.
     pub bytes: u64,
     /// The part of `bytes` that came from other nodes.
     pub remote_bytes: u64,

@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Input, Width};
+use kestrel_task::{Class, FileId, Input, Pace, Width};
 
 use crate::budget::Budget;
 use crate::cores::Loads;
@@ -19,7 +19,8 @@ use crate::durability::{FileCopy, Operations};
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
-    COPY_OVERDUE_FACTOR, HOPELESS_LATENESS, OPERATION_PATIENCE_SECONDS, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN,
+    COPY_OVERDUE_FACTOR, HOPELESS_LATENESS, OPERATION_PATIENCE_SECONDS, PACE_SHARE, RELIEF_SECONDS_MIN,
+    RELIEF_SHARE_MIN,
 };
 use crate::protocol::NodeId;
 
@@ -170,6 +171,21 @@ impl Regions {
         let holds = |id| job.lineage.file(id).is_none_or(|file| file.holders.contains(&node));
         (team.owner == Some(node) || team.helpers.contains(&node) && is_part())
             && (!team.is_scattered || state_inputs(job, [need]).into_iter().all(holds))
+    }
+
+    /// Where each region is being searched, and how fast, once enough has run to tell. A region that has no owner
+    /// has no work either.
+    pub fn pace(&self, job: &Job) -> Option<Pace> {
+        let search = job.graph.stages().iter().find(|spec| spec.width == Width::Parts)?.stage;
+        let (ran, all) = job.lineage.count(search);
+        let workers =
+            |mates: &[NodeId]| mates.iter().filter(|node| job.nodes.can_work(**node)).count() as u32;
+        let host = |team: &Team| team.owner.map_or(0, |owner| job.nodes[owner].host);
+        (ran as f64 >= PACE_SHARE * all as f64).then(|| Pace {
+            host_nodes: job.nodes.hosts().map(workers).collect(),
+            region_hosts: self.teams.iter().map(host).collect(),
+            searches: (0..job.graph.regions()).map(|region| job.times.timed_so_far(search, region)).collect(),
+        })
     }
 
     fn scattered(&self) -> impl Iterator<Item = (u32, &Team)> {

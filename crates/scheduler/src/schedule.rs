@@ -37,6 +37,7 @@ pub struct Schedule {
     durability: Durability,
     operations: Operations,
     round: u8,
+    has_asked_to_record: bool,
     /// When the budget, stealing and garbage collection were last seen to.
     planned_at: f64,
     /// Time with nothing in flight, since anything last succeeded.
@@ -58,6 +59,7 @@ impl Schedule {
             durability: Durability::default(),
             operations: Operations::default(),
             round: 0,
+            has_asked_to_record: false,
             planned_at: f64::NEG_INFINITY,
             idle_seconds: 0.0,
             last_trouble: None,
@@ -151,6 +153,7 @@ impl Schedule {
         }
         if self.job.is_divided() {
             self.arrange_teams(is_planning);
+            self.record_pace();
         }
         self.durability.broadcast(&self.job).into_iter().for_each(|copy| self.copy(copy));
         if !self.durability.is_broadcasting(&self.operations, self.job.now) {
@@ -214,6 +217,18 @@ impl Schedule {
             stealing::recruit_helpers(job, &mut self.regions, &replicas, &self.budget, job_seconds);
         }
         self.regions.copies(replicas, is_planning).into_iter().for_each(|copy| self.copy(copy));
+    }
+
+    /// Holds back the stage that reads the pace. When that is otherwise ready, measures the pace and has it recorded.
+    fn record_pace(&mut self) {
+        let job = &mut self.job;
+        let reader = job.graph.stages().iter().find(|spec| spec.reads_pace() && job.pace.is_none());
+        if reader.is_some_and(|spec| job.needs.hold_back(spec.stage))
+            && let Some(pace) = self.regions.pace(job).filter(|_| !self.has_asked_to_record)
+        {
+            self.has_asked_to_record = true;
+            self.actions.push(Action::Record { pace });
+        }
     }
 
     fn start_attempts(&mut self, is_planning: bool) {
@@ -368,6 +383,7 @@ impl Schedule {
                 }
             }
             Event::Inherited { receipts, files } => self.inherit(receipts, files),
+            Event::Recorded(pace) => job.pace = Some(pace),
             Event::Fault(fault) => job.metrics.add_fault(fault),
         }
     }
@@ -487,10 +503,10 @@ impl Schedule {
         }
         for &kind in job.graph.get(receipt.task.stage).iter().flat_map(|spec| &spec.outputs) {
             let mut readers = job.graph.readers(kind).filter(|spec| spec.width == Width::Parts);
-            if let Some(spec) = readers.find(|spec| spec.input(kind) == Some(Input::Mail(kind)))
+            if let Some(spec) = readers.find(|spec| spec.input(kind) == Some(Input::Shuffle(kind)))
                 && job.lineage.is_complete(kind)
             {
-                job.times.size_by_mail(spec.stage, job.lineage.inbox_bytes(kind));
+                job.times.size_by_shuffle(spec.stage, job.lineage.shuffle_bytes(kind));
             }
         }
         let (task, node) = (receipt.task, &receipt.node);

@@ -123,6 +123,11 @@ fn idle_nodes(job: &Job, regions: &Regions, replicas: &Replicas) -> Vec<NodeId> 
     let helpers = regions.teams.iter().flat_map(|team| team.helpers.iter().copied());
     let running = job.attempts.running().map(|attempt| attempt.node);
     owners.chain(helpers).chain(running).for_each(|node| is_busy[node as usize] = true);
+    // Until the borders' rules are chosen, a host that has a region may yet be given more work for free.
+    if job.graph.producer(Kind::Rules).is_some() && job.metrics.revision().is_none() {
+        let owners = regions.teams.iter().filter_map(|team| team.owner);
+        owners.flat_map(|owner| job.nodes.host_mates(owner)).for_each(|node| is_busy[*node as usize] = true);
+    }
     let is_idle =
         |node: &NodeId| !is_busy[*node as usize] && replicas.is_sound(*node) && !job.nodes.was_slow(*node);
     job.nodes.ids().filter(is_idle).collect()

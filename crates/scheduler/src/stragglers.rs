@@ -217,7 +217,7 @@ impl Stragglers {
             if other.start > winner.start {
                 *self.false_alarms.entry(need.task.stage).or_default() += 1;
             } else if own_service > LATE_FACTOR_UNPREDICTABLE * seconds + RELIEF_SECONDS_MIN {
-                suspects.push((other.node, "it lost a race"));
+                suspects.push((other.node, "another attempt finished first"));
             }
         }
         (Timing { need, seconds, transfer_seconds }, suspects)

@@ -86,8 +86,8 @@ pub struct TimeModel {
     forecasts: Vec<[f64; 2]>,
     /// By stage and task: forecast seconds for a region's task, rows for a shard's, and else 1.
     sizes: Vec<Vec<f64>>,
-    /// The stages whose sizes follow their mail.
-    sized_by_mail: Vec<Stage>,
+    /// The stages whose sizes follow their shuffle input.
+    sized_by_shuffle: Vec<Stage>,
     /// Kept so that the rates can be measured again when sizes change.
     timings: Vec<Timing>,
     stages: Vec<StageTimes>,
@@ -100,14 +100,14 @@ pub struct TimeModel {
 impl TimeModel {
     /// A model for round 0, on nodes of `threads` cores.
     pub fn new(graph: Arc<Graph>, shard_rows: Vec<u64>, threads: u32) -> TimeModel {
-        let (forecasts, sizes, sized_by_mail, timings, stages, families, surprises) = Default::default();
+        let (forecasts, sizes, sized_by_shuffle, timings, stages, families, surprises) = Default::default();
         let mut model = TimeModel {
             graph: Arc::clone(&graph),
             shard_rows,
             threads: f64::from(threads),
             forecasts,
             sizes,
-            sized_by_mail,
+            sized_by_shuffle,
             timings,
             stages,
             families,
@@ -149,16 +149,16 @@ impl TimeModel {
             self.sizes[spec.stage as usize] = (0..graph.tasks(spec.stage)).map(size).collect();
         }
         self.graph = graph;
-        self.sized_by_mail.clear();
+        self.sized_by_shuffle.clear();
         self.measure_again();
     }
 
-    /// Shares each region's work in a stage among its tasks by the size of their mail, which can differ tenfold.
-    pub fn size_by_mail(&mut self, stage: Stage, bytes: &[u64]) {
-        if self.sized_by_mail.contains(&stage) {
+    /// Shares each region's work in a stage among its tasks by the size of their shuffle input, which can differ tenfold.
+    pub fn size_by_shuffle(&mut self, stage: Stage, bytes: &[u64]) {
+        if self.sized_by_shuffle.contains(&stage) {
             return;
         }
-        self.sized_by_mail.push(stage);
+        self.sized_by_shuffle.push(stage);
         let tasks = self.graph.tasks_per_region(stage) as usize;
         for (sizes, bytes) in self.sizes[stage as usize].chunks_mut(tasks).zip(bytes.chunks(tasks)) {
             let per_byte = sizes.iter().sum::<f64>() / bytes.iter().sum::<u64>().max(1) as f64;
@@ -229,6 +229,14 @@ impl TimeModel {
         overall
     }
 
+    /// The share of the region's tasks in this stage that have been timed, and the seconds that they took.
+    pub fn timed_so_far(&self, stage: Stage, region: u32) -> [f32; 2] {
+        let size: f64 =
+            self.graph.tasks_of(stage, region).map(|at| self.sizes[stage as usize][at as usize]).sum();
+        let timed = self.stages[stage as usize].by_region[region as usize];
+        [(timed.size / size) as f32, timed.seconds as f32]
+    }
+
     /// Whether any region's task has been timed. Until then the forecast's scale is untested.
     pub fn is_measured(&self) -> bool {
         self.overall().size > 0.0
@@ -279,9 +287,9 @@ impl TimeModel {
         need.region.map_or(0.0, |region| self.forecasts[region as usize][0] / tasks(region))
     }
 
-    /// Whether a task's size says how long it takes. With mail it does not: equal regions differ a hundredfold.
+    /// Whether a task's size says how long it takes. After a shuffle it does not: equal regions differ a hundredfold.
     pub fn is_predictable(&self, stage: Stage) -> bool {
-        !self.graph.spec(stage).inputs.iter().any(|input| matches!(input, Input::Mail(_)))
+        !self.graph.spec(stage).inputs.iter().any(|input| matches!(input, Input::Shuffle(_)))
     }
 
     /// Tasks of a stage start in descending order of this. The regions with most later work come first, so

@@ -5,26 +5,26 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rayon::prelude::*;
 
-use crate::cell::{Cell, REPEATED};
 use crate::layout::{Arranged, GROUP, Matrix, arrange};
+use crate::patch::{Patch, REPEATED};
 use crate::query::{Batch, Join, Partners, Progress, Search, Wanted, batch_rows};
 use crate::simd::{LANES, Simd, prefetch_row, vectorised, with_simd};
 use crate::{Ball, Kernel, Lists, Matches, Points};
 
-/// Polled between one cell and the next; once it returns true the work is given up.
+/// Polled between one patch and the next; once it returns true the work is given up.
 pub type Cancelled<'a> = &'a (dyn Fn() -> bool + Sync);
 
 /// The points of one region, fewer than 2³¹, arranged for exact search.
 ///
 /// Beside the points themselves (`8 + 4 * dim` bytes each) it holds `3 * dim + 14` bytes for each
-/// distinct vector in a cell that has been searched. Building needs a second copy of the points and
+/// distinct vector in a patch that has been searched. Building needs a second copy of the points and
 /// 4 bytes more for each. A search needs its [`Lists`], 16 bytes a query and up to 8 MiB a thread,
 /// beside [`crate::thread_bytes`]. Every margin is proved up to 4,096 dimensions.
 ///
 /// Every method runs on the current rayon pool.
 pub struct Index {
     points: Points,
-    cells: Vec<Cell>,
+    patches: Vec<Patch>,
     kernel: Kernel,
     progress: Progress,
 }
@@ -43,14 +43,14 @@ impl Index {
         let arranged = with_simd!(kernel, simd => arrange(simd, matrix(&points), rank, cancelled))?;
         let points = with_simd!(kernel, simd => reorder(simd, &points, &arranged));
         let mut end = 0;
-        let cell = |cell: Arranged| {
+        let patch = |patch: Arranged| {
             let start = end;
-            end += cell.rows.len() as u32;
-            Cell::new(cell.frame, start..end, cell.has_repeats, cell.is_oblique)
+            end += patch.rows.len() as u32;
+            Patch::new(patch.frame, start..end, patch.has_repeats, patch.is_oblique)
         };
         Some(Self {
             points,
-            cells: arranged.into_iter().map(cell).collect(),
+            patches: arranged.into_iter().map(patch).collect(),
             kernel,
             progress: Progress::default(),
         })
@@ -63,7 +63,7 @@ impl Index {
 
     /// Frees what searches have built. The next search builds it again.
     pub fn free_tables(&mut self) {
-        self.cells = postcard::from_bytes(&self.skeleton()).expect("the skeleton was just written");
+        self.patches = postcard::from_bytes(&self.skeleton()).expect("the skeleton was just written");
     }
 
     /// Roughly how many of the lists that have been asked of this index are found, in percent.
@@ -71,28 +71,24 @@ impl Index {
         (100 * self.progress.answered.load(Relaxed) / self.progress.asked.load(Relaxed).max(1)).min(100) as u8
     }
 
-    pub fn into_points(self) -> Points {
-        self.points
-    }
-
     /// What [`Index::restore`] needs beside the points: under a byte for each at 24 dimensions, and
     /// the same on every processor.
     pub fn skeleton(&self) -> Vec<u8> {
-        postcard::to_allocvec(&self.cells).expect("cells are plain numbers")
+        postcard::to_allocvec(&self.patches).expect("patches are plain numbers")
     }
 
     /// The index that had these [`Index::points`] and this skeleton, without reading the points.
     /// `None` if the skeleton is malformed, or is for another number of points or coordinates.
     pub fn restore(points: Points, skeleton: &[u8]) -> Option<Self> {
-        let cells: Vec<Cell> = postcard::from_bytes(skeleton).ok()?;
-        let end = cells.iter().try_fold(0, |start, cell| {
+        let patches: Vec<Patch> = postcard::from_bytes(skeleton).ok()?;
+        let end = patches.iter().try_fold(0, |start, patch| {
             let sound =
-                cell.positions.start == start && !cell.positions.is_empty() && cell.frame.fits(points.dim);
-            sound.then_some(cell.positions.end)
+                patch.positions.start == start && !patch.positions.is_empty() && patch.frame.fits(points.dim);
+            sound.then_some(patch.positions.end)
         })?;
         (end as usize == points.len()).then(|| Self {
             points,
-            cells,
+            patches,
             kernel: Kernel::chosen(),
             progress: Progress::default(),
         })
@@ -121,16 +117,16 @@ impl Index {
         );
         let (points, Range { start, end }) = (matrix(&self.points), positions.clone());
         let wanted = &Wanted { positions: start as u32..end as u32, flags: wanted };
-        let batches_of = |(home, cell): (usize, &Cell)| {
-            let overlaps = (cell.positions.start as usize) < end && start < cell.positions.end as usize;
-            let mut queries = if overlaps { cell.entries(points) } else { Vec::new() };
+        let batches_of = |(home, patch): (usize, &Patch)| {
+            let overlaps = (patch.positions.start as usize) < end && start < patch.positions.end as usize;
+            let mut queries = if overlaps { patch.entries(points) } else { Vec::new() };
             queries.retain(|&entry| wanted.among(points, entry).next().is_some());
-            // An oblique cell's queries reach many groups, and a larger batch fetches each less often.
-            let rows_max = if cell.is_oblique { usize::MAX } else { GROUP };
+            // An oblique patch's queries reach many groups, and a larger batch fetches each less often.
+            let rows_max = if patch.is_oblique { usize::MAX } else { GROUP };
             let batch = |entries: &[u32]| Batch::Own { home, entries: entries.to_vec(), wanted };
             queries.chunks(batch_rows(k, points.dim).min(rows_max)).map(batch).collect::<Vec<_>>()
         };
-        let batches = self.cells.par_iter().enumerate().flat_map_iter(batches_of).collect();
+        let batches = self.patches.par_iter().enumerate().flat_map_iter(batches_of).collect();
         let mut partners = Partners::default();
         if wanted.flags.is_none() && positions.len() == self.points.len() {
             partners =
@@ -151,48 +147,54 @@ impl Index {
         assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
         let queries = Matrix { dim: self.points.dim, coords: queries };
         let arranged = with_simd!(self.kernel, simd => arrange(simd, queries, u64::from, cancelled))?;
-        self.answer_foreign(queries, arranged.iter().map(|cell| &cell.rows[..]), limits_squared, k, cancelled)
-    }
-
-    /// The same for queries that are consecutive points of another index, which need not be arranged again.
-    /// `cell_starts` are the rows at which its [cells begin](Self::cell_starts), ascending. They affect only the speed.
-    pub fn neighbours_of_arranged(
-        &self,
-        queries: &[f32],
-        cell_starts: &[usize],
-        limits_squared: &[f64],
-        k: usize,
-        cancelled: Cancelled,
-    ) -> Option<Lists> {
-        assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
-        let rows = Vec::from_iter(0..limits_squared.len() as u32);
-        let edges = [&[0], cell_starts, &[rows.len()]].concat();
-        let cells = edges.windows(2).map(|edges| &rows[edges[0]..edges[1]]);
         self.answer_foreign(
-            Matrix { dim: self.points.dim, coords: queries },
-            cells,
+            queries,
+            arranged.iter().map(|patch| &patch.rows[..]),
             limits_squared,
             k,
             cancelled,
         )
     }
 
-    /// The first position of each cell. The points of one cell lie near each other.
-    pub fn cell_starts(&self) -> impl Iterator<Item = usize> {
-        self.cells.iter().map(|cell| cell.positions.start as usize)
+    /// The same for queries that are consecutive points of another index, which need not be arranged again.
+    /// `patch_starts` are the rows at which its [patches begin](Self::patch_starts), ascending. They affect only the speed.
+    pub fn neighbours_of_arranged(
+        &self,
+        queries: &[f32],
+        patch_starts: &[usize],
+        limits_squared: &[f64],
+        k: usize,
+        cancelled: Cancelled,
+    ) -> Option<Lists> {
+        assert_eq!(queries.len(), limits_squared.len() * self.points.dim);
+        let rows = Vec::from_iter(0..limits_squared.len() as u32);
+        let edges = [&[0], patch_starts, &[rows.len()]].concat();
+        let patches = edges.windows(2).map(|edges| &rows[edges[0]..edges[1]]);
+        self.answer_foreign(
+            Matrix { dim: self.points.dim, coords: queries },
+            patches,
+            limits_squared,
+            k,
+            cancelled,
+        )
+    }
+
+    /// The first position of each patch. The points of one patch lie near each other.
+    pub fn patch_starts(&self) -> impl Iterator<Item = usize> {
+        self.patches.iter().map(|patch| patch.positions.start as usize)
     }
 
     fn answer_foreign<'a>(
         &self,
         queries: Matrix<'a>,
-        cells: impl Iterator<Item = &'a [u32]>,
+        patches: impl Iterator<Item = &'a [u32]>,
         limits_squared: &'a [f64],
         k: usize,
         cancelled: Cancelled,
     ) -> Option<Lists> {
         // A few queries are still shared among all threads.
         let share = queries.len().div_ceil(rayon::current_num_threads()).next_multiple_of(4 * LANES).max(1);
-        let batches = cells.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
+        let batches = patches.flat_map(|rows| rows.chunks(batch_rows(k, queries.dim).min(GROUP).min(share)));
         let batches = batches.map(|rows| Batch::Foreign { queries, rows, limits_squared }).collect();
         self.answer(self.search(&Partners::default(), cancelled), batches, queries.len(), k)
     }
@@ -233,7 +235,7 @@ impl Index {
         Search {
             points: matrix(&self.points),
             ids: &self.points.ids,
-            cells: &self.cells,
+            patches: &self.patches,
             partners,
             cancelled,
             progress: &self.progress,
@@ -257,7 +259,7 @@ fn reorder<S: Simd>(simd: S, points: &Points, arranged: &[Arranged]) -> Points {
     let (mut ids, mut coords) = (vec![0; points.len()], vec![0.0; points.coords.len()]);
     let (mut free_ids, mut free_coords) = (&mut ids[..], &mut coords[..]);
     let mut runs = Vec::new();
-    for rows in arranged.iter().flat_map(|cell| cell.rows.chunks(4096)) {
+    for rows in arranged.iter().flat_map(|patch| patch.rows.chunks(4096)) {
         runs.push((
             rows,
             free_ids.split_off_mut(..rows.len()),
@@ -265,7 +267,7 @@ fn reorder<S: Simd>(simd: S, points: &Points, arranged: &[Arranged]) -> Points {
         ));
     }
     runs.into_par_iter().for_each(|(rows, ids, coords)| {
-        let (ids, coords) = ids.zip(coords).expect("the cells hold each row once");
+        let (ids, coords) = ids.zip(coords).expect("the patches hold each row once");
         ids.iter_mut().zip(rows).for_each(|(id, &row)| *id = points.ids[row as usize]);
         matrix(points).copy_rows(simd, rows, coords);
     });

@@ -11,14 +11,16 @@
 //! ```
 //!
 //! From the bottom up: [`simd`] is the instruction sets; `layout` puts vectors in order and gives each
-//! cell a frame, with the proof of its margin; `cell` holds them as the kernels read them; `query`
+//! patch a frame, with the proof of its margin; `patch` holds them as the kernels read them; `query`
 //! searches; and [`Index`] ties these together.
 
-mod cell;
+#![deny(missing_docs)]
+
 mod index;
 mod layout;
 mod lists;
 mod matches;
+mod patch;
 mod points;
 mod query;
 pub mod simd;

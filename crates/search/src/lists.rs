@@ -10,9 +10,13 @@ use crate::simd::specialised;
 /// exact values. A row takes `4 + 12 * k` bytes, whatever its length.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Lists {
+    /// The most neighbours that a row has room for.
     pub k: usize,
+    /// How many each row has.
     pub lengths: Vec<u32>,
+    /// Where each neighbour is in the index.
     pub positions: Vec<u32>,
+    /// The squared distance to each neighbour.
     pub squared: Vec<f64>,
 }
 

@@ -3,29 +3,37 @@
 /// Finite float32 vectors with their ids. `coords` is row-major: `ids.len()` rows of `dim`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Points {
+    /// The coordinates in a vector: at least one.
     pub dim: usize,
+    /// One for each row.
     pub ids: Vec<u64>,
+    /// The vectors, end to end.
     pub coords: Vec<f32>,
 }
 
 impl Points {
+    /// No points yet, with room for `rows`.
     pub fn with_capacity(dim: usize, rows: usize) -> Self {
         Self { dim, ids: Vec::with_capacity(rows), coords: Vec::with_capacity(rows * dim) }
     }
 
+    /// The number of points.
     pub fn len(&self) -> usize {
         self.ids.len()
     }
 
+    /// Whether there is no point.
     pub fn is_empty(&self) -> bool {
         self.ids.is_empty()
     }
 
+    /// The coordinates of one row.
     #[inline]
     pub fn vector(&self, row: usize) -> &[f32] {
         &self.coords[row * self.dim..][..self.dim]
     }
 
+    /// Appends a point, whose vector must have `dim` coordinates.
     #[inline]
     pub fn push(&mut self, id: u64, vector: &[f32]) {
         debug_assert_eq!(vector.len(), self.dim);

@@ -195,7 +195,7 @@ proptest! {
 }
 
 #[test]
-fn searches_across_many_cells_are_exact() {
+fn searches_across_many_patches_are_exact() {
     for (seed, shape) in SHAPES.into_iter().enumerate() {
         check_own_points(shape, 18_000, 3, 20, seed as u64, 1);
         check_own_points(shape, 70_000, 24, 20, seed as u64, 200);
@@ -205,15 +205,15 @@ fn searches_across_many_cells_are_exact() {
     }
 }
 
-/// No box rules anything out here, so cells are compared in full, each pair serving both its points.
+/// No box rules anything out here, so patches are compared in full, each pair serving both its points.
 #[test]
 fn pairs_used_both_ways_give_the_same_rows() {
     for (shape, dim) in [(Shape::Noise, 21), (Shape::Lattice, 26)] {
         let mut random = Random(5);
         let mut points = shape.points(&mut random, 66_000, dim);
-        for pile in 0..400 {
-            let vector = points.vector(pile).to_vec();
-            (0..1 + pile % 25).for_each(|_| points.push(points.len() as u64, &vector));
+        for original in 0..400 {
+            let vector = points.vector(original).to_vec();
+            (0..1 + original % 25).for_each(|_| points.push(points.len() as u64, &vector));
         }
         let indexes = indexes(&points);
         let all: Vec<Lists> =
@@ -314,6 +314,36 @@ fn planes_keep_a_point_exactly_on_the_limit() {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(6))]
+
+    /// Noise is searched by planes, and with such short reaches the screen soon reads few coordinates. Each query
+    /// lies beside a point, along the coordinate that varies most, so that only the screen's margin keeps that point.
+    #[test]
+    fn the_screen_keeps_a_point_exactly_on_the_limit(dim in 17..40usize, offset in 0.01..1.0f32, seed: u64) {
+        let mut points = Shape::Noise.points(&mut Random(seed), 12_000, dim);
+        points.coords.iter_mut().step_by(dim).for_each(|x| *x *= 1.5);
+        let indexes = indexes(&points);
+        let points = indexes[0].1.points();
+        let mut queries = points.coords.clone();
+        for (row, query) in queries.chunks_mut(dim).enumerate() {
+            query[0] += offset * [1.0, -0.5, 0.25][row % 3];
+        }
+        let squared = Vec::from_iter(queries.chunks(dim).zip(0..).map(|(query, row)| squared_distance(query, points.vector(row))));
+        let radii = Vec::from_iter(squared.iter().map(|squared| (squared.sqrt() as f32).next_up()));
+        let forward = Vec::from_iter(squared.iter().map(|squared| Ball { radius: squared.sqrt(), error: 0.0, reverse_radius_max: 0.0 }));
+        let reverse = vec![Ball { radius: -1.0, error: 0.0, reverse_radius_max: f64::INFINITY }; squared.len()];
+        for (kernel, index) in &indexes {
+            let lists = index.neighbours_of(&queries, &squared, 9, &|| false).unwrap();
+            let matches = [&forward, &reverse].map(|balls| index.join(&queries, balls, &radii, 9, &|| false).unwrap());
+            for row in 0..points.len() {
+                let found = [lists.row(row), matches[0].row(row).unwrap(), matches[1].row(row).unwrap()];
+                prop_assert!(found.iter().all(|found| found.0.iter().filter(|&&at| at as usize == row).count() == 1), "{kernel:?}: {row}");
+            }
+        }
+    }
+}
+
 /// The last point is a group and a leaf by itself, so that queries on it have no direction for a plane.
 #[test]
 fn a_plane_with_no_direction_rules_nothing_out() {
@@ -381,7 +411,7 @@ fn outliers_at_any_distance_find_their_neighbours() {
 #[test]
 fn repeats_are_adjacent_and_in_order_of_id() {
     let original = Shape::Lattice.points(&mut Random(1), 60_000, 7);
-    let points = Index::build(original.clone()).into_points();
+    let points = Index::build(original.clone()).points().clone();
     let key = |points: &Points, row| {
         points.vector(row).iter().map(|value| (value + 0.0).to_bits()).collect::<Vec<_>>()
     };
@@ -390,7 +420,7 @@ fn repeats_are_adjacent_and_in_order_of_id() {
         if row > 0 && points.vector(row) == points.vector(row - 1) {
             assert!(points.ids[row - 1] < points.ids[row]);
         } else {
-            assert!(seen.insert(key(&points, row)), "a pile is split at {row}");
+            assert!(seen.insert(key(&points, row)), "a duplicate group is split at {row}");
         }
     }
     let by_id = |points: &Points| -> std::collections::BTreeMap<_, _> {
@@ -401,7 +431,7 @@ fn repeats_are_adjacent_and_in_order_of_id() {
 
 /// Any search that compared the copies with each other would not finish.
 #[test]
-fn a_huge_pile_is_answered_by_its_lowest_ids() {
+fn a_huge_duplicate_group_is_answered_by_its_lowest_ids() {
     let rows = 3_000_000;
     let index =
         Index::build(Points { dim: 2, ids: (0..rows).rev().collect(), coords: vec![1.5; 2 * rows as usize] });
@@ -430,5 +460,5 @@ fn work_stops_when_cancelled() {
     assert!(index.neighbours_of(&[0.0; 8], &[f64::INFINITY], 5, &|| true).is_none());
     let ball = Ball { radius: 1.0, error: 0.0, reverse_radius_max: 0.0 };
     assert!(index.join(&[0.0; 8], &[ball], &vec![0.0; 50_000], 5, &|| true).is_none());
-    assert!(Index::build_with(index.into_points(), Kernel::chosen(), &|| true).is_none());
+    assert!(Index::build_with(index.points().clone(), Kernel::chosen(), &|| true).is_none());
 }

@@ -77,6 +77,7 @@ pub struct Sealed {
 }
 
 impl Sealed {
+    /// The size and checksum that the file will have.
     pub fn stat(&self) -> Stat {
         self.stored.stat
     }
@@ -132,6 +133,7 @@ impl BlobWriter {
         Ok(())
     }
 
+    /// Ends the blob. It has no name until it is [published](Sealed::publish).
     pub fn seal(mut self) -> Result<Sealed> {
         if !self.pending.is_empty() {
             self.append_chunk()?;

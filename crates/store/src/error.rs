@@ -4,11 +4,14 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 
+/// The outcome of any call to a store.
 pub type Result<T> = std::result::Result<T, StoreError>;
 
+/// Why a call failed. It crosses the network, so a caller can tell a lost file from a lost peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ErrorKind {
+    /// The holder has no file of that name.
     Missing,
     /// A checksum failed. The holder has set the file aside, and will next call it missing.
     Corrupt,
@@ -18,6 +21,7 @@ pub enum ErrorKind {
     Unreachable,
     /// The peer has not yet reconciled its disk with the catalog.
     NotServing,
+    /// The token is wrong, or may only read.
     Denied,
     /// Another node, or another cluster, answers at that address.
     WrongPeer,
@@ -25,8 +29,11 @@ pub enum ErrorKind {
     Version,
     /// The request itself is at fault.
     Invalid,
+    /// The holder's disk, or its quota, is full.
     DiskFull,
+    /// The holder's disk failed in some other way.
     Disk,
+    /// The caller raised its [`Stop`](crate::Stop).
     Cancelled,
 }
 
@@ -47,10 +54,13 @@ impl fmt::Display for ErrorKind {
     }
 }
 
+/// A failure, for code and for people.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
 #[error("{message}")]
 pub struct StoreError {
+    /// What a caller decides by.
     pub kind: ErrorKind,
+    /// One line that names the file or the node.
     pub message: String,
 }
 

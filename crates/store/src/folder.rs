@@ -29,21 +29,27 @@ use crate::{BlobWriter, Checksum, Durability, ErrorKind, Name, Result, Sealed, S
 const DRAFT_GRACE: Duration = Duration::from_secs(10);
 const QUARANTINE_KEPT: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// One file of a listing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Listed {
+    /// Its whole name.
     pub name: Name,
+    /// Its size and checksum, from its footer.
     pub stat: Stat,
     /// Since it was written, by the holder's clock.
     pub age_seconds: f64,
 }
 
+/// The room on the file system that holds a folder.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Space {
+    /// What a user other than root may still write.
     pub free_bytes: u64,
+    /// The size of the file system.
     pub total_bytes: u64,
 }
 
-/// Cheap to clone. Any number of threads and processes may use one folder.
+/// The stored files of one node. Cheap to clone. Any number of threads and processes may use one folder.
 #[derive(Clone)]
 pub struct Folder(Arc<Shared>);
 
@@ -53,7 +59,7 @@ struct Shared {
     is_own: bool,
     indexes: Arc<IndexCache>,
     syncer: OnceLock<Syncer>,
-    anchored: OnceLock<()>,
+    ancestors_synced: OnceLock<()>,
     quarantined: AtomicU64,
 }
 
@@ -62,8 +68,9 @@ impl Folder {
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root).map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
-        let (indexes, syncer, anchored, quarantined) = Default::default();
-        let folder = Self(Arc::new(Shared { root, is_own: true, indexes, syncer, anchored, quarantined }));
+        let (indexes, syncer, ancestors_synced, quarantined) = Default::default();
+        let folder =
+            Self(Arc::new(Shared { root, is_own: true, indexes, syncer, ancestors_synced, quarantined }));
         folder.sweep();
         Ok(folder)
     }
@@ -71,14 +78,16 @@ impl Folder {
     /// Another node's folder, to read from. Setting a corrupt file aside is left to that node.
     pub(crate) fn beside(&self, root: &Path) -> Self {
         let (root, indexes) = (root.to_owned(), Arc::clone(&self.0.indexes));
-        let (syncer, anchored, quarantined) = Default::default();
-        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, anchored, quarantined }))
+        let (syncer, ancestors_synced, quarantined) = Default::default();
+        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, ancestors_synced, quarantined }))
     }
 
+    /// Starts a blob that is written piece by piece.
     pub fn create_blob(&self, name: &Name) -> Result<BlobWriter> {
         BlobWriter::create(self, name)
     }
 
+    /// Writes and publishes a whole blob.
     pub fn write_blob(&self, name: &Name, blob: &[u8], durability: Durability) -> Result<Stat> {
         let mut writer = self.create_blob(name)?;
         writer.append(blob)?;
@@ -103,6 +112,7 @@ impl Folder {
         self.seal_sections(name, sections)?.publish(Durability::Scratch)
     }
 
+    /// A whole blob, verified. With a `checksum`, other bytes under that name are a conflict.
     pub fn read_blob(&self, name: &Name, checksum: Option<Checksum>) -> Result<Vec<u8>> {
         self.open_file(name, checksum)?.blob()
     }
@@ -118,6 +128,7 @@ impl Folder {
         self.open_file(name, checksum)?.blob_ends(head, tail)
     }
 
+    /// The batches of a file that are under `key`, verified. The others are not read.
     pub fn read_sections(&self, name: &Name, key: u32) -> Result<Sections> {
         self.open_file(name, None)?.sections(key)
     }
@@ -175,6 +186,7 @@ impl Folder {
         }
     }
 
+    /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
         let disk = rustix::fs::statvfs(self.root()).map_err(io::Error::from)?;
         Ok(Space { free_bytes: disk.f_bavail * disk.f_frsize, total_bytes: disk.f_blocks * disk.f_frsize })
@@ -193,8 +205,8 @@ impl Folder {
     }
 
     /// Syncs, once, the directories above this one: whoever made them may not have.
-    pub(crate) fn anchor(&self) -> Result<()> {
-        if self.0.anchored.get().is_none() {
+    pub(crate) fn sync_ancestors(&self) -> Result<()> {
+        if self.0.ancestors_synced.get().is_none() {
             let device = fs::metadata(self.root())?.dev();
             // One that this user may not open is not one that it made.
             for above in self.root().ancestors().skip(1).filter_map(|path| File::open(path).ok()) {
@@ -202,7 +214,7 @@ impl Folder {
                     above.sync_all()?;
                 }
             }
-            self.0.anchored.get_or_init(|| ());
+            self.0.ancestors_synced.get_or_init(|| ());
         }
         Ok(())
     }

@@ -116,6 +116,7 @@ impl Frame {
 /// What one file holds under one key.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sections {
+    /// In the order in which they were written.
     pub batches: Vec<RecordBatch>,
     /// The sum of their [`section_bytes`].
     pub bytes: u64,

@@ -45,10 +45,12 @@ const FOOTER_BYTES_MAX: usize = ENTRIES_MAX * (ENTRY_DIGITS + size_of::<Block>()
 #[serde(try_from = "String", into = "String")]
 pub struct Checksum(u128);
 
+/// What identifies a stored file, without reading its batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stat {
     /// A blob's length, or the sum of a file's sections.
     pub bytes: u64,
+    /// Covers the schema and every batch.
     pub checksum: Checksum,
 }
 

@@ -6,6 +6,8 @@
 //!
 //! A [`Folder`] is one node's disk. A [`Server`] offers it to other nodes, and a [`Client`] calls them.
 
+#![deny(missing_docs)]
+
 mod draft;
 mod error;
 pub mod failpoint;

@@ -25,11 +25,14 @@ pub const ROWS_READ_MAX: usize = 512;
 /// Bounds a request about ids, and its answer, to about 5 MB.
 pub const IDS_READ_MAX: usize = 1 << 18;
 
+/// One row of a result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Row {
+    /// The point whose list this is.
     pub id: u64,
+    /// Their ids, nearest first.
     pub neighbors: Vec<u64>,
-    /// As bits: JSON has no infinity.
+    /// The float32 distance to each. As bits: JSON has no infinity.
     pub distance_bits: Vec<u32>,
 }
 

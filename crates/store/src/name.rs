@@ -16,10 +16,12 @@ const SEGMENT_BYTES_MAX: usize = 200;
 pub struct Name(String);
 
 impl Name {
+    /// Refuses a name that breaks these rules.
     pub fn new(name: &str) -> Result<Self> {
         name.to_owned().try_into()
     }
 
+    /// The name as it was given.
     pub fn as_str(&self) -> &str {
         &self.0
     }

@@ -40,7 +40,7 @@ pub(crate) fn sync_names<'a>(folder: &Folder, names: impl IntoIterator<Item = &'
     for directory in directories.into_iter().rev().filter(|path| path.starts_with(folder.root())) {
         File::open(directory)?.sync_all()?;
     }
-    folder.anchor()?;
+    folder.sync_ancestors()?;
     Ok(failpoint::hit("store.durable")?)
 }
 

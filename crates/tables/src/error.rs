@@ -9,15 +9,20 @@ use parquet::errors::ParquetError;
 
 use crate::DIM_MAX;
 
+/// A problem, and the file that has it. It prints as one line.
 #[derive(Debug, thiserror::Error)]
 #[error("{file}: {problem}")]
 pub struct TableError {
+    /// The file's path, or a name for rows in memory.
     pub file: String,
+    /// What is wrong with it.
     pub problem: Problem,
 }
 
+/// What is wrong with a file.
 /// Rows count from 0 within their file.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message says what its case and its fields mean")]
 pub enum Problem {
     #[error("no such file or folder; check the path")]
     Missing,
@@ -56,7 +61,7 @@ pub enum Problem {
     #[error("has vectors of {0} dimensions; from 1 to {DIM_MAX} are supported")]
     Dimension(u64),
     #[error("row {row} has {found} values, but the first vector has {dim}; give all the same dimension")]
-    Ragged { row: u64, found: String, dim: usize },
+    Ragged { row: u64, found: usize, dim: usize },
     #[error("row {0} has a null id; drop the row or give it an id")]
     NullId(u64),
     #[error("row {0} has a vector that is null, is empty or holds a null; drop the row or fill it in")]

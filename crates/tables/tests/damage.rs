@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use kestrel_search::Points;
-use kestrel_tables::{Input, InputOptions, decode_shard, decode_shard_head, encode_shard, shard_head_bytes};
+use kestrel_tables::{Input, InputOptions, decode_shard_head, encode_shard, shard_head_bytes};
 use parquet::basic::{Compression, Encoding};
+use parquet::column::page::{CompressedPage, Page, PageWriter};
+use parquet::column::writer::ColumnCloseResult;
 use parquet::data_type::{FloatType, Int64Type};
+use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::properties::{WriterProperties, WriterVersion};
-use parquet::file::writer::SerializedFileWriter;
+use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -50,6 +53,56 @@ fn parquet(points: &Points, style: usize) -> Vec<u8> {
     bytes
 }
 
+/// Rows of the given lengths, in pages of `page_values` that begin wherever they fall, as older writers' do.
+fn straddling(points: &Points, lengths: &[usize], page_values: usize) -> Vec<u8> {
+    let schema =
+        Arc::new(parse_message_type("message m { required int64 id; repeated float vector; }").unwrap());
+    let mut file = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap();
+    let (vector, mut group) = (file.schema_descr().column(1), file.next_row_group().unwrap());
+    let mut column = group.next_column().unwrap().unwrap();
+    column.typed::<Int64Type>().write_batch(bytemuck::cast_slice(&points.ids), None, None).unwrap();
+    column.close().unwrap();
+
+    // Levels follow their length in bytes, here as runs of one.
+    let runs = |levels: &[u8]| {
+        Vec::from_iter(
+            (2 * levels.len() as u32)
+                .to_le_bytes()
+                .into_iter()
+                .chain(levels.iter().flat_map(|&level| [2, level])),
+        )
+    };
+    let repetitions =
+        Vec::from_iter(lengths.iter().flat_map(|&length| (0..length).map(|at| u8::from(at > 0))));
+    let mut sink = TrackedWrite::new(Vec::new());
+    for (values, levels) in points.coords.chunks(page_values).zip(repetitions.chunks(page_values)) {
+        let bytes = [&runs(levels)[..], &runs(&vec![1; levels.len()]), bytemuck::cast_slice(values)].concat();
+        let size = bytes.len();
+        let page = Page::DataPage {
+            buf: bytes.into(),
+            num_values: values.len() as u32,
+            encoding: Encoding::PLAIN,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        SerializedPageWriter::new(&mut sink).write_page(CompressedPage::new(page, size)).unwrap();
+    }
+    let pages = bytes::Bytes::from(sink.into_inner().unwrap());
+    let metadata = ColumnChunkMetaData::builder(vector).set_num_values(repetitions.len() as i64);
+    let summary = ColumnCloseResult {
+        bytes_written: pages.len() as u64,
+        rows_written: lengths.len() as u64,
+        metadata: metadata.set_total_compressed_size(pages.len() as i64).build().unwrap(),
+        bloom_filter: None,
+        column_index: None,
+        offset_index: None,
+    };
+    group.append_column(&pages, summary).unwrap();
+    group.close().unwrap();
+    file.into_inner().unwrap()
+}
+
 const PARQUET_STYLES: usize = 18;
 
 fn npy(points: &Points) -> Vec<u8> {
@@ -86,6 +139,25 @@ proptest! {
             assert_eq!(input.unwrap().read(edges[0].into()..edges[1].into()).unwrap(), expected);
         });
     }
+
+    #[test]
+    fn pages_may_begin_within_a_row(dim in 2..40usize, page_values in 1..300usize, start in 0..999u32, count in 1..600u32) {
+        let (points, end) = (points(1000, dim), 1000.min(start + count));
+        open(&straddling(&points, &[dim; 1000], page_values), |input| {
+            assert_eq!(input.unwrap().read(start.into()..end.into()).unwrap(), points.select(&Vec::from_iter(start..end)));
+        });
+    }
+
+    /// A long row and a later short one leave the footer's count right, and every row between them out of place.
+    #[test]
+    fn an_odd_row_in_a_skipped_page_is_blamed(dim in 2..40usize, page_values in 1..300usize, long in 1..50usize, start in 50..99u64) {
+        let mut lengths = [dim; 100];
+        (lengths[long], lengths[99]) = (dim + 1, dim - 1);
+        open(&straddling(&points(100, dim), &lengths, page_values), |input| {
+            let message = input.unwrap().read(start..start + 1).unwrap_err().to_string();
+            assert!(message.contains(&format!("row {long} has {} values", dim + 1)), "{message}");
+        });
+    }
 }
 
 proptest! {
@@ -94,7 +166,7 @@ proptest! {
     #[test]
     fn a_shard_reads_back(values in 1024..2_500_000usize, dim in 1..=1024usize) {
         let points = points(values / dim, dim);
-        prop_assert!(decode_shard(encode_shard(&points).into()).unwrap() == points);
+        prop_assert!(decode_shard_head(encode_shard(&points).into(), u64::MAX).unwrap() == points);
     }
 
     #[test]
@@ -132,7 +204,7 @@ proptest! {
             let read = |input: Input| input.read(0..input.rows().min(1000)).map_err(|error| error.to_string());
             assert_valid_or_one_line(input.and_then(read));
         });
-        assert_valid_or_one_line(decode_shard(bytes.into()).map_err(|error| error.to_string()));
+        assert_valid_or_one_line(decode_shard_head(bytes.into(), u64::MAX).map_err(|error| error.to_string()));
     }
 }
 

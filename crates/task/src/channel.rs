@@ -4,13 +4,17 @@
 //! `postcard` into a column of bytes. The key is the reading task's index in a shuffle, and the writer's choice in state.
 
 use std::marker::PhantomData;
+use std::sync::{Arc, LazyLock};
 
+use arrow_array::cast::AsArray;
+use arrow_array::types::UInt8Type;
+use arrow_array::{RecordBatch, UInt8Array};
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::columns::{block_batches, block_bytes, malformed};
-use crate::{Files, Kind, Result, Section};
+use crate::{BATCH_BYTES_MAX, Files, Kind, Result, Section, TaskError};
 
 /// A kind of file, with the type of its blocks. [`crate::messages`] declares them all.
 pub struct Channel<T> {
@@ -62,8 +66,8 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
     }
 
     /// The error for a block that its producer cannot have written.
-    pub fn malformed(&self) -> crate::TaskError {
-        malformed(&format!("block of {:?}", self.kind))
+    pub fn malformed(&self) -> TaskError {
+        TaskError::Malformed(format!("block of {:?}", self.kind))
     }
 
     fn decode(&self, sections: &[Section]) -> Result<T> {
@@ -77,6 +81,23 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
         };
         message.map_err(|_| self.malformed())
     }
+}
+
+/// A block's bytes, cut into as many batches as they need, each well under [`BATCH_BYTES_MAX`].
+fn block_batches(bytes: Vec<u8>) -> impl Iterator<Item = RecordBatch> {
+    static SCHEMA: LazyLock<SchemaRef> =
+        LazyLock::new(|| Arc::new(Schema::new(vec![Field::new("block", DataType::UInt8, false)])));
+    let (length, bytes, step) = (bytes.len(), UInt8Array::from(bytes), BATCH_BYTES_MAX / 4);
+    (0..length.max(1)).step_by(step).map(move |start| {
+        let piece = Arc::new(bytes.slice(start, step.min(length - start)));
+        RecordBatch::try_new(Arc::clone(&SCHEMA), vec![piece]).expect("the column is of bytes")
+    })
+}
+
+/// The bytes of a block, or of a piece of one, that a batch holds.
+pub fn block_bytes(batch: &RecordBatch) -> Result<&[u8]> {
+    let bytes = batch.columns().first().and_then(|column| column.as_primitive_opt::<UInt8Type>());
+    bytes.map(|bytes| &bytes.values()[..]).ok_or_else(|| TaskError::Malformed("block".to_owned()))
 }
 
 /// For `#[serde(with = "raw")]`: stores a vector of numbers as its little-endian bytes, in one copy.

@@ -19,11 +19,13 @@ pub const BATCH_BYTES_MAX: usize = 16 << 20;
 pub struct Section {
     /// The index of the task that wrote it.
     pub from: u32,
+    /// The batch itself.
     pub batch: RecordBatch,
 }
 
 /// A result file that is read back.
 pub enum RowsFile {
+    /// The whole file, as it came from a store.
     InMemory(Bytes),
     /// Only the columns that a task needs are then read, by the threads that decode them.
     OnDisk(File),
@@ -48,9 +50,9 @@ pub trait Files: Sync {
         Ok(self.shard()?.ids)
     }
 
-    /// One in [`crate::GLIMPSE_STRIDE`] of the shard's points, each as likely as any other, and always the same ones.
-    fn glimpse(&self) -> Result<Points> {
-        self.shard().map(crate::glimpse_of)
+    /// One in [`crate::PRESAMPLE_STRIDE`] of the shard's points, each as likely as any other, and always the same ones.
+    fn presample(&self) -> Result<Points> {
+        self.shard().map(crate::presample_of)
     }
 
     /// Every batch filed under `key` in this task's inputs of `kind`, ordered by writer and then as written.

@@ -12,7 +12,7 @@ const GROUPS_MAX: usize = 200;
 /// How many other ids one part may pass on. The lowest are kept, since a larger set tends to have a lower least id.
 const JOINS_MAX: usize = 256;
 
-/// Which score a job stores with each row.
+/// Which score a job stores with each row. `CONTRIBUTING.md` says how to add one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Scoring {

@@ -1,17 +1,19 @@
 //! What every task is told about its job, and the little that it tells the coordinator.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{DuplicatePart, Kind, Metric, Scoring};
 
-/// Fixed when a job is first submitted, so that every attempt at a task sees the same values.
+/// Fixed when a job is first submitted, but for [`Self::pace`], so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JobSpec {
+    /// How many neighbours were asked for. See [`Self::list_length`].
     pub k: usize,
+    /// The number of coordinates in each vector.
     pub dim: usize,
+    /// How many points the input has, not counting queries.
     pub points: u64,
     /// For cosine, the shards already hold unit vectors.
     #[serde(default)]
@@ -31,6 +33,7 @@ pub struct JobSpec {
     pub parts: Option<u32>,
     /// `None` is no limit.
     pub max_replication: Option<f64>,
+    /// If set, the planner may exceed the limit on replication to end within this time.
     pub deadline_seconds: Option<f64>,
     /// Run the best plan even if it is forecast not to fit memory or disk.
     #[serde(default)]
@@ -51,10 +54,33 @@ pub struct JobSpec {
     pub worker_threads: u32,
     /// Shared by the tasks that a worker runs at once.
     pub worker_memory_bytes: u64,
+    /// The free disk of each worker. `None` if unknown, and then no plan is refused for its disk.
     pub worker_disk_bytes: Option<u64>,
     /// Forecast other region counts even when the choice is clear. It never changes the choice.
     #[serde(default)]
     pub explain: bool,
+    /// What the schedule had measured when the borders' rules were due. It is set once, and made durable before
+    /// any task reads it. Only a stage that [reads it](crate::StageSpec::reads_pace) is given it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pace: Option<Pace>,
+}
+
+/// Where each region is being searched, and how fast.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    /// For each host, how many nodes it has that can work.
+    pub host_nodes: Vec<u32>,
+    /// For each region, the host of its owner.
+    pub region_hosts: Vec<u32>,
+    /// For each region, the share of its home search that has been timed, and the seconds that this took.
+    pub searches: Vec<[f32; 2]>,
+}
+
+impl Pace {
+    /// That of a job in one process, where there is nothing to even out.
+    pub fn one_host(regions: usize) -> Pace {
+        Pace { host_nodes: vec![1], region_hosts: vec![0; regions], searches: vec![[0.0; 2]; regions] }
+    }
 }
 
 /// A second input, whose rows look for neighbours among the job's points.
@@ -100,7 +126,7 @@ impl JobSpec {
 
     /// Whether points go to their regions unpacked. With one worker none crosses a network, so packing only serves the
     /// limit on replication. That has room if there is one region, or if the planner could afford the direct exchange.
-    pub fn stays_in_place(&self, layout: Layout) -> bool {
+    pub fn routes_unpacked(&self, layout: Layout) -> bool {
         let has_room = self.regions.is_none() && layout.exchange == Exchange::Direct;
         self.workers == 1 && (layout.regions == 1 || has_room)
     }
@@ -114,7 +140,7 @@ impl JobSpec {
 
 /// What a task reports beside its files.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Facts {
+pub struct TaskOutput {
     /// Result rows written. They add up to [`JobSpec::result_rows`]. Zero if the result file was not wanted.
     pub rows: u64,
     /// The wrapping sum, lane by lane, of those rows' hashes.
@@ -140,14 +166,16 @@ pub struct Revision {
     pub region_seconds: Vec<f32>,
     /// As in [`PlanSummary`].
     pub region_later_seconds: Vec<f32>,
-    /// For each region, the half that it sends in: see [`Layout::parts_for`].
+    /// For each region, and each of its first few parts: the only regions that write to that part in the first pass.
+    /// Such a part need not wait for the others.
     #[serde(default)]
-    pub is_late: Vec<bool>,
+    pub early_senders: Vec<Vec<Vec<u32>>>,
 }
 
 /// The plan without its geometry: enough to schedule the job and to explain it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PlanSummary {
+    /// The forecast of the plan that the job follows.
     pub chosen: Forecast,
     /// Every region count that was considered, ascending, the chosen one included.
     pub alternatives: Vec<Forecast>,
@@ -162,7 +190,9 @@ pub struct PlanSummary {
     /// How many points the forecast sends across borders in the first pass. [`Revision::sketches`] corrects it.
     #[serde(default)]
     pub sketches: f64,
+    /// How many dimensions the data seems to have near a typical point, or zero if the sample cannot tell.
     pub intrinsic_dimension: f64,
+    /// The share of sampled points that have an exact duplicate.
     pub repeat_share: f64,
     /// The totals that the chosen forecast multiplied by its prices, from which `bench/fit_costs.py` fits those prices.
     #[serde(default)]
@@ -183,18 +213,15 @@ pub enum Exchange {
     Direct,
 }
 
+/// What one plan is expected to cost.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forecast {
-    pub regions: u32,
-    /// See [`Layout::segments`].
-    #[serde(default = "one")]
-    pub segments: u32,
-    /// See [`Layout::parts`].
-    #[serde(default = "one")]
-    pub parts: u32,
-    #[serde(default)]
-    pub exchange: Exchange,
+    /// How the plan divides the work. A report has its fields beside the others.
+    #[serde(flatten)]
+    pub layout: Layout,
+    /// The bytes that will be exchanged, over the input's.
     pub replication: f64,
+    /// The whole job, by the clock.
     pub seconds: f64,
     /// The peak of the largest task.
     pub task_memory_bytes: u64,
@@ -206,13 +233,6 @@ fn one() -> u32 {
     1
 }
 
-impl Forecast {
-    /// How this plan divides the work.
-    pub fn layout(&self) -> Layout {
-        Layout { regions: self.regions, segments: self.segments, parts: self.parts, exchange: self.exchange }
-    }
-}
-
 /// How a plan divides a job's work among tasks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
@@ -220,25 +240,19 @@ pub struct Layout {
     pub regions: u32,
     /// Each region is stored as this many indexes, so that it can be larger than its node's memory. A segment's
     /// number within its region is its *lane*. At least 1.
+    #[serde(default = "one")]
     pub segments: u32,
     /// How many tasks share each segment's two long searches. At least 1.
+    #[serde(default = "one")]
     pub parts: u32,
     /// How regions complete each other's lists.
+    #[serde(default)]
     pub exchange: Exchange,
 }
 
 impl Layout {
     /// What a job has until it is planned.
     pub const UNPLANNED: Self = Self { regions: 0, segments: 1, parts: 1, exchange: Exchange::Sketch };
-
-    /// The parts of a receiver that an early or a late sender writes to in the first pass. The half of the regions
-    /// with the longest home searches are late. So a receiver can begin on half its parts without waiting for them.
-    pub fn parts_for(self, is_late: bool) -> Range<u32> {
-        match is_late {
-            true => self.parts / 2..self.parts,
-            false => 0..(self.parts / 2).max(1),
-        }
-    }
 
     /// Whether a region's search is more than one task.
     pub fn is_divided(self) -> bool {

@@ -4,9 +4,9 @@ import argparse
 import os
 import sys
 
-from kestrel import units
+from kestrel.core import units
+from kestrel.core.options import METRICS, SCORINGS, JobOptions
 from kestrel.errors import InputError
-from kestrel.options import METRICS, SCORINGS, JobOptions
 
 
 def _argument_type(parse):
@@ -26,6 +26,7 @@ duration = _argument_type(units.parse_seconds)
 
 
 def add_job_options(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags that `job_options` reads, so that `knn`, `plan` and `run` take the same ones."""
     add = parser.add_argument_group("job options").add_argument
     add("--k", type=int, default=JobOptions.k, help="neighbours for each point (default: %(default)s)")
     add("--regions", type=int, metavar="R", help="fix the number of regions; overrides --max-replication")
@@ -45,6 +46,7 @@ def add_job_options(parser: argparse.ArgumentParser) -> None:
 
 
 def job_options(arguments: argparse.Namespace) -> JobOptions:
+    """The options that the flags of `add_job_options` ask for."""
     scores = arguments.scoring or arguments.scores
     planning = arguments.regions, arguments.max_replication, arguments.deadline
     return JobOptions(arguments.k, *planning, scores, arguments.parts, arguments.insist, arguments.segments)
@@ -64,12 +66,14 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
 
 
 def add_metric_option(parser: argparse.ArgumentParser, help: str) -> None:
+    """Adds `--metric`."""
     parser.add_argument(
         "--metric", choices=METRICS, default=METRICS[0], help=f"{help} (default: %(default)s)"
     )
 
 
 def add_keep_option(parser: argparse.ArgumentParser) -> None:
+    """Adds `--keep`, which may be repeated or hold several names."""
     parser.add_argument(
         "--keep",
         type=lambda text: [name for name in text.split(",") if name],
@@ -80,18 +84,25 @@ def add_keep_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def reading(arguments: argparse.Namespace):
+    """The `Reading` that the flags of `add_input_options` and the metric ask for."""
+    from kestrel.io.source import Reading
+
+    return Reading(arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.metric)
+
+
 def open_input(arguments: argparse.Namespace, paths: list, keep: list[str], first_id: int = 0):
     """The `Source` that `add_input_options` and the metric describe."""
-    from kestrel.source import open_files
+    from kestrel.io.source import open_files
 
-    columns = arguments.id_column, arguments.vector_column
-    source = open_files(paths, *columns, arguments.round_float64, arguments.metric, keep, first_id)
+    source = open_files(paths, reading(arguments), keep, first_id)
     if source.remark:
         print(f"note: {source.remark}", file=sys.stderr)
     return source
 
 
 def add_ranking_options(parser: argparse.ArgumentParser) -> None:
+    """Adds the flags that choose among the outliers, which `ranking` reads."""
     add = parser.add_argument_group(
         "which points to list; their scores still compare them with all"
     ).add_argument
@@ -120,10 +131,12 @@ def ranking(arguments: argparse.Namespace) -> dict:
 
 
 def add_cluster_option(parser: argparse.ArgumentParser) -> None:
+    """Adds `--cluster`."""
     parser.add_argument("--cluster", metavar="FILE", help="the cluster.toml (default: $KESTREL_CLUSTER)")
 
 
 def add_cluster_command(commands, name: str, run, summary: str, description: str | None = None):
+    """Adds a command that takes `--cluster` and calls `run(arguments)`, and returns its parser."""
     parser = commands.add_parser(name, help=summary, description=description or summary)
     add_cluster_option(parser)
     parser.set_defaults(run=run)
@@ -140,13 +153,14 @@ def connect(arguments: argparse.Namespace):
 
 
 def add_result_argument(parser: argparse.ArgumentParser) -> None:
+    """Adds the job or folder that `open_result` opens."""
     parser.add_argument("source", metavar="ID", help="a job, or a folder written by `knn` or `export`")
 
 
 def open_result(arguments: argparse.Namespace):
     """The `JobResult` or `FolderResult` that `add_result_argument` names."""
-    from kestrel._outliers import FolderResult
-    from kestrel.local import REPORT_NAME
+    from kestrel.core.result_format import REPORT_NAME
+    from kestrel.results.folder import FolderResult
 
     source = arguments.source
     has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
@@ -157,6 +171,6 @@ def open_result(arguments: argparse.Namespace):
         or (not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"))
     ):
         return FolderResult(source)
-    from kestrel.data.results import JobResult
+    from kestrel.cluster.storage.results import JobResult
 
     return JobResult(*connect(arguments), source)

@@ -5,13 +5,14 @@ import dataclasses
 import json
 from pathlib import Path
 
-from kestrel import units
 from kestrel.cli.arguments import add_cluster_command, add_cluster_option, connect
 from kestrel.cli.table import print_table
+from kestrel.core import units
 from kestrel.errors import AccessDeniedError, ConflictError, InputError, KestrelError
 
 
 def register(commands) -> None:
+    """Adds `backup`, `restore`, `orphans` and `etcd` to the commands."""
     parser = add_cluster_command(
         commands,
         "backup",
@@ -93,21 +94,21 @@ def _config(arguments: argparse.Namespace):
 
 def _this_host(config) -> str:
     """Where all hosts share this machine, the first."""
-    from kestrel.cluster.keeper import this_host
+    from kestrel.cluster.host.supervisor import this_host
 
     is_local = all(host.ip.startswith("127.") for host in config.control_hosts)
     return config.control_hosts[0].name if is_local else this_host(config)
 
 
 def _backup(arguments: argparse.Namespace) -> None:
-    from kestrel.backup import backup
+    from kestrel.cluster.backup import backup
 
     backup(_config(arguments), arguments.file.absolute())
     print(f"Saved the catalog to {arguments.file} ({units.format_bytes(arguments.file.stat().st_size)}).")
 
 
 def _restore(arguments: argparse.Namespace) -> None:
-    from kestrel.backup import restore
+    from kestrel.cluster.backup import restore
 
     config = _config(arguments)
     host = arguments.name or _this_host(config)
@@ -117,13 +118,13 @@ def _restore(arguments: argparse.Namespace) -> None:
 
 
 def _found(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.etcd_disk import survey
-    from kestrel.cluster.etcd_generation import found
-    from kestrel.cluster.etcd_members import wait_for_voters
+    from kestrel.cluster.etcd.disk import ask_hosts
+    from kestrel.cluster.etcd.generation import found
+    from kestrel.cluster.etcd.members import wait_for_voters
 
     config = _config(arguments)
     hosts = found(config, _this_host(config))
-    if len(survey(config, hosts)) < len(hosts):
+    if len(ask_hosts(config, hosts)) < len(hosts):
         print(f"etcd is founded. Its members will be {', '.join(hosts)}, once all of them are started.")
         return
     # Until they have all joined, the catalog is on fewer disks than its operator would think.
@@ -132,14 +133,16 @@ def _found(arguments: argparse.Namespace) -> None:
 
 
 def _replace(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.etcd_members import replace
+    from kestrel.cluster.etcd.members import replace
 
     replace(_config(arguments), arguments.old, arguments.new)
     print(f"{arguments.new} is a member of etcd, and votes.")
 
 
 def _ctl(arguments: argparse.Namespace) -> int:
-    from kestrel.cluster import etcd, etcd_ctl, etcd_members
+    from kestrel.cluster import etcd
+    from kestrel.cluster.etcd import ctl as etcd_ctl
+    from kestrel.cluster.etcd import members as etcd_members
 
     config = _config(arguments)
     hosts = list(etcd_members.members(config, etcd.connect(config)))
@@ -147,7 +150,7 @@ def _ctl(arguments: argparse.Namespace) -> int:
 
 
 def _orphans(arguments: argparse.Namespace) -> None:
-    from kestrel.data import orphans
+    from kestrel.cluster.storage import orphans
 
     config, etcd = connect(arguments)
     action, names = arguments.action, arguments.folders
@@ -172,7 +175,7 @@ def _orphans(arguments: argparse.Namespace) -> None:
 
 def _discard(config, etcd, chosen: list, even_last: bool) -> None:
     """Discards all of them, or none."""
-    from kestrel.data import orphans
+    from kestrel.cluster.storage import orphans
 
     losses = {orphan.folder: orphans.loss(config, etcd, orphan) for orphan in chosen}
     last = [f"{folder} is the last copy of {loss}" for folder, loss in losses.items() if loss]
@@ -188,7 +191,7 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
 
 def _adopt(config, etcd, chosen: list, as_dropped: bool) -> None:
     """One that cannot be adopted does not hold up the others."""
-    from kestrel.data import orphans
+    from kestrel.cluster.storage import orphans
 
     failures = []
     for orphan in chosen:

@@ -4,8 +4,8 @@ import argparse
 import os
 from pathlib import Path
 
-from kestrel import extras
 from kestrel.cli.arguments import add_cluster_option, size
+from kestrel.core import extras
 from kestrel.errors import ConflictError, InputError
 
 DEFAULT_NODES = 3
@@ -13,6 +13,7 @@ DEFAULT_MEMORY = 4 << 30
 
 
 def register(commands) -> None:
+    """Adds the commands that start and stop machines."""
     up = commands.add_parser("up", help="start a cluster on this machine, or whatever of it has stopped")
     up.add_argument("dir", metavar="DIR", type=Path, help="holds its settings, data and logs")
     up.add_argument("--nodes", type=_count, metavar="N", help=f"(default: as before, or {DEFAULT_NODES})")
@@ -86,7 +87,7 @@ def _add_layout_options(parser: argparse.ArgumentParser, default_cores: str) -> 
 
 def _layout(arguments: argparse.Namespace, cores: int):
     """The size of each node, and the settings that differ from their defaults."""
-    from kestrel.cluster.layout import NodeSize, parse_settings
+    from kestrel.cluster.host.layout import NodeSize, parse_settings
 
     settings = {
         "confine": bool(arguments.cores or arguments.memory),
@@ -99,8 +100,9 @@ def _layout(arguments: argparse.Namespace, cores: int):
 
 def _up(arguments: argparse.Namespace) -> None:
     extras.require("cluster", "`kestrel up`")
-    from kestrel.cluster import etcd_generation, layout, local
     from kestrel.cluster.config import Config
+    from kestrel.cluster.etcd import generation as etcd_generation
+    from kestrel.cluster.host import layout, local
 
     if (arguments.dir / "cluster.toml").exists():
         config = Config.load(arguments.dir)
@@ -124,14 +126,14 @@ def _up(arguments: argparse.Namespace) -> None:
 
 
 def _down(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import local
     from kestrel.cluster.config import Config
+    from kestrel.cluster.host import local
 
     local.down(Config.load(arguments.dir))
 
 
 def _init(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import layout
+    from kestrel.cluster.host import layout
 
     addresses = {text.partition("=")[0]: text.rpartition("=")[2] for text in arguments.host}
     if len(addresses) < len(arguments.host):
@@ -151,8 +153,8 @@ def _init(arguments: argparse.Namespace) -> None:
 
 
 def _rotate(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster import credentials
     from kestrel.cluster.config import Config
+    from kestrel.cluster.host import credentials
 
     config = Config.load(arguments.dir)
     credentials.rotate(config, read_only=arguments.read_only)
@@ -166,15 +168,16 @@ def _rotate(arguments: argparse.Namespace) -> None:
 def _host(arguments: argparse.Namespace) -> None:
     extras.require("cluster", "`kestrel host`")
     from kestrel.cluster.config import Config
-    from kestrel.cluster.keeper import Keeper, this_host
+    from kestrel.cluster.host.supervisor import HostSupervisor, this_host
 
     config = Config.load(arguments.cluster)
-    Keeper(config, arguments.name or this_host(config), not arguments.no_nodes, arguments.linger).run()
+    host = arguments.name or this_host(config)
+    HostSupervisor(config, host, not arguments.no_nodes, arguments.linger).run()
 
 
 def _node(arguments: argparse.Namespace) -> None:
     extras.require("cluster", "`kestrel node`")
     from kestrel.cluster.config import Config
-    from kestrel.node import NodeProcess
+    from kestrel.cluster.node import NodeProcess
 
     NodeProcess(Config.load(arguments.cluster), arguments.name).run()

@@ -4,16 +4,17 @@ import dataclasses
 import json
 import sys
 
-from kestrel import units
 from kestrel.cli import arguments as shared
 from kestrel.cli.table import print_table
+from kestrel.core import units
 
 
 def register(commands) -> None:
+    """Adds the commands that change and list datasets, and `drain`."""
     parser = shared.add_cluster_command(
         commands,
         "ingest",
-        ingest,
+        _ingest,
         "add points to a dataset; exit 0 is the acknowledgement",
         "Checks the input, and stores it on two hosts as one batch. A batch is known by its contents, so "
         "the same command can be run again after any failure, and never adds its points twice.",
@@ -33,11 +34,11 @@ def register(commands) -> None:
     shared.add_input_options(parser)
     shared.add_keep_option(parser)
 
-    parser = shared.add_cluster_command(commands, "datasets", list_datasets, "list the datasets")
+    parser = shared.add_cluster_command(commands, "datasets", _list_datasets, "list the datasets")
     parser.add_argument("--json", action="store_true")
 
     parser = shared.add_cluster_command(
-        commands, "batches", batches, "list a dataset's batches, oldest first"
+        commands, "batches", _batches, "list a dataset's batches, oldest first"
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("--json", action="store_true")
@@ -45,7 +46,7 @@ def register(commands) -> None:
     parser = shared.add_cluster_command(
         commands,
         "drop",
-        drop,
+        _drop,
         "take batches out of a dataset",
         "Later jobs leave these batches out. Jobs already submitted keep them, and results never change. "
         "A dataset goes with its last batch.",
@@ -57,7 +58,7 @@ def register(commands) -> None:
     parser = shared.add_cluster_command(
         commands,
         "drain",
-        drain,
+        _drain,
         "move a node's files elsewhere; exit 0 means it can be switched off",
         "The node gets no new files or jobs until `kestrel drain NODE --undo`, even if it is restarted.",
     )
@@ -65,10 +66,10 @@ def register(commands) -> None:
     parser.add_argument("--undo", action="store_true", help="put the node back to work")
 
 
-def ingest(arguments) -> None:
-    from kestrel.data.ingest import ingest
+def _ingest(arguments) -> None:
+    from kestrel.cluster.storage.ingest import ingest
     from kestrel.errors import InputError
-    from kestrel.lake import copies
+    from kestrel.io.lake import copies
 
     if not 0 <= arguments.first_id < 2**64:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
@@ -88,8 +89,8 @@ def ingest(arguments) -> None:
         print(f"{arguments.dataset}: {verb} batch {batch.name}, {batch.points:,} points, stored on two hosts")
 
 
-def list_datasets(arguments) -> None:
-    from kestrel.data import datasets
+def _list_datasets(arguments) -> None:
+    from kestrel.cluster.storage import datasets
 
     found = datasets.list_datasets(shared.connect(arguments)[1])
     if arguments.json:
@@ -111,8 +112,8 @@ def list_datasets(arguments) -> None:
         )
 
 
-def batches(arguments) -> None:
-    from kestrel.data import datasets
+def _batches(arguments) -> None:
+    from kestrel.cluster.storage import datasets
 
     found = datasets.list_batches(shared.connect(arguments)[1], arguments.dataset)
     if arguments.json:
@@ -123,8 +124,8 @@ def batches(arguments) -> None:
         )
 
 
-def drop(arguments) -> None:
-    from kestrel.data import datasets
+def _drop(arguments) -> None:
+    from kestrel.cluster.storage import datasets
     from kestrel.errors import InputError
 
     if bool(arguments.names) == arguments.all:
@@ -135,8 +136,8 @@ def drop(arguments) -> None:
         print(f"{arguments.dataset}: dropped batch {batch.name}, {batch.points:,} points")
 
 
-def drain(arguments) -> None:
-    from kestrel.data import drain
+def _drain(arguments) -> None:
+    from kestrel.cluster.storage import drain
 
     config, etcd = shared.connect(arguments)
     if arguments.undo:

@@ -3,22 +3,23 @@
 import functools
 import json
 
-from kestrel import units
 from kestrel.cli import arguments as shared
 from kestrel.cli.table import print_table
+from kestrel.core import units
 
 
 def register(commands) -> None:
+    """Adds the commands that plan, run, list and end jobs."""
     add = functools.partial(shared.add_cluster_command, commands)
 
-    parser = add("plan", plan, "forecast a job's replication, time, memory and disk, without running it")
+    parser = add("plan", _plan, "forecast a job's replication, time, memory and disk, without running it")
     parser.add_argument("dataset", metavar="DATASET")
     shared.add_job_options(parser)
     parser.add_argument("--json", action="store_true")
 
     parser = add(
         "run",
-        run,
+        _run,
         "run a job on the cluster; exit 0 means committed",
         "Finds the neighbours of every point acknowledged so far. The job goes on if this command is "
         "stopped, and the same command follows it again, retries it if it failed, or returns at once if it "
@@ -30,9 +31,11 @@ def register(commands) -> None:
     parser.add_argument("--detach", action="store_true", help="only submit it; exit 0 then means accepted")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
 
-    add("jobs", jobs, "list the jobs").add_argument("--json", action="store_true")
-    add("cancel", cancel, "stop a job; `run` retries it on the same points").add_argument("job", metavar="ID")
-    add("delete", delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")
+    add("jobs", _jobs, "list the jobs").add_argument("--json", action="store_true")
+    add("cancel", _cancel, "stop a job; `run` retries it on the same points").add_argument(
+        "job", metavar="ID"
+    )
+    add("delete", _delete, "remove a job and its result, and free its id").add_argument("job", metavar="ID")
 
 
 def _connect(arguments):
@@ -40,9 +43,9 @@ def _connect(arguments):
     return etcd, config.settings.stall_seconds
 
 
-def run(arguments) -> None:
+def _run(arguments) -> None:
     from kestrel.cli.progress import JobDisplay, Progress, summary
-    from kestrel.jobs import client, records
+    from kestrel.cluster.jobs import client, records
 
     etcd, patience = _connect(arguments)
     job = client.submit(etcd, arguments.job, arguments.dataset, shared.job_options(arguments))
@@ -63,9 +66,9 @@ def run(arguments) -> None:
         print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
 
 
-def plan(arguments) -> None:
+def _plan(arguments) -> None:
     from kestrel.cli.progress import Progress
-    from kestrel.jobs import client
+    from kestrel.cluster.jobs import client
 
     etcd, patience = _connect(arguments)
     answer = client.forecast(etcd, arguments.dataset, shared.job_options(arguments), patience)
@@ -96,8 +99,8 @@ def plan(arguments) -> None:
         Progress().warn(forecast["warning"])
 
 
-def jobs(arguments) -> None:
-    from kestrel.jobs import records
+def _jobs(arguments) -> None:
+    from kestrel.cluster.jobs import records
 
     found = records.overview(_connect(arguments)[0])
     if arguments.json:
@@ -121,14 +124,14 @@ def _row(job: dict) -> dict:
     }
 
 
-def cancel(arguments) -> None:
-    from kestrel.jobs import client
+def _cancel(arguments) -> None:
+    from kestrel.cluster.jobs import client
 
     print(f"job {arguments.job} is {client.cancel(_connect(arguments)[0], arguments.job)}")
 
 
-def delete(arguments) -> None:
-    from kestrel.jobs import client
+def _delete(arguments) -> None:
+    from kestrel.cluster.jobs import client
 
     client.delete(_connect(arguments)[0], arguments.job)
     print(f"job {arguments.job} is deleted")

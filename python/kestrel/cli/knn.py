@@ -6,11 +6,12 @@ import os
 import signal
 import sys
 
-from kestrel import extras
 from kestrel.cli import arguments as shared
+from kestrel.core import extras
 
 
 def register(commands) -> None:
+    """Adds `knn` to the commands."""
     parser = commands.add_parser(
         "knn",
         help="find every point's neighbours in one process, or on your Ray cluster",
@@ -55,10 +56,10 @@ def register(commands) -> None:
         help="for workers or uploads, before failing (default: 5m)",
     )
     add("--scratch", metavar="DIR", help="on each node's own disk (default: its temporary folder)")
-    parser.set_defaults(run=run)
+    parser.set_defaults(run=_run)
 
 
-def run(arguments) -> None:
+def _run(arguments) -> None:
     from kestrel.cli.progress import summary
 
     # Being told to stop, or losing the terminal, should leave as little behind as Ctrl-C does.
@@ -75,10 +76,8 @@ def _on_ray(arguments) -> dict:
     import logging
 
     from kestrel.cli.progress import JobDisplay, Progress
-    from kestrel.errors import InputError
     from kestrel.ray.job import run_job
     from kestrel.ray.pool import Resources
-    from kestrel.ray.shards import Reading
 
     def observe(event: dict) -> None:
         match event:
@@ -87,10 +86,6 @@ def _on_ray(arguments) -> dict:
             case {"progress": state}:
                 display.show(state)
 
-    if arguments.keep:
-        raise InputError(
-            "--keep does not work with --ray; leave it out, and join the columns to the result by id"
-        )
     # Lost workers are in the report. Ray's account of each runs to many lines.
     if not os.environ.get("KESTREL_TRACEBACK"):
         logging.getLogger("kestrel").setLevel(logging.ERROR)
@@ -108,18 +103,18 @@ def _on_ray(arguments) -> dict:
                 arguments.workers, arguments.threads, arguments.memory, wait, arguments.scratch
             ),
             queries=arguments.queries or (),
-            reading=Reading(
-                arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.metric
-            ),
+            keep=arguments.keep,
+            reading=shared.reading(arguments),
             observe=observe,
         )
 
 
 def _in_this_process(arguments) -> dict:
-    from kestrel import local, staging
     from kestrel.cli.progress import Progress
     from kestrel.errors import InputError
-    from kestrel.lake import copies
+    from kestrel.io import staging
+    from kestrel.io.lake import copies
+    from kestrel.runtime import local
 
     if given := [name for name in ("workers", "wait", "scratch") if getattr(arguments, name) is not None]:
         raise InputError(f"--{given[0]} is for a job on Ray; add --ray auto, or leave it out")

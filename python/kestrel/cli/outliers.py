@@ -12,10 +12,11 @@ _GROUPS_SHOWN = 10
 
 
 def register(commands) -> None:
+    """Adds `outliers` to the commands."""
     parser = shared.add_cluster_command(
         commands,
         "outliers",
-        run,
+        _run,
         "list the points with the highest outlier scores",
         "Needs a job run with --scores. Prints a table on a terminal, and CSV when piped. Large groups of "
         "near-duplicates score as ordinary, and are reported apart, on stderr.",
@@ -30,7 +31,7 @@ def register(commands) -> None:
     parser.add_argument("--quiet", action="store_true", help="leave out the groups")
 
 
-def run(arguments) -> None:
+def _run(arguments) -> None:
     result = shared.open_result(arguments)
     found = result.outliers(arguments.top, **shared.ranking(arguments))
     form = arguments.format or _default_format(arguments.output)
@@ -50,7 +51,7 @@ def _default_format(output: str | None) -> str:
 
 
 def _print_csv(found) -> None:
-    from kestrel.cells import texts
+    from kestrel.core.text import texts
 
     columns = {name: texts(found[name]) for name in found.column_names[:-2]}
     columns["neighbors"] = (" ".join(map(str, ids)) for ids in found["neighbors"].to_pylist())
@@ -58,7 +59,7 @@ def _print_csv(found) -> None:
 
 
 def _print_table(found) -> None:
-    from kestrel.cells import printable, short_number, texts
+    from kestrel.core.text import printable, short_number, texts
 
     def some(neighbors: list[int]) -> str:
         more = " ..." if len(neighbors) > _NEIGHBOURS_SHOWN else ""

@@ -5,7 +5,7 @@ import sys
 import threading
 import time
 
-from kestrel.units import format_bytes, format_count
+from kestrel.core.units import format_bytes, format_count
 
 ROUND_NAMES = ("plan", "home", "support", "answers", "finish")
 BAR_WIDTH = 24
@@ -74,6 +74,7 @@ class Progress:
             self._say(f"{self._title()} {self._share:4.0%} {self._detail}")
 
     def planned(self, plan: dict) -> None:
+        """Shows what the plan forecasts, and its warning if it has one."""
         chosen = plan["chosen"]
         regions, seconds = format_count(chosen["regions"], "region"), max(1, chosen["seconds"])
         division = f"{regions}, replication about {chosen['replication']:.2f}, " * (chosen["regions"] > 1)
@@ -82,6 +83,7 @@ class Progress:
             self.warn(plan["warning"])
 
     def note(self, text: str) -> None:
+        """Shows a line that stays, unless the user asked for quiet."""
         if not self._quiet:
             self._say(text)
 
@@ -153,11 +155,13 @@ class JobDisplay:
         self._ahead = None
 
     def show_plan(self, plan: dict | None) -> None:
+        """Shows the plan the first time that there is one."""
         if plan and not self._has_plan:
             self._has_plan = True
             self._progress.planned(plan)
 
     def show(self, state: dict) -> None:
+        """Shows how far the job has come, given its latest published state."""
         self.show_plan(state["plan"])
         done, tasks = state["rounds"][str(state["round"])]
         parts = [f"{done}/{tasks} tasks"]
@@ -175,6 +179,7 @@ class JobDisplay:
         self._progress.update(state["round"], done / max(tasks, 1), ", ".join(parts))
 
     def wait_behind(self, ahead: str) -> None:
+        """Says which job this one is queued behind, once for each such job."""
         if ahead != self._ahead:
             self._ahead = ahead
             self._progress.note(f"queued behind job {ahead}")

@@ -7,10 +7,11 @@ from kestrel.cli import arguments as shared
 
 
 def register(commands) -> None:
+    """Adds `report` to the commands."""
     parser = shared.add_cluster_command(
         commands,
         "report",
-        run,
+        _run,
         "write an HTML page about a finished job",
         "The page shows any groups of near-duplicates and top outliers, and then each node's tasks and faults. "
         "It is one file, with no scripts, and loads nothing.",
@@ -20,7 +21,7 @@ def register(commands) -> None:
     parser.add_argument("-o", "--output", metavar="FILE", help="or - for stdout (default: ID.html)")
 
 
-def run(arguments) -> None:
+def _run(arguments) -> None:
     from kestrel.report import render
 
     result, name = shared.open_result(arguments), Path(arguments.source).absolute().name

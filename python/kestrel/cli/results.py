@@ -9,14 +9,17 @@ from kestrel.cli.table import print_table
 
 
 def register(commands) -> None:
-    parser = shared.add_cluster_command(commands, "export", export, "copy a committed result to a new folder")
+    """Adds `export`, `neighbors` and `verify` to the commands."""
+    parser = shared.add_cluster_command(
+        commands, "export", _export, "copy a committed result to a new folder"
+    )
     parser.add_argument("job", metavar="ID")
     parser.add_argument(
         "out", metavar="OUT", help="a folder, which appears whole or not at all, or a bucket's URL"
     )
     parser.add_argument("--fsync", action="store_true", help="make OUT survive a power cut before exiting")
 
-    parser = shared.add_cluster_command(commands, "neighbors", neighbors, "show one point's neighbours")
+    parser = shared.add_cluster_command(commands, "neighbors", _neighbors, "show one point's neighbours")
     shared.add_result_argument(parser)
     parser.add_argument("point", type=int, metavar="POINT", help="the point's id")
     parser.add_argument("--json", action="store_true")
@@ -24,7 +27,7 @@ def register(commands) -> None:
     parser = shared.add_cluster_command(
         commands,
         "verify",
-        verify,
+        _verify,
         "check a result against brute force",
         "Checks that every id has one well-formed row, that the rows have the report's digest, that every "
         "neighbour exists, and that every score and reason follows from the lists. The top outliers and a fresh random "
@@ -52,18 +55,18 @@ def register(commands) -> None:
 
 
 def _result(arguments):
-    from kestrel.data.results import JobResult
+    from kestrel.cluster.storage.results import JobResult
 
     return JobResult(*shared.connect(arguments), arguments.job)
 
 
-def export(arguments) -> None:
+def _export(arguments) -> None:
     result = _result(arguments)
     result.export(arguments.out, fsync=arguments.fsync)
     print(f"wrote {arguments.out}: {len(result):,} points, digest {result.report['digest']}")
 
 
-def neighbors(arguments) -> None:
+def _neighbors(arguments) -> None:
     row = shared.open_result(arguments).neighbors(arguments.point)
     if arguments.json:
         print(json.dumps({name: value for name, value in row._asdict().items() if value is not None}))
@@ -77,11 +80,11 @@ def neighbors(arguments) -> None:
         )
 
 
-def verify(arguments) -> None:
+def _verify(arguments) -> None:
     # The scan has threads of its own. This takes effect only before NumPy loads.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from kestrel.audit.check import Effort
     from kestrel.errors import InputError
+    from kestrel.verify.check import Effort
 
     if arguments.rows < 1:
         raise InputError(f"--rows is {arguments.rows}; sample at least one")
@@ -91,8 +94,8 @@ def verify(arguments) -> None:
     if len(arguments.what) == 1:
         verdict = _verify_job(arguments, effort)
     else:
-        from kestrel.audit.folders import check_folder, kept_names
-        from kestrel.lake import copies
+        from kestrel.io.lake import copies
+        from kestrel.verify.folders import check_folder, kept_names
 
         (*paths, result), columns = arguments.what, (arguments.id_column, arguments.vector_column)
         with (
@@ -105,9 +108,9 @@ def verify(arguments) -> None:
 
 
 def _verify_job(arguments, effort):
-    from kestrel.audit import service, stored
-    from kestrel.audit.check import Verdict
     from kestrel.cluster import schema
+    from kestrel.cluster.verify import service, stored
+    from kestrel.verify.check import Verdict
 
     (job,), (config, etcd) = arguments.what, shared.connect(arguments)
     # A reader may not start work on the nodes.
@@ -122,7 +125,7 @@ def _verify_job(arguments, effort):
 
 
 def _print_verdict(verdict, quick: bool) -> None:
-    from kestrel.audit.check import CONFIDENCE
+    from kestrel.verify.check import CONFIDENCE
 
     links = "every neighbour exists" + ", and every score follows from the lists" * bool(verdict.scoring)
     top = f", the {verdict.rows_top:,} with the highest scores among them" * bool(verdict.rows_top)

@@ -5,7 +5,7 @@ import json
 
 from kestrel.cli.arguments import add_cluster_option
 from kestrel.cli.progress import describe_overrun, describe_wait
-from kestrel.units import format_seconds
+from kestrel.core.units import format_seconds
 
 #: In a larger cluster, the table has only the nodes that need attention.
 NODE_ROWS_MAX = 32
@@ -17,6 +17,7 @@ ALARM_REMEDIES = {
 
 
 def register(commands) -> None:
+    """Adds `status` to the commands."""
     parser = commands.add_parser("status", help="show the nodes, the jobs, and files short of a copy")
     parser.add_argument("--json", action="store_true", help="for scripts, with every detail")
     add_cluster_option(parser)
@@ -26,7 +27,7 @@ def register(commands) -> None:
 def _run(arguments: argparse.Namespace) -> None:
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
-    from kestrel.monitoring import cluster_state
+    from kestrel.cluster.monitoring import cluster_state
 
     config = Config.load(arguments.cluster)
     state = cluster_state(config, etcd.connect(config, patience=3))

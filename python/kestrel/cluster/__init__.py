@@ -1,4 +1,1 @@
-"""The machines: their shared settings, who is alive, and the etcd and Ray that they run.
-
-Nothing here knows about datasets or jobs. `kestrel.node` plugs those in.
-"""
+"""The managed cluster: Kestrel's own etcd, Ray and durable stores, and the jobs that run on them."""

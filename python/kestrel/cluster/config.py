@@ -5,7 +5,6 @@ from __future__ import annotations
 import json
 import math
 import os
-import resource
 import socket
 import tomllib
 from dataclasses import dataclass, field, fields
@@ -15,6 +14,8 @@ from pathlib import Path
 from kestrel import _native
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.secrets import Secrets
+from kestrel.core.files import write_durably
+from kestrel.core.system import allow_many_connections
 
 FORMAT = 1
 #: A host listens on this many ports, from `Host.port` up; a node on `NODE_PORTS`, from `Node.port`.
@@ -99,7 +100,7 @@ class Settings:
     #: The files of a node that has been away for this long are copied again.
     repair_after_seconds: float = 10
     #: How often files are repaired and collected, and how fast each node rereads its disk.
-    upkeep_seconds: float = 2
+    maintenance_seconds: float = 2
     scrub_mib_per_second: float = 8
     etcd_binary: str = "etcd"
     #: The user's own etcd. Its credentials are etcd-ca.pem, etcd-cert.pem and etcd-key.pem among the secrets.
@@ -118,6 +119,8 @@ class Settings:
 
 @dataclass(frozen=True)
 class Config:
+    """A cluster file, read: the settings, and the hosts and nodes by name in the file's order."""
+
     path: Path
     settings: Settings
     hosts: dict[str, Host]
@@ -143,6 +146,8 @@ class Config:
             raise ConfigError(f"{path} is not a cluster file: {error}") from None
 
     def save(self) -> None:
+        """Writes the file whole and durably, with paths inside its folder relative, so that the folder can
+        move."""
         lines = [f"format = {FORMAT}", *self._lines(self.settings)]
         for table, records in (("hosts", self.hosts), ("nodes", self.nodes)):
             for record in records.values():
@@ -161,9 +166,11 @@ class Config:
 
     @cached_property
     def secrets(self) -> Secrets:
+        """The credentials in the folder that the settings name."""
         return Secrets(self.path.parent / self.settings.secrets)
 
     def store_client(self) -> _native.StoreClient:
+        """A client for the nodes' stores, with the strongest token that the secrets hold."""
         allow_many_connections()
         secrets = self.secrets
         return _native.StoreClient(
@@ -175,6 +182,7 @@ class Config:
 
     @property
     def control_hosts(self) -> list[Host]:
+        """The hosts that may run an etcd member, Ray's head or the coordinator."""
         return list(self.hosts.values())[:CONTROL_HOSTS]
 
     @cached_property
@@ -185,14 +193,17 @@ class Config:
         return max(1.0, sum(node.cores for node in self.nodes.values()) / os.cpu_count())
 
     def nodes_on(self, host: str) -> list[Node]:
+        """The nodes of one host, in the file's order."""
         return [node for node in self.nodes.values() if node.host == host]
 
     def host(self, name: str) -> Host:
+        """The host of that name. Raises `ConfigError` if there is none."""
         if name not in self.hosts:
             raise ConfigError(f"{self.path} has no host {name!r}; its first is {next(iter(self.hosts))!r}")
         return self.hosts[name]
 
     def node(self, name: str) -> Node:
+        """The node of that name. Raises `ConfigError` if there is none."""
         if name not in self.nodes:
             raise ConfigError(f"{self.path} has no node {name!r}; its first is {next(iter(self.nodes))!r}")
         return self.nodes[name]
@@ -204,6 +215,8 @@ def _parse(path: Path, top: dict) -> Config:
             f"{path} has format {found}, and this Kestrel reads {FORMAT}: install one that matches"
         )
     top.pop("etcd_replace_seconds", None)  # Earlier releases wrote it.
+    if "upkeep_seconds" in top:  # Its name in earlier releases.
+        top.setdefault("maintenance_seconds", top.pop("upkeep_seconds"))
     hosts, nodes = {}, {}
     for kind, records, rows in ((Host, hosts, top.pop("hosts")), (Node, nodes, top.pop("nodes"))):
         for row in rows:
@@ -213,29 +226,3 @@ def _parse(path: Path, top: dict) -> Config:
                 raise ValueError(f"the name {row['name']!r} is used twice")
             records[row["name"]] = kind(**{**row, "dir": path.parent / row["dir"]})
     return Config(path, Settings(**top), hosts, nodes)
-
-
-def allow_many_connections() -> None:
-    """The usual limit of 1,024 open files is less than one connection to each node of a large cluster."""
-    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
-
-
-def write_durably(path: Path, text: str) -> None:
-    """After a power cut, `path` holds all of the old text or all of the new."""
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(draft, "w") as file:
-        file.write(text)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    sync_folder(path.parent)
-
-
-def sync_folder(path: str | Path) -> None:
-    """Makes the names in a folder durable."""
-    folder = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)

@@ -30,6 +30,7 @@ class Context:
         return Membership(self.etcd, prefix=NODES if self.store else PREFIX)
 
     def close(self) -> None:
+        """Stops the services and gives up the lease, so that others need not wait for it to expire."""
         self.stop.set()
         if "membership" in self.__dict__:
             self.membership.close()

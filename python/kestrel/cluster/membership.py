@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable
-from typing import NamedTuple
 
 from kestrel.cluster import schema
 from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Mirror
+from kestrel.runtime.member import Member
 
 PREFIX = "members/"
 NODES = PREFIX + "nodes/"
@@ -15,36 +15,13 @@ WORKERS = PREFIX + "workers/"
 HEAD_KEY = "ray/head"
 
 
-class Member(NamedTuple):
-    name: str
-    host: str
-    #: Its Flight service, as address:port.
-    endpoint: str
-    pid: int
-    dir: str
-    cores: int
-    memory: int
-    #: The path of the cluster file on its host.
-    config: str
-    #: The revision at which it joined, which changes each time that it comes back.
-    incarnation: int
-    #: The name of its warm actor in Ray, never used twice. Empty while it has none.
-    worker: str
-    worker_pid: int
+def is_unchanged(member: Member) -> Clause:
+    """Holds until the node leaves or restarts, after which it may lack what it confirmed.
 
-    @property
-    def peer(self) -> tuple[str, str]:
-        """As the store's client names it."""
-        return self.name, self.endpoint
-
-    @property
-    def is_unchanged(self) -> Clause:
-        """Holds until the node leaves or restarts, after which it may lack what it confirmed.
-
-        Every transaction that records a copy needs this. A node that comes back owns up only to the
-        lost copies that are on record by then.
-        """
-        return Created(NODES + self.name, self.incarnation)
+    Every transaction that records a copy needs this. A node that comes back owns up only to the
+    lost copies that are on record by then.
+    """
+    return Created(NODES + member.name, member.incarnation)
 
 
 def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
@@ -82,6 +59,7 @@ class Membership:
         self._mirror.wait(timeout=etcd.patience)
 
     def members(self) -> dict[str, Member]:
+        """By name. The dictionary is replaced at each change, never altered."""
         entries, assembled = self._mirror.entries(), self._assembled
         if assembled[0] is not entries:
             assembled = self._assembled = entries, assemble(entries.values())
@@ -89,10 +67,13 @@ class Membership:
 
     @property
     def revision(self) -> int:
+        """The revision of etcd that `members` has caught up with."""
         return self._mirror.revision
 
     def wait(self, ready: Callable[[dict[str, Member]], object], timeout: float | None = None):
+        """Returns what `ready(members)` does, as soon as that is true or the time is up."""
         return self._mirror.wait(lambda _: ready(self.members()), timeout)
 
     def close(self) -> None:
+        """Ends the watch."""
         self._mirror.close()

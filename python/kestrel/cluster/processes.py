@@ -12,105 +12,26 @@ import itertools
 import json
 import logging
 import os
-import select
-import signal
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.secrets import write_private
+from kestrel.core.files import write_private
+from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
 
 
-def _stat(pid: int) -> list[str] | None:
-    """The fields of /proc/PID/stat from the state on."""
-    try:
-        with open(f"/proc/{pid}/stat") as file:
-            return file.read().rpartition(")")[2].split()
-    except OSError:
-        return None
-
-
-_BOOT = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
-
-
-class Process(NamedTuple):
-    pid: int
-    #: Tells it from a later process with the same pid.
-    birth: str
-
-    @staticmethod
-    def of(pid: int) -> Process:
-        stat = _stat(pid)
-        return Process(pid, f"{_BOOT} {stat[19]}" if stat else "")
-
-    def _live_stat(self) -> list[str] | None:
-        stat = _stat(self.pid)
-        # A dying process counts until its last thread is gone, because until then it holds its ports.
-        gone = not stat or f"{_BOOT} {stat[19]}" != self.birth or (stat[0] in "ZX" and stat[17] == "1")
-        return None if gone else stat
-
-    @property
-    def alive(self) -> bool:
-        return self._live_stat() is not None
-
-    @property
-    def paused(self) -> bool:
-        return (self._live_stat() or "?")[0] == "T"
-
-    @property
-    def cpu_seconds(self) -> float:
-        stat = self._live_stat()
-        return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK") if stat else 0.0
-
-    @property
-    def private_bytes(self) -> int:
-        """Resident memory that the system could not reclaim by dropping files from its cache."""
-        try:
-            pages = Path(f"/proc/{self.pid}/statm").read_text().split()
-        except OSError:
-            return 0
-        return (int(pages[1]) - int(pages[2])) * os.sysconf("SC_PAGE_SIZE")
-
-    def signal(self, number: int = signal.SIGKILL) -> None:
-        """Signals it, and the group that it leads if it leads one."""
-        if self.alive:
-            with contextlib.suppress(ProcessLookupError):
-                (os.killpg if os.getpgid(self.pid) == self.pid else os.kill)(self.pid, number)
-
-    def wait(self, timeout: float) -> bool:
-        """Whether it has ended."""
-        return not self.alive or wait_for_any([self], timeout)
-
-    def kill(self) -> None:
-        self.signal()
-        self.wait(10)
-
-
-def wait_for_any(processes: Sequence[Process], timeout: float | None) -> bool:
-    """Whether one of them has ended."""
-    with contextlib.ExitStack() as stack:
-        poll = select.poll()
-        for process in processes:
-            try:
-                handle = os.pidfd_open(process.pid)
-            except ProcessLookupError:
-                return True
-            stack.callback(os.close, handle)
-            poll.register(handle, select.POLLIN)
-        return bool(poll.poll(None if timeout is None else timeout * 1000))
-
-
 def as_flags(options: dict[str, object]) -> list[str]:
+    """The options as arguments of the form `--name=value`."""
     return [f"--{name}={value}" for name, value in options.items()]
 
 
 def private_folder(path: Path) -> Path:
+    """Creates the folder if need be. Refuses one that others can enter, since keys are written there."""
     path.mkdir(mode=0o700, exist_ok=True)
     status = path.lstat()
     if status.st_uid != os.getuid() or status.st_mode & 0o077:
@@ -118,7 +39,7 @@ def private_folder(path: Path) -> Path:
     return path
 
 
-class Site:
+class ProcessRegistry:
     """One host's records, locks, sockets and certificates. Not on its data disk, which may fill or vanish."""
 
     def __init__(self, config: Config, host: str) -> None:
@@ -128,12 +49,13 @@ class Site:
         self.folder = Path(config.settings.run_dir, f"kestrel-{config.settings.id[:12]}-{host}")
         self._children: list[subprocess.Popen] = []
 
-    def create(self) -> Site:
+    def create(self) -> ProcessRegistry:
+        """Makes its folder if need be, and returns itself."""
         private_folder(self.folder)
         return self
 
     def lock(self, name: str = "") -> int | None:
-        """A descriptor that holds the lock, or None if it is taken. The keeper's is on the folder itself."""
+        """A descriptor that holds the lock, or None if it is taken. The supervisor's is on the folder itself."""
         handle = os.open(self.folder / f"{name}.lock", os.O_CREAT, 0o600) if name else os.open(self.folder, 0)
         try:
             fcntl.flock(handle, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -143,6 +65,7 @@ class Site:
         return handle
 
     def record(self, name: str, pid: int, **notes: object) -> Process:
+        """Notes that `pid` is the process of that name, for any process of the host to `recall`."""
         process = Process.of(pid)
         write_private(self.folder / f"{name}.pid", json.dumps({"process": process, **notes}))
         return process
@@ -156,15 +79,18 @@ class Site:
         return Process(*notes.pop("process")), notes
 
     def find(self, name: str) -> Process | None:
+        """The process of that name, if it is alive."""
         found = self.recall(name)
         return found[0] if found and found[0].alive else None
 
     def running(self) -> Iterator[tuple[str, Process]]:
+        """Every recorded process that is alive, with its name."""
         for path in self.folder.glob("*.pid"):
             if process := self.find(path.stem):
                 yield path.stem, process
 
     def kill(self, name: str) -> None:
+        """Kills the process of that name, if it is alive, and waits for its end."""
         if process := self.find(name):
             process.kill()
 
@@ -180,21 +106,25 @@ class Site:
             streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             child = subprocess.Popen(command, env={**os.environ, **env}, cwd="/", **streams, **options)
         self._children.append(child)
-        return self.record(name, child.pid) if name != "keeper" else Process.of(child.pid)
+        return self.record(name, child.pid) if name != "supervisor" else Process.of(child.pid)
 
     def start_kestrel(self, name: str, *arguments: str, **options) -> Process:
+        """Starts a `kestrel` command for this cluster, under this interpreter."""
         command = [sys.executable, "-m", "kestrel", *arguments, "--cluster", str(self.config.path)]
         return self.start(name, command, **options)
 
     def reap(self) -> None:
+        """Collects the children that have ended, so that they do not linger as zombies."""
         for child in list(self._children):
             if child.poll() is not None:
                 self._children.remove(child)
 
     def log_path(self, name: str) -> Path:
+        """Where the process of that name logs, on the host's data disk."""
         return self.host.dir / "logs" / f"{name}.log"
 
     def open_log(self, name: str):
+        """That log, open for appending; or the null device, if it cannot be written."""
         try:
             self.log_path(name).parent.mkdir(parents=True, exist_ok=True)
             return open(self.log_path(name), "ab", buffering=0)
@@ -202,6 +132,8 @@ class Site:
             return open(os.devnull, "ab")
 
     def trim_logs(self) -> None:
+        """Moves the text of each long log to `.log.1`. It truncates in place, as writers keep their logs
+        open."""
         for path in self.log_path("").parent.glob("*.log"):
             with contextlib.suppress(OSError):
                 if path.stat().st_size > LOG_BYTES_MAX:
@@ -220,6 +152,7 @@ class Site:
 
 
 def log_to_stderr() -> None:
+    """Sends Kestrel's log to stderr, and ignores failures to write it, as on a full disk."""
     handler = logging.StreamHandler(sys.stderr)
     handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s"))
     logger = logging.getLogger("kestrel")

@@ -13,13 +13,15 @@ from pathlib import Path
 
 from kestrel import _native
 from kestrel.cluster.errors import ConfigError
+from kestrel.core.files import write_private
+from kestrel.runtime.member import SERVER_NAME
 
-#: Every certificate carries this name beside its addresses, so a client may always ask for it.
-SERVER_NAME = "kestrel"
 READ_ONLY_FILES = ("read-token", "ca.pem")
 
 
 class Secrets:
+    """A folder of credentials, full or read-only. Tokens and the authority are read once, on first use."""
+
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
@@ -33,6 +35,7 @@ class Secrets:
             write_private(self.folder / name, text, durable=True)
 
     def read(self, name: str) -> str:
+        """The text of one file. Raises `ConfigError` if it cannot be read."""
         try:
             return (self.folder / name).read_text().strip()
         except OSError as error:
@@ -40,10 +43,12 @@ class Secrets:
             raise ConfigError(f"cannot read {self.folder / name}: {error.strerror}; {remedy}") from None
 
     def has(self, name: str) -> bool:
+        """Whether the folder holds that file."""
         return (self.folder / name).exists()
 
     @cached_property
     def read_only(self) -> bool:
+        """Whether this is the credential that can only read."""
         return not self.has("token") and self.has("read-token")
 
     @cached_property
@@ -53,6 +58,7 @@ class Secrets:
 
     @cached_property
     def read_token(self) -> str:
+        """The token that lets its holder read, and nothing else."""
         return self.read("read-token")
 
     @cached_property
@@ -67,14 +73,3 @@ class Secrets:
             return _native.new_identity(self.read("ca-key.pem"), names)
         except ValueError as error:
             raise ConfigError(f"{self.folder / 'ca-key.pem'} is not the cluster's key: {error}") from None
-
-
-def write_private(path: Path, text: str, *, durable: bool = False) -> None:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
-        file.write(text)
-        if durable:
-            file.flush()
-            os.fsync(file.fileno())
-    draft.replace(path)

@@ -16,7 +16,7 @@ from http.server import BaseHTTPRequestHandler
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.processes import Site
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
@@ -135,15 +135,15 @@ class _Server(socketserver.TCPServer):
             connection.close()
 
 
-def serve(site: Site, name: str, address: tuple[str, int], routes: dict[str, Route]) -> None:
+def serve(registry: ProcessRegistry, name: str, address: tuple[str, int], routes: dict[str, Route]) -> None:
     """Serves until the process ends."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(*site.certificate_files(name)[1:])
-    secrets = site.config.secrets
+    tls.load_cert_chain(*registry.certificate_files(name)[1:])
+    secrets = registry.config.secrets
     try:
         server = _Server(address, tls, [secrets.token, secrets.read_token], routes)
     except OSError as error:
-        remedy = f"free the port, or change it in {site.config.path}"
+        remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None
     threading.Thread(target=server.serve_forever, args=(None,), name="https", daemon=True).start()
 
@@ -154,6 +154,7 @@ def _trusting(authority: str) -> ssl.SSLContext:
 
 
 def fetch(config: Config, address: tuple[str, int], path: str, body: str = "", timeout: float = 2) -> str:
+    """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""
     connection = http.client.HTTPSConnection(
         *address, timeout=timeout, context=_trusting(config.secrets.authority)
     )

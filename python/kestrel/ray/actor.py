@@ -11,18 +11,20 @@ import threading
 from pathlib import Path
 from typing import NamedTuple
 
+import pyarrow as pa
 import ray
 
 from kestrel import _native
-from kestrel.cluster.actor import CALLS_MAX, TRIM_SECONDS, TaskRunner
-from kestrel.cluster.config import allow_many_connections
-from kestrel.cluster.secrets import SERVER_NAME
-from kestrel.cluster.services import keep_running
+from kestrel.core.background import keep_running
+from kestrel.core.result_format import ENGINE_ID_TYPE
+from kestrel.core.system import allow_many_connections
 from kestrel.errors import InputError
-from kestrel.lake import store
-from kestrel.lake.manifest import Output
-from kestrel.local import ENGINE_ID_TYPE
-from kestrel.ray.shards import JobInput
+from kestrel.io.kept import attached
+from kestrel.io.lake import store
+from kestrel.io.lake.manifest import Output
+from kestrel.io.shards import JobInput
+from kestrel.runtime.member import SERVER_NAME
+from kestrel.runtime.worker import CALLS_MAX, TRIM_SECONDS, TaskRunner
 
 #: How many result files a worker holds in memory at once, on their way to the store.
 UPLOADS_MAX = 2
@@ -50,7 +52,7 @@ class Credential(NamedTuple):
         return _native.StoreClient(cluster=self.job, token=self.token, ca_pem=self.authority)
 
 
-class Briefing(NamedTuple):
+class WorkerConfig(NamedTuple):
     """What every worker of a job is told."""
 
     version: str
@@ -81,17 +83,17 @@ class ScratchFile(NamedTuple):
 class JobWorker(TaskRunner):
     """Belongs to the driver, so Ray ends it when the driver ends."""
 
-    def start(self, name: str, briefing: Briefing) -> dict:
+    def start(self, name: str, config: WorkerConfig) -> dict:
         """Checks that it can read the input and write the output, and then serves. Returns where it is."""
-        if briefing.version != _native.__version__:
+        if config.version != _native.__version__:
             raise InputError(
-                f"it has Kestrel {_native.__version__}, and the driver {briefing.version}; install one version"
+                f"it has Kestrel {_native.__version__}, and the driver {config.version}; install one version"
             )
-        _check_access(name, briefing)
-        credential, address = briefing.credential, ray.util.get_node_ip_address()
-        root = Path(briefing.scratch or tempfile.gettempdir(), f"kestrel-{credential.job}")
+        _check_access(name, config)
+        credential, address = config.credential, ray.util.get_node_ip_address()
+        root = Path(config.scratch or tempfile.gettempdir(), f"kestrel-{credential.job}")
         _remove_at_exit(root / name)
-        self._name, self._briefing, self._client = name, briefing, credential.client()
+        self._name, self._config, self._client = name, config, credential.client()
         self._folder = _native.StoreFolder(root / name)
         host = f"[{address}]" if ":" in address else address
         self._server = _native.StoreServer(
@@ -104,18 +106,18 @@ class JobWorker(TaskRunner):
             ca_pem=credential.authority,
             cert_pem=credential.certificate,
             key_pem=credential.key,
-            threads=min(briefing.threads + 1, 4),
-            neighbours={peer: root / peer for peer in briefing.peers},
+            threads=min(config.threads + 1, 4),
+            neighbours={peer: root / peer for peer in config.peers},
         )
         self._server.set_serving(True)
         self._worker = _native.Worker(
             root / name,
             node=name,
             client=self._client,
-            threads=briefing.threads,
-            load_shard=briefing.input.load,
+            threads=config.threads,
+            load_shard=config.input.load,
         )
-        keep_running("trim", lambda: self._trim(briefing.memory), threading.Event(), pause=TRIM_SECONDS)
+        keep_running("trim", lambda: self._trim(config.memory), threading.Event(), pause=TRIM_SECONDS)
         return {
             "host": ray.get_runtime_context().get_node_id(),
             "endpoint": f"{host}:{self._server.port}",
@@ -130,15 +132,20 @@ class JobWorker(TaskRunner):
         threading.Event().wait()
 
     @ray.method(concurrency_group="uploads")
-    def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None) -> int:
-        """Writes a file of the result to the store, as its readers want it. Returns its size."""
-        data, id_type = self._fetch(rows), self._briefing.input.id_type
+    def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> int:
+        """Writes a file of the result to the store, as its readers want it. Returns its size.
+
+        `kept` is an Arrow stream of its rows' kept columns.
+        """
+        data, id_type = self._fetch(rows), self._config.input.id_type
         if scores:
             data = _native.attach_columns(data, self._fetch(scores))
         if id_type != ENGINE_ID_TYPE:
             data = _native.cast_ids(data, id_type)
+        if kept:
+            data = attached(data, pa.ipc.open_stream(kept).read_all())
         _native.failpoint("upload.before")
-        store.put(f"{self._briefing.output.url}/{name}", data)
+        store.put(f"{self._config.output.url}/{name}", data)
         return len(data)
 
     def _fetch(self, file: ScratchFile) -> bytes:
@@ -148,8 +155,8 @@ class JobWorker(TaskRunner):
             return self._client.get(file.holders, file.path, file.checksum)
 
 
-def _check_access(name: str, briefing: Briefing) -> None:
-    first, output = briefing.input.points.files[0].object, briefing.output
+def _check_access(name: str, config: WorkerConfig) -> None:
+    first, output = config.input.points.files[0].object, config.output
     if not store.is_url(first.url) and not store.head(first.url):
         raise InputError(
             f"it cannot see {first.url}; put the input in a bucket, or on a disk that all nodes share"

@@ -14,17 +14,25 @@ from collections.abc import Callable, Iterator, Sequence
 import ray
 
 from kestrel import _native
+from kestrel.core.options import JobOptions
 from kestrel.errors import InputError, JobFailedError, UnavailableError
-from kestrel.jobs.driver import Driver, Excused, describe_hosts
-from kestrel.jobs.execution import ATTEMPTS_PER_TURN, TASK_MEMORY_SHARE, explain
-from kestrel.jobs.roster import Roster
-from kestrel.lake import store
-from kestrel.lake.manifest import Output
-from kestrel.options import JobOptions
-from kestrel.ray.actor import Briefing, Credential
+from kestrel.io.kept import KeptColumns, types_of
+from kestrel.io.lake import store
+from kestrel.io.lake.manifest import Output
+from kestrel.io.shards import JobInput, PinnedInput
+from kestrel.io.source import Reading, remark_on_numbering
+from kestrel.ray.actor import Credential, WorkerConfig
 from kestrel.ray.pool import Pool, Resources, Shape, worker_name
-from kestrel.ray.shards import JobInput, PinnedInput, Reading
-from kestrel.ray.uploads import upload_results
+from kestrel.ray.uploads import join_kept, upload_results
+from kestrel.runtime.driver import (
+    ATTEMPTS_PER_TURN,
+    TASK_MEMORY_SHARE,
+    Driver,
+    Excluded,
+    describe_hosts,
+    explain,
+)
+from kestrel.runtime.failure_detector import FailureDetector
 
 #: The folder of the job's files in each worker's scratch.
 _FOLDER = "job"
@@ -42,6 +50,7 @@ def run_job(
     resources: Resources,
     reading: Reading,
     queries: Sequence[str | os.PathLike] = (),
+    keep: Sequence[str] = (),
     observe: Callable[[dict], None] = lambda event: None,
 ) -> dict:
     """Commits the result to `out`, unless the same job already has, and returns the report that stands there.
@@ -52,9 +61,14 @@ def run_job(
     source = JobInput(
         PinnedInput(paths, reading), PinnedInput(queries, reading) if queries else None, options
     )
-    output = Output(store.locate(out))
+    # The rows of a result are the queries', if there are any, and so are its kept columns.
+    kept, output = source.inputs[-1].kept(keep), Output(store.locate(out))
+    for each in source.inputs:
+        if each.is_numbered:
+            observe({"note": remark_on_numbering(kept if each is source.inputs[-1] else None)})
     # Only what decides the answer is part of the key. The plan and the number of workers do not.
     answer = [[each.fingerprint() for each in source.inputs], options.k, options.scores]
+    answer += [kept.schema.names] if kept else []
     job_key = hashlib.sha256(json.dumps(answer).encode()).hexdigest()[:32]
     if report := output.committed(job_key):
         observe({"note": "this job had already committed"})
@@ -64,7 +78,7 @@ def run_job(
         with _connected(address):
             shape = resources.shape(sum(each.rows for each in source.inputs))
             observe({"note": f"asking Ray for {shape}"})
-            run = _Run(source, output, shape, resources, observe, started)
+            run = _Run(source, kept, output, shape, resources, observe, started)
             finished = run.compute(options, is_needless=lambda: bool(output.committed(job_key)))
         for each in source.inputs:
             each.require_unchanged()
@@ -77,14 +91,14 @@ def run_job(
         output.abandon()
         raise output.removed()
     report, sizes = finished
-    facts = {
+    details = {
         "job_key": job_key,
         "inputs": [name for each in source.inputs for name in each.names],
         "id_type": source.id_type,
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
-    }
-    return output.commit(report | facts | {"seconds": time.monotonic() - started}, sizes)
+    } | ({"kept": types_of(kept.schema)} if kept else {})
+    return output.commit(report | details | {"seconds": time.monotonic() - started}, sizes)
 
 
 @dataclasses.dataclass
@@ -92,6 +106,7 @@ class _Run:
     """One driver's try at a job, up to but not including the commit."""
 
     source: JobInput
+    kept: KeptColumns | None
     output: Output
     shape: Shape
     resources: Resources
@@ -100,22 +115,23 @@ class _Run:
     started: float
 
     def compute(self, options: JobOptions, is_needless: Callable[[], bool]) -> tuple[dict, dict] | None:
-        """The report and the size of each file that is in the store, or None if a rival has committed first."""
+        """The report and the size of each file that is in the store, or None if another run committed first."""
         shape, credential = self.shape, Credential.new(self.output.run)
         self.source.cut(shape.workers)
         # Twice as many names cover the replacements too. A store that lacks a name merely does not relay for it.
         peers = [worker_name(number) for number in range(2 * shape.workers)]
         sizes = shape.threads, shape.memory
-        briefing = Briefing(
+        config = WorkerConfig(
             _native.__version__, credential, self.source, self.output, *sizes, self.resources.scratch, peers
         )
-        with contextlib.closing(Pool(briefing, shape)) as pool:
-            pool.muster(self.resources, is_needless)
+        with contextlib.closing(Pool(config, shape)) as pool:
+            pool.wait_for_workers(self.resources, is_needless)
             if is_needless():
                 return None
             setup = self._setup(options, pool)
-            with contextlib.closing(Roster(credential.client(), pool.watch, lambda _: pool)) as roster:
-                return self._take_turns(roster, setup)
+            detector = FailureDetector(credential.client(), pool.watch, lambda _: pool)
+            with contextlib.closing(detector):
+                return self._take_turns(detector, credential.client(), setup)
 
     def _setup(self, options: JobOptions, pool: Pool) -> dict:
         source, row_bytes = self.source, 8 + 4 * self.source.points.dim
@@ -140,29 +156,40 @@ class _Run:
             "is_external": True,
         }
 
-    def _take_turns(self, roster: Roster, setup: dict) -> tuple[dict, dict]:
+    def _take_turns(
+        self, detector: FailureDetector, client: _native.StoreClient, setup: dict
+    ) -> tuple[dict, dict]:
         """Runs the schedule, and has the results uploaded. If some are lost before that, a new schedule reads
         the workers' receipts, as a new coordinator would, and makes only what is missing."""
         uploaded: dict[str, int] = {}
+
+        def record(spec: dict) -> bool:
+            setup["spec"] = spec
+            return True
+
         for turn in range(_TURNS_MAX):
             seconds = time.monotonic() - self.started
             first_attempt = {"first_attempt": turn * ATTEMPTS_PER_TURN}
-            driver = Driver(roster, setup | first_attempt, seconds, Excused(set(), set()))
+            driver = Driver(detector, setup | first_attempt, seconds, Excluded(set(), set()), record)
             if turn:
                 what = "results were lost before they were stored, and are made again"
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
                 driver.inherit()
-            files = self._drive(driver, roster)
-            if sizes := upload_results(roster, self.output, files, uploaded, self.resources.wait_seconds):
+            files = self._drive(driver, detector)
+            if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
+                continue
+            if sizes := upload_results(
+                detector, self.output, files, uploaded, self.resources.wait_seconds, kept
+            ):
                 return json.loads(driver.schedule.report(driver.now())), sizes
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
 
-    def _drive(self, driver: Driver, roster: Roster) -> list[dict]:
+    def _drive(self, driver: Driver, detector: FailureDetector) -> list[dict]:
         """The files of the result, once the schedule has them all."""
         shown_at, plan = 0.0, None
         with contextlib.closing(driver.steps()) as steps:
             for _ in steps:
-                roster.keep_pace(driver.schedule.round(), driver.now())
+                detector.adapt_timeout(driver.schedule.round(), driver.now())
                 if driver.ending or driver.now() > shown_at + _PROGRESS_SECONDS:
                     shown_at, plan = driver.now(), plan or json.loads(driver.schedule.plan() or "null")
                     self.observe({"progress": json.loads(driver.schedule.progress()) | {"plan": plan}})

@@ -17,11 +17,11 @@ from typing import NamedTuple
 import ray
 from ray.actor import ActorHandle
 
-from kestrel import units
-from kestrel.cluster.membership import Member
+from kestrel.core import units
 from kestrel.errors import InputError, KestrelError, UnavailableError
-from kestrel.local import MEMORY_MIN
-from kestrel.ray.actor import Briefing, JobWorker
+from kestrel.ray.actor import JobWorker, WorkerConfig
+from kestrel.runtime.local import MEMORY_MIN
+from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
@@ -86,10 +86,10 @@ class Resources:
 
 
 class Pool:
-    """Keeps `shape.workers` actors asked for. To the `Roster` it is both the membership and the workers."""
+    """Keeps `shape.workers` actors asked for. It is the failure detector's source of members and of actors."""
 
-    def __init__(self, briefing: Briefing, shape: Shape):
-        self._briefing, self._shape = ray.put(briefing), shape
+    def __init__(self, config: WorkerConfig, shape: Shape):
+        self._config, self._shape = ray.put(config), shape
         self._names = map(worker_name, itertools.count())
         #: Every actor that has been asked for and has not died, whether or not it has found a node.
         self._actors: dict[str, ActorHandle] = {}
@@ -128,7 +128,7 @@ class Pool:
             [self._disks_free[each.name] // hosts.count(each.host) for each in members] or [0]
         )
 
-    def muster(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
+    def wait_for_workers(self, resources: Resources, is_needless: Callable[[], bool]) -> None:
         """Waits for the workers, which an autoscaler may have to find nodes for, or until `is_needless`."""
         deadline, asked_at = time.monotonic() + resources.wait_seconds, time.monotonic()
         while len(self._members) < self._shape.workers:
@@ -178,7 +178,7 @@ class Pool:
         name, shape = next(self._names), self._shape
         options = {"num_cpus": shape.threads, "memory": shape.memory, "scheduling_strategy": "SPREAD"}
         actor = self._actors[name] = JobWorker.options(**options).remote()
-        self._when_done(actor.start.remote(name, self._briefing), self._on_start, name)
+        self._when_done(actor.start.remote(name, self._config), self._on_start, name)
 
     def _on_start(self, name: str, reply: Future) -> None:
         if error := reply.exception():

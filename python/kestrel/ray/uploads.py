@@ -1,4 +1,4 @@
-"""Has the workers write a finished job's files to the store. No row passes through the driver."""
+"""Has the workers write a finished job's files to the store. No list of neighbours passes through the driver."""
 
 from __future__ import annotations
 
@@ -11,10 +11,17 @@ import time
 from concurrent.futures import Future
 from typing import NamedTuple
 
+import numpy as np
+import pyarrow as pa
+import ray
+
+from kestrel import _native
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError, UnavailableError
-from kestrel.jobs.roster import Roster
-from kestrel.lake.manifest import Output
+from kestrel.io.kept import Aligned, KeptColumns
+from kestrel.io.lake.manifest import Output
 from kestrel.ray.actor import UPLOADS_MAX, ScratchFile
+from kestrel.runtime.failure_detector import FailureDetector
 
 log = logging.getLogger(__name__)
 
@@ -29,20 +36,64 @@ _STRAGGLER_RATIO = 3
 _TICK_SECONDS = 0.1
 
 
+def join_kept(
+    detector: FailureDetector, client: _native.StoreClient, files: list[dict], kept: KeptColumns
+) -> dict[str, ray.ObjectRef] | None:
+    """The kept columns of each file of rows, by its path, or None if a file's holders were all lost first.
+
+    The driver joins them to the files' ids on its disk, as `export` does. They then wait for their uploads in
+    Ray's object store, which spills what it cannot hold.
+    """
+
+    def ids_of(file: dict) -> np.ndarray:
+        positions, step = np.arange(file["rows"], dtype=np.uint32), client.IDS_READ_MAX
+        runs, named = np.split(positions, range(step, len(positions), step)), (file["path"], file["checksum"])
+        for node in file["nodes"]:
+            if live := detector.live_nodes().get(node):
+                with contextlib.suppress(_native.StoreError):
+                    ids = b"".join(client.read_ids(live.member.peer, named, run) for run in runs if len(run))
+                    return np.frombuffer(ids, np.uint64)
+        raise _LostError
+
+    files, joined, start = [file for file in files if "-rows-" in file["path"]], {}, 0
+    count, options = sum(file["rows"] for file in files), pa.ipc.IpcWriteOptions(compression="zstd")
+    _native.failpoint("knn.before_kept")
+    with (
+        contextlib.suppress(_LostError),
+        detector.listening(lambda: None),
+        Aligned(in_parallel(ids_of, files), kept.pieces(), count) as aligned,
+    ):
+        for file in files:
+            with pa.ipc.new_stream(sink := pa.BufferOutputStream(), kept.schema, options=options) as stream:
+                stream.write_table(aligned.table.slice(start, file["rows"]))
+            joined[file["path"]], start = ray.put(sink.getvalue().to_pybytes()), start + file["rows"]
+        return joined
+    return None
+
+
+class _LostError(Exception):
+    """No holder of a file answers."""
+
+
 def upload_results(
-    roster: Roster, output: Output, files: list[dict], sizes: dict[str, int], wait_seconds: float
+    detector: FailureDetector,
+    output: Output,
+    files: list[dict],
+    sizes: dict[str, int],
+    wait_seconds: float,
+    kept: dict[str, ray.ObjectRef],
 ) -> dict | None:
-    """Uploads those of the schedule's `files` that are not yet in `sizes`, and adds them to it.
+    """Uploads those of the schedule's `files` that are not yet in `sizes`, with any `kept` columns, and adds them to it.
 
     Returns the size of each file by its name in the store, or None if a file's holders were all lost first.
     Raises `UnavailableError` if no file is stored for `wait_seconds`.
     """
-    uploads = _Uploads(output, files, sizes, wait_seconds)
+    uploads = _Uploads(output, files, sizes, wait_seconds, kept)
     # Listening keeps the failure detector at a job's pace.
-    with roster.listening(lambda: None):
+    with detector.listening(lambda: None):
         while waiting := sorted(uploads.rows.keys() - sizes.keys()):
             if not uploads.launch(
-                waiting, {node: post for node, post in roster.posts().items() if post.actor}
+                waiting, {node: live for node, live in detector.live_nodes().items() if live.actor}
             ):
                 return None
             uploads.collect(waiting)
@@ -63,8 +114,10 @@ class _Uploads:
     Every attempt at a file writes the same bytes to the same name, so one that loses does no harm.
     """
 
-    def __init__(self, output: Output, files: list[dict], sizes: dict[str, int], wait_seconds: float):
-        self._output, self._sizes, self._wait_seconds = output, sizes, wait_seconds
+    def __init__(
+        self, output: Output, files: list[dict], sizes: dict[str, int], wait_seconds: float, kept: dict
+    ):
+        self._output, self._sizes, self._wait_seconds, self._kept = output, sizes, wait_seconds, kept
         self._by_path = {file["path"]: file for file in files}
         #: The files of rows, by their names in the store.
         self.rows = {
@@ -85,13 +138,13 @@ class _Uploads:
         self._durations: list[float] = []
         self._stored_at = time.monotonic()
 
-    def launch(self, waiting: list[str], posts: dict) -> bool:
+    def launch(self, waiting: list[str], live_nodes: dict) -> bool:
         """Starts an attempt at each file that has none, or only stragglers. False if no file has one even so."""
         is_alive, late = False, time.monotonic() - self._straggler_seconds()
         for name in waiting:
-            live = [attempt for attempt in self._running[name] if attempt.node in posts]
-            if node := self._next_worker(name, live, late, posts):
-                self._start(name, node, posts)
+            live = [attempt for attempt in self._running[name] if attempt.node in live_nodes]
+            if node := self._next_worker(name, live, late, live_nodes):
+                self._start(name, node, live_nodes)
             is_alive |= bool(node or live)
         return is_alive
 
@@ -116,14 +169,14 @@ class _Uploads:
         """An attempt may have queued behind others on its worker, so it is timed from the worker's last answer."""
         return max(attempt.started, self._answered_at[attempt.node])
 
-    def _next_worker(self, name: str, live: list[_Attempt], late: float, posts: dict) -> str | None:
+    def _next_worker(self, name: str, live: list[_Attempt], late: float, live_nodes: dict) -> str | None:
         if len(live) >= _ATTEMPTS_MAX or any(self._running_since(attempt) > late for attempt in live):
             return None
         holders, tried = self.rows[name]["nodes"], [attempt.node for attempt in live]
         # Any worker can fetch the file for a speculative attempt, but that must not queue behind a straggler.
-        able = [node for node in posts if self._pending[node] < UPLOADS_MAX] if live else holders
+        able = [node for node in live_nodes if self._pending[node] < UPLOADS_MAX] if live else holders
         return min(
-            (node for node in able if node in posts and node not in self._unable[name]),
+            (node for node in able if node in live_nodes and node not in self._unable[name]),
             key=lambda node: (
                 node in tried,
                 self._refusals[name, node],
@@ -133,7 +186,7 @@ class _Uploads:
             default=None,
         )
 
-    def _start(self, name: str, node: str, posts: dict) -> None:
+    def _start(self, name: str, node: str, live_nodes: dict) -> None:
         file, attempt = self.rows[name], _Attempt(name, node, time.monotonic())
         self._running[name].append(attempt)
         self._loads[node] += file["bytes"]
@@ -141,11 +194,13 @@ class _Uploads:
         sources = [
             each
             and ScratchFile(
-                each["path"], each["checksum"], [posts[n].member.peer for n in each["nodes"] if n in posts]
+                each["path"],
+                each["checksum"],
+                [live_nodes[n].member.peer for n in each["nodes"] if n in live_nodes],
             )
             for each in (file, self._by_path.get(file["path"].replace("-rows-", "-scores-")))
         ]
-        call = posts[node].actor.upload.remote(name, *sources)
+        call = live_nodes[node].actor.upload.remote(name, *sources, self._kept.get(file["path"]))
         call.future().add_done_callback(lambda reply: self._replies.put((attempt, reply)))
 
     def _finish(self, attempt: _Attempt, reply: Future) -> None:

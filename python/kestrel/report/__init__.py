@@ -2,10 +2,10 @@
 
 from importlib import resources
 
-from kestrel.parallel import in_parallel
+from kestrel.core.parallel import in_parallel
+from kestrel.core.units import format_bytes, format_count, format_seconds
 from kestrel.report import findings, timeline, traffic
 from kestrel.report.markup import Markup, section, tag
-from kestrel.units import format_bytes, format_count, format_seconds
 
 _HEAD = Markup(
     '<meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">'

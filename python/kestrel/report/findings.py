@@ -8,11 +8,11 @@ from collections.abc import Iterable, Mapping, Sequence
 import numpy as np
 import pyarrow as pa
 
-from kestrel import _outliers
-from kestrel.cells import short_number, texts
+from kestrel.core.text import short_number, texts
+from kestrel.core.units import format_count
 from kestrel.report import neighbourhood
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
-from kestrel.units import format_count
+from kestrel.results.ranking import RowReader, columns_of, count_name, kept_names, rows_of
 
 WIDTH, LEFT, RIGHT, TOP, BOTTOM = 530, 48, 510, 22, 202
 OUTLIERS_SHOWN = 20
@@ -27,6 +27,7 @@ BINS_PER_DECADE, DECADE_MIN, DECADE_MAX = 500, -2, 39
 
 
 def distribution(scores: Iterable[pa.Table], scoring: str) -> Markup:
+    """The section with the histogram of all scores, on a logarithmic scale."""
     counts = np.zeros((DECADE_MAX - DECADE_MIN) * BINS_PER_DECADE, np.int64)
     for rows in scores:
         decades = np.log10(np.maximum(rows["score"].to_numpy(), 10.0**DECADE_MIN), dtype=np.float64)
@@ -74,14 +75,14 @@ def _short(value: float) -> str:
     return f"{value / 1000**thousands:g}{['', 'k', 'M', 'G'][thousands]}" if thousands < 4 else f"{value:.0e}"
 
 
-def lists(result: _outliers.Rows, found: pa.Table, ranking: dict) -> list[Markup | None]:
+def lists(result: RowReader, found: pa.Table, ranking: dict) -> list[Markup | None]:
     """The sections about groups and about the outliers `found`, which `ranking` chose."""
     near = sorted({other for others in found["neighbors"].to_pylist() for other in others[:NEIGHBOURS_SHOWN]})
-    rows = {row["id"]: row for row in _outliers.rows_of(result, np.array(near, np.uint64)).to_pylist()}
-    names, kept = _outliers.kept_names(result.report), defaultdict(list)
+    rows = {row["id"]: row for row in rows_of(result, np.array(near, np.uint64)).to_pylist()}
+    names, kept = kept_names(result.report), defaultdict(list)
     if names:
         ids = [*near, *(group["id"] for group in result.report["duplicate_groups"])]
-        columns = _outliers.columns_of(result, pa.array(ids, pa.uint64()))
+        columns = columns_of(result, pa.array(ids, pa.uint64()))
         kept |= zip(columns["id"].to_pylist(), _cells(columns, names), strict=True)
     return [_groups(result.report, names, kept), _top(found, ranking, names, kept, rows)]
 
@@ -124,7 +125,7 @@ def _groups(report: dict, names: list[str], kept: Mapping[int, list[str]]) -> Ma
 
 def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: Mapping[int, dict]) -> Markup:
     by = ranking["by"]
-    leading = [by, _outliers.count_name(names)] if by else []
+    leading = [by, count_name(names)] if by else []
     shown = [*leading, *(name for name in names if name != by)]
     points = found.select(["id", "score", "reason", "k_distance", "neighbors", "distances"]).to_pylist()
 

@@ -34,6 +34,7 @@ def _flatten(child: object) -> str:
 
 
 def section(name: str, title: str, caption: str, *body: object) -> Markup:
+    """A part of the page with a title and a caption. `name` is its anchor."""
     return tag("section", tag("h2", title), tag("p", caption, class_="caption"), body, id=name)
 
 
@@ -59,18 +60,22 @@ def table(
 
 
 def chart(label: str, width: float, height: float, *shapes: object) -> Markup:
+    """An SVG picture, which screen readers know by `label`."""
     return tag("svg", shapes, viewBox=f"0 0 {width} {math.ceil(height)}", role="img", aria_label=label)
 
 
 def text(x: float, y: float, words: object, anchor: str = "middle", style: str | None = None) -> Markup:
+    """Words in a chart. `style` names a class of the style sheet."""
     return tag("text", words, x=x, y=y, text_anchor=anchor, class_=style)
 
 
 def box(x: float, y: float, width: float, height: float, tip: str | None = None, **style: object) -> Markup:
+    """A rectangle in a chart, which shows `tip` under the pointer."""
     return tag("rect", tip and tag("title", tip), x=x, y=y, width=width, height=height, **style)
 
 
 def rule(x1: float, y1: float, x2: float, y2: float, style: str = "grid") -> Markup:
+    """A straight line in a chart."""
     return tag("line", x1=x1, y1=y1, x2=x2, y2=y2, class_=style)
 
 
@@ -83,6 +88,7 @@ class Scale(NamedTuple):
     stop: float
 
     def __call__(self, value: float) -> float:
+        """The coordinate of `value`."""
         return self.start + (value - self.low) / (self.high - self.low) * (self.stop - self.start)
 
     def ticks(self, count_max: int) -> list[float]:
@@ -98,5 +104,6 @@ _ROUND_TINTS = ((220, 12), (214, 68), (168, 58), (40, 90), (268, 46))
 
 
 def round_colour(round_number: int, lightness: float = 48) -> str:
+    """The CSS colour of a round, which is the same in every chart."""
     hue, saturation = _ROUND_TINTS[round_number]
     return f"hsl({hue} {saturation}% {lightness:.0f}%)"

@@ -16,6 +16,7 @@ RADIUS = 78.0
 
 
 def k_distance(row: dict) -> float:
+    """The distance to the last neighbour in a row's list."""
     return row["distances"][-1]
 
 

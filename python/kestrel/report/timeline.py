@@ -6,8 +6,8 @@ In a large cluster the nodes that had faults keep lanes that can be read, and th
 import re
 from collections import defaultdict
 
+from kestrel.core.units import format_count, format_seconds
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
-from kestrel.units import format_count, format_seconds
 
 WIDTH, LEFT, RIGHT, TOP = 1100, 116, 1076, 8
 FULL_LANES_MAX = 48
@@ -24,6 +24,7 @@ FAULT_KINDS_SHOWN = 3
 
 
 def render(report: dict) -> Markup:
+    """The section with a lane of tasks for each node."""
     spans, faults = _by_node(report["timeline"], "start"), _by_node(report["faults"], "time")
     nodes = sorted((spans.keys() | faults.keys()) - {None}, key=_natural)
     faulty = [node for node in faults if node][:FAULTY_LANES_MAX]

@@ -1,13 +1,14 @@
 """The bytes that each round exchanged, against the job's limit."""
 
+from kestrel.core.units import format_bytes
 from kestrel.report.markup import Markup, Scale, box, chart, round_colour, rule, section, table, tag, text
-from kestrel.units import format_bytes
 
 WIDTH, LEFT, RIGHT, TOP = 530, 62, 410, 22
 ROW_HEIGHT, BAR_HEIGHT = 30, 18
 
 
 def render(report: dict) -> Markup:
+    """The section with the bytes of each round, and of each kind of file."""
     caption = f"Exchanged between tasks, as a multiple of the {format_bytes(report['input_bytes'])} of input."
     return section("traffic", "Bytes by round", caption, _waterfall(report), _kinds(report))
 

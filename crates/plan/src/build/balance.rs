@@ -1,21 +1,12 @@
 //! Cuts a connected cloud into convex parts of given loads.
 
+use kestrel_partition::lanes::{Columns, TopTwo, dot, square, widely};
+use kestrel_partition::{rounded, voronoi_biases};
+
 use crate::estimate::scan::nearest;
-use crate::partition::diagram::{rounded, voronoi_biases};
-use crate::partition::lanes::{Columns, Podium, dot, square, widely};
 use crate::stats::median;
 use crate::tuning::SHAPING_ROWS_PER_PART;
-
-/// Rows farther out than this, in a frame whose median row is at 1, count for load but not for shape.
-const STRAY_LENGTH: f32 = 5.0;
-const SHAPING_ROUNDS: usize = 12;
-const BALANCING_ROUNDS: usize = 24;
-/// The share of the load that may end up in parts that were already full.
-pub const EXCESS_MAX: f64 = 0.2;
-const TOLERANCE: f64 = 0.03;
-/// The density at zero of exponential leads on both sides of a wall, in terms of their mean root.
-const CONDUCTANCE: f64 = 0.4;
-const LEAK: f64 = 1.03;
+use crate::tuning::k_means::*;
 
 /// A diagram's pivots, row by row, and their biases.
 pub type Pivots = (Vec<f32>, Vec<f32>);
@@ -144,9 +135,9 @@ impl Cloud<'_> {
         };
         for round in 0..SHAPING_ROUNDS {
             self.recentre(&mut pivots, &parts, round > 0);
-            let podiums = columns.podiums_among(&pivots, &biases(&pivots, &bonuses));
-            parts = podiums.iter().map(|podium| podium.first).collect();
-            let shifts = self.shifts(&podiums, &self.surplus(&podiums, targets));
+            let top_two = columns.top_two_among(&pivots, &biases(&pivots, &bonuses));
+            parts = top_two.iter().map(|top| top.first).collect();
+            let shifts = self.shifts(&top_two, &self.overload(&top_two, targets));
             bonuses.iter_mut().zip(shifts).for_each(|(bonus, shift)| *bonus += 0.7 * shift);
         }
         let biases = biases(&pivots, &bonuses);
@@ -154,7 +145,7 @@ impl Cloud<'_> {
     }
 
     /// Moves each pivot to the mean of its part. With `robust`, a row pulls no harder for being far from
-    /// the pivot (Weiszfeld's step), so that a pivot settles inside a knot that holds most of its rows.
+    /// the pivot (Weiszfeld's step), so that a pivot settles inside a dense core that holds most of its rows.
     fn recentre(&self, pivots: &mut [f32], parts: &[u32], robust: bool) {
         let (dim, mut sums, mut weights) =
             (self.dim, vec![0.0; pivots.len()], vec![0.0; pivots.len() / self.dim]);
@@ -187,17 +178,17 @@ impl Cloud<'_> {
         let (mut error, mut excess, mut best) = (f64::INFINITY, 0.0, biases.clone());
         let (mut shifts, mut stride) = (Vec::new(), 1.0);
         for _ in 0..BALANCING_ROUNDS {
-            let podiums = columns.podiums_among(&pivots, &biases);
-            let surplus = self.surplus(&podiums, targets);
-            if surplus.iter().all(|surplus| surplus.abs() < TOLERANCE) {
+            let top_two = columns.top_two_among(&pivots, &biases);
+            let overload = self.overload(&top_two, targets);
+            if overload.iter().all(|overload| overload.abs() < TOLERANCE) {
                 return Some((pivots, biases));
             }
-            let squares = surplus.iter().map(|surplus| surplus * surplus).sum();
+            let squares = overload.iter().map(|overload| overload * overload).sum();
             if squares < error {
                 (error, best, stride) = (squares, biases, f32::min(2.0 * stride, 1.0));
-                excess =
-                    surplus.iter().map(|surplus| surplus.max(0.0)).sum::<f64>() / targets.iter().sum::<f64>();
-                shifts = self.shifts(&podiums, &surplus);
+                excess = overload.iter().map(|overload| overload.max(0.0)).sum::<f64>()
+                    / targets.iter().sum::<f64>();
+                shifts = self.shifts(&top_two, &overload);
             } else {
                 stride *= 0.4;
             }
@@ -206,36 +197,36 @@ impl Cloud<'_> {
         (excess < EXCESS_MAX).then_some((pivots, best))
     }
 
-    /// One wall across the cloud's length, with half the targets on each side. Crude, but it cannot fail.
+    /// One face across the cloud's length, with half the targets on each side. Crude, but it cannot fail.
     pub fn halve(&self, targets: &[f64]) -> Pivots {
         let mut rows: Vec<u32> = (0..self.loads.len() as u32).collect();
         let axis = self.sort_lengthwise(&mut rows);
         let at = self.middle(&rows, targets).clamp(1, rows.len() - 1);
-        let wall = dot(self.row(rows[at - 1]), &axis).midpoint(dot(self.row(rows[at]), &axis));
-        ([vec![0.0; self.dim], axis].concat(), vec![0.0, -wall])
+        let face = dot(self.row(rows[at - 1]), &axis).midpoint(dot(self.row(rows[at]), &axis));
+        ([vec![0.0; self.dim], axis].concat(), vec![0.0, -face])
     }
 
-    fn surplus(&self, podiums: &[Podium], targets: &[f64]) -> Vec<f64> {
-        let mut surplus: Vec<f64> = targets.iter().map(|target| -target).collect();
-        podiums.iter().zip(self.loads).for_each(|(podium, load)| surplus[podium.first as usize] += load);
-        surplus
+    fn overload(&self, top_two: &[TopTwo], targets: &[f64]) -> Vec<f64> {
+        let mut overload: Vec<f64> = targets.iter().map(|target| -target).collect();
+        top_two.iter().zip(self.loads).for_each(|(top, load)| overload[top.first as usize] += load);
+        overload
     }
 
-    /// Changes to the biases that would cancel each part's surplus: a step of Newton's method.
+    /// Changes to the biases that would cancel each part's overload: a step of Newton's method.
     ///
-    /// Load flows across a wall in proportion to the change in its two biases, like current along a wire.
-    /// Each wall's conductance comes from its own rows, so parts of very different sizes all move at their own scale.
-    fn shifts(&self, podiums: &[Podium], surplus: &[f64]) -> Vec<f32> {
-        let parts = surplus.len();
-        let mut walls = vec![(0.0f32, 0.0f32); parts * parts];
-        for (podium, &load) in podiums.iter().zip(self.loads) {
-            let (first, second) = (podium.first as usize, podium.second as usize);
-            let wall = &mut walls[first.min(second) * parts + first.max(second)];
+    /// Load flows across a face in proportion to the change in its two biases, like current along a wire.
+    /// Each face's conductance comes from its own rows, so parts of very different sizes all move at their own scale.
+    fn shifts(&self, top_two: &[TopTwo], overload: &[f64]) -> Vec<f32> {
+        let parts = overload.len();
+        let mut faces = vec![(0.0f32, 0.0f32); parts * parts];
+        for (top, &load) in top_two.iter().zip(self.loads) {
+            let (first, second) = (top.first as usize, top.second as usize);
+            let face = &mut faces[first.min(second) * parts + first.max(second)];
             // Averaging roots keeps a few strays from setting the scale.
-            *wall = (wall.0 + load as f32, wall.1 + load as f32 * podium.lead.sqrt());
+            *face = (face.0 + load as f32, face.1 + load as f32 * top.lead.sqrt());
         }
         let mut wires = vec![Vec::new(); parts];
-        for (at, &(load, roots)) in walls.iter().enumerate().filter(|(_, wall)| wall.1 > 0.0) {
+        for (at, &(load, roots)) in faces.iter().enumerate().filter(|(_, face)| face.1 > 0.0) {
             let conductance =
                 f64::from(load) * CONDUCTANCE * f64::from(load / roots) * f64::from(load / roots);
             wires[at / parts].push((at % parts, conductance, f64::from(load)));
@@ -249,9 +240,9 @@ impl Cloud<'_> {
                     (pull, conductance, nearby) =
                         (pull + wire * shifts[other], conductance + wire, nearby + load);
                 }
-                // Flow is linear only for a part of the load by the walls, and a leak stops the whole from drifting.
+                // Flow is linear only for a part of the load by the faces, and a leak stops the whole from drifting.
                 shifts[part] =
-                    (pull - surplus[part].clamp(-0.3 * nearby, 0.3 * nearby)) / (LEAK * conductance);
+                    (pull - overload[part].clamp(-0.3 * nearby, 0.3 * nearby)) / (LEAK * conductance);
             }
         }
         shifts

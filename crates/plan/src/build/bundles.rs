@@ -4,15 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::balance::Cloud;
-
-/// A cell up to this heavy is left whole.
-pub const LOAD_MAX: f64 = 1.15;
-/// No region is made lighter than this on purpose.
-const TAPER_MIN: f64 = 0.2;
-/// Regions begin to shrink when each worker has this much left.
-const TAPERED_LOAD: f64 = 1.7;
-/// A bundle up to this many times the size that the taper wants is left whole.
-const OVERSIZE: f64 = 1.3;
+use crate::tuning::bundles::*;
 
 /// Cells that are to share a region.
 #[derive(Clone, Debug, Default)]

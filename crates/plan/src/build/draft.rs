@@ -1,18 +1,14 @@
 //! A plan for one number of regions: weigh the sample, grow a tree over it, and deal its cells to regions.
 
+use kestrel_partition::{Child, Plan};
 use kestrel_task::{Exchange, JobSpec};
 
-use super::bundles::{LOAD_MAX, deal_longest_first, taper};
-use super::grow::{Cut, Seams, Tree, Weights, grow};
-use crate::costs::{self, Traffic};
+use super::bundles::{deal_longest_first, taper};
+use super::grow::{CloudCut, Seams, Tree, Weights, grow};
+use crate::costs::{self, RemoteWork};
 use crate::estimate::density::DensityModel;
-use crate::partition::plan::{Child, Plan};
-
-/// Of one worker's work. A cluster may cost twice its forecast, and its worker has another region queued.
-const WORKER_SHARE_MAX: f64 = 0.35;
-/// The share of the differences among a cloud's probes that is real, and how many probes show half of that.
-const PROBE_TRUST_MAX: f64 = 0.45;
-const HALF_TRUSTED_PROBES: f64 = 256.0;
+use crate::tuning::bundles::LOAD_MAX;
+use crate::tuning::{HALF_TRUSTED_PROBES, PROBE_TRUST_MAX, WORKER_SHARE_MAX};
 
 #[derive(Clone, Copy)]
 pub struct Request {
@@ -40,8 +36,8 @@ pub struct Draft {
     pub plan: Plan,
     /// The work of each sampled point at home.
     pub seconds: Vec<f64>,
-    /// A guess at each sampled point's visits, from the cuts that it lies in.
-    pub visits: Vec<f64>,
+    /// A guess at each sampled point's remote queries, from the cuts that it lies in.
+    pub remote_queries: Vec<f64>,
 }
 
 /// Where a plan's cuts would be and what they would cost, which is known for a small share of the work of making them.
@@ -82,12 +78,12 @@ pub fn draft(spec: &JobSpec, density: &DensityModel, request: &Request, seams: &
         false => loads(density, request, &seconds),
     };
     let tree = grow(density, request, seams, &Weights { loads, later_seconds });
-    let mut visits = vec![0.0; seconds.len()];
+    let mut remote_queries = vec![0.0; seconds.len()];
     for cut in &tree.cuts {
-        let each = costs::cut_visits(cut.reach, cut.parts as f64);
-        cut.rows.iter().for_each(|&row| visits[row as usize] += each);
+        let each = costs::cut_remote_queries(cut.reach, cut.parts as f64);
+        cut.rows.iter().for_each(|&row| remote_queries[row as usize] += each);
     }
-    Draft { plan: deal(tree, request), seconds, visits }
+    Draft { plan: deal(tree, request), seconds, remote_queries }
 }
 
 fn sum(values: &[f64], rows: &[u32]) -> f64 {
@@ -95,9 +91,9 @@ fn sum(values: &[f64], rows: &[u32]) -> f64 {
 }
 
 /// Draws the cost of each point of a cut cloud towards their mean. Its probes differ more by chance than its parts do.
-fn level_clouds(density: &DensityModel, cuts: &[Cut], seconds: &mut [f64]) {
+fn level_clouds(density: &DensityModel, cuts: &[CloudCut], seconds: &mut [f64]) {
     let points = |row: u32| density.sample[row as usize].points;
-    for Cut { rows, .. } in cuts {
+    for CloudCut { rows, .. } in cuts {
         let probes = (rows.len() * density.probes.len()) as f64 / density.sample.len() as f64;
         let trust = PROBE_TRUST_MAX * probes / (probes + HALF_TRUSTED_PROBES);
         let each = sum(seconds, rows) / rows.iter().copied().map(points).sum::<f64>();
@@ -113,23 +109,23 @@ fn later_seconds(
     spec: &JobSpec,
     density: &DensityModel,
     request: &Request,
-    cuts: &[Cut],
+    cuts: &[CloudCut],
     home: &[f64],
 ) -> Vec<f64> {
     let mut later = vec![0.0; home.len()];
     // The more work there is, the larger a region and the fewer the cuts. That settles quickly.
     for _ in 0..3 {
         let unit = home.iter().chain(&later).sum::<f64>() / f64::from(request.regions);
-        for Cut { rows, reach, .. } in cuts {
+        for CloudCut { rows, reach, .. } in cuts {
             let points = rows.iter().map(|&row| density.sample[row as usize].points).sum();
             let parts = ((sum(home, rows) + sum(&later, rows)) / unit).max(2.0);
             let is_whole =
                 request.may_stay_whole(sum(home, rows) / unit, points) && points <= request.region_points;
-            let visits = if is_whole { 0.0 } else { costs::cut_visits(*reach, parts) };
+            let remote_queries = if is_whole { 0.0 } else { costs::cut_remote_queries(*reach, parts) };
             for &row in rows {
                 let sampled = &density.sample[row as usize];
                 later[row as usize] = sampled.points
-                    * Traffic::guess(sampled.candidates, visits).seconds(spec, Exchange::Sketch);
+                    * RemoteWork::guess(sampled.candidates, remote_queries).seconds(spec, Exchange::Sketch);
             }
         }
     }
@@ -180,8 +176,8 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
             }
         }
     }
-    for (lodger, host) in tree.lodgers {
-        homes[lodger as usize] = homes[host as usize];
+    for (overflow_cell, host) in tree.overflow_cells {
+        homes[overflow_cell as usize] = homes[host as usize];
     }
     let mut order = Vec::from_iter(0..tree.cells);
     order.sort_by_key(|&cell| principals[homes[cell as usize] as usize].0 != cell);

@@ -1,23 +1,9 @@
 //! Finds clusters with empty space between them. A boundary that runs through a gap costs nothing.
 
+use crate::tuning::gaps::*;
+use kestrel_partition::lanes::{Columns, Largest, dot, flat, padded, square, squares};
+use kestrel_partition::{rounded, voronoi_biases};
 use kestrel_search::simd::{Floats, Kernel, Simd, vectorised, with_simd};
-
-use crate::partition::diagram::{rounded, voronoi_biases};
-use crate::partition::lanes::{Columns, Largest, dot, flat, padded, square, squares};
-
-const PIVOTS_MAX: usize = 1024;
-/// The most rows that are searched for clusters.
-pub const ROWS_MAX: usize = 6144;
-/// A row is *snug* if its squared distance to its seed is under this share of that to the next seed.
-const SNUG_RATIO: f32 = 0.45;
-/// The best count of seeds is kept for each of these shares of snug rows, in case a laxer one's gaps prove false.
-const SNUG_SHARES: [f64; 3] = [0.6, 0.75, 0.9];
-/// A split must part at least this share of all pairs of rows.
-const PARTED_SHARE_MIN: f64 = 0.05;
-/// A row is *at a wall* if it is within this share of the distance between the pivots on either side.
-const WALL_WIDTH: f32 = 0.1;
-/// Of the rows outside the largest cluster. A cut through a Gaussian, wherever it lies, gives over 0.25.
-const WALL_SHARE_MAX: f64 = 0.1;
 
 pub struct Clusters {
     pub pivots: Vec<f32>,
@@ -28,7 +14,7 @@ pub struct Clusters {
 
 /// The rows' nearest seeds, at one count of seeds.
 #[derive(Clone)]
-struct Attempt {
+struct Clustering {
     owners: Vec<u32>,
     sizes: Vec<u32>,
     snug: f64,
@@ -39,24 +25,25 @@ pub fn find_clusters(dim: usize, local: &[f32]) -> Option<Clusters> {
     // The sample is in random order.
     let local = &local[..local.len().min(ROWS_MAX * dim.min(64) / dim * dim)];
     let mut seeding = Seeding::new(dim, local);
-    let mut attempts = seed(&mut seeding, local);
-    attempts.dedup_by_key(|attempt| attempt.sizes.len());
-    attempts.iter().find_map(|attempt| confirm(&seeding.rows, local, attempt))
+    let mut clusterings = seed(&mut seeding, local);
+    clusterings.dedup_by_key(|clustering| clustering.sizes.len());
+    clusterings.iter().find_map(|clustering| confirm(&seeding.rows, local, clustering))
 }
 
 /// Seeds farthest-first, which reaches every cluster before it splits any, and keeps the counts
 /// that best part the rows while leaving them snug. Seeds are no evidence of their own snugness.
-fn seed(seeding: &mut Seeding, local: &[f32]) -> Vec<Attempt> {
+fn seed(seeding: &mut Seeding, local: &[f32]) -> Vec<Clustering> {
     let (dim, rows) = (seeding.rows.dim, seeding.rows.len);
     let lengths = local.chunks_exact(dim).map(|row| dot(row, row));
     let mut seed = lengths.enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map_or(0, |central| central.0);
-    let mut best: [Option<Attempt>; 3] = Default::default();
+    let mut best: [Option<Clustering>; 3] = Default::default();
     for seeds in 1..=PIVOTS_MAX.min(rows / 3) {
         let vector = &local[seed * dim..][..dim];
         let (snug, farthest) =
             with_simd!(Kernel::chosen(), simd => vectorised!(simd, seeding.add(simd, vector, seeds - 1)));
         let snug = snug.saturating_sub(seeds) as f64 / (rows - seeds) as f64;
-        let is_beaten = |best: &Option<Attempt>, merit| best.as_ref().is_none_or(|best| merit > best.merit);
+        let is_beaten =
+            |best: &Option<Clustering>, merit| best.as_ref().is_none_or(|best| merit > best.merit);
         let tiers = SNUG_SHARES.partition_point(|&share| share <= snug);
         if best[..tiers].iter().any(|best| is_beaten(best, snug)) {
             let owners: Vec<u32> = flat(&seeding.owners)[..rows].iter().map(|&owner| owner as u32).collect();
@@ -64,17 +51,18 @@ fn seed(seeding: &mut Seeding, local: &[f32]) -> Vec<Attempt> {
             owners.iter().for_each(|&owner| sizes[owner as usize] += 1);
             let parted =
                 1.0 - sizes.iter().map(|&size| f64::from(size * size)).sum::<f64>() / (rows * rows) as f64;
-            let attempt = Attempt { owners, sizes, snug, merit: snug * parted };
+            let clustering = Clustering { owners, sizes, snug, merit: snug * parted };
             for best in best[..tiers]
                 .iter_mut()
-                .filter(|best| parted >= PARTED_SHARE_MIN && is_beaten(best, attempt.merit))
+                .filter(|best| parted >= PARTED_SHARE_MIN && is_beaten(best, clustering.merit))
             {
-                *best = Some(attempt.clone());
+                *best = Some(clustering.clone());
             }
         }
         // Past the count of clusters, seeds only split them.
-        let is_past =
-            |best: &Attempt| best.merit > 0.8 && snug < 0.9 * best.snug && 2 * seeds > 3 * best.sizes.len();
+        let is_past = |best: &Clustering| {
+            best.merit > 0.8 && snug < 0.9 * best.snug && 2 * seeds > 3 * best.sizes.len()
+        };
         if farthest.1 <= 0.0 || best[0].as_ref().is_some_and(is_past) {
             break;
         }
@@ -83,9 +71,13 @@ fn seed(seeding: &mut Seeding, local: &[f32]) -> Vec<Attempt> {
     best.into_iter().flatten().collect()
 }
 
-/// Moves each seed to its rows' mean, and checks that the walls run through empty space.
+/// Moves each seed to its rows' mean, and checks that the faces run through empty space.
 /// Snugness alone does not show that: a seed at the edge of any cloud leaves most rows snug with the central one.
-fn confirm(rows: &Columns, local: &[f32], Attempt { owners, sizes, snug, .. }: &Attempt) -> Option<Clusters> {
+fn confirm(
+    rows: &Columns,
+    local: &[f32],
+    Clustering { owners, sizes, snug, .. }: &Clustering,
+) -> Option<Clusters> {
     let dim = rows.dim;
     let mut pivots = vec![0.0; sizes.len() * dim];
     for (row, &owner) in local.chunks_exact(dim).zip(owners) {
@@ -95,14 +87,13 @@ fn confirm(rows: &Columns, local: &[f32], Attempt { owners, sizes, snug, .. }: &
     let pivots = rounded(&pivots);
     let biases = voronoi_biases(dim, &pivots);
     let pivot = |at: u32| &pivots[at as usize * dim..][..dim];
-    let podiums = rows.podiums_among(&pivots, &biases).into_iter();
-    let at_walls =
-        podiums.filter(|podium| podium.lead < WALL_WIDTH * square(pivot(podium.first), pivot(podium.second)));
+    let top_two = rows.top_two_among(&pivots, &biases).into_iter();
+    let at_faces = top_two.filter(|top| top.lead < FACE_WIDTH * square(pivot(top.first), pivot(top.second)));
     let minority = rows.len - *sizes.iter().max()? as usize;
     // Clusters seen once tell how much lies in clusters not seen at all (Good and Turing).
     let unseen = sizes.iter().filter(|&&size| size == 1).count();
     let clean = snug - unseen as f64 / rows.len as f64 > 0.97;
-    (at_walls.count() as f64 <= WALL_SHARE_MAX * minority.saturating_sub(unseen) as f64).then_some(Clusters {
+    (at_faces.count() as f64 <= FACE_SHARE_MAX * minority.saturating_sub(unseen) as f64).then_some(Clusters {
         pivots,
         biases,
         clean,

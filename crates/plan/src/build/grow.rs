@@ -4,28 +4,22 @@
 
 use std::collections::HashMap;
 
+use kestrel_partition::{Child, Diagram, Node, Sphere, Splitter, grouped};
 use kestrel_search::Points;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::balance::{Cloud, EXCESS_MAX, Pivots};
+use super::balance::{Cloud, Pivots};
 use super::bundles::{Bundle, gather};
 use super::draft::Request;
-use super::gaps::{Clusters, ROWS_MAX, find_clusters};
+use super::gaps::{Clusters, find_clusters};
 use super::refine::{Goal, refine};
-use super::spheres::{fence, find_knot, find_shell};
+use super::spheres::{bounding_ball, find_dense_core, find_shell};
+use crate::costs;
 use crate::estimate::density::DensityModel;
-use crate::partition::diagram::Diagram;
-use crate::partition::plan::{Child, Node, Rule, grouped};
-use crate::partition::sphere::Sphere;
 use crate::stats::{frame_around, median};
-use crate::{costs, tuning};
-
-const DEPTH_MAX: usize = 64;
-/// Fewer say too little about how far a cluster extends.
-const FENCED_ROWS_MIN: usize = 64;
-/// The rows searched for a knot of a twelfth of a cloud, and for a dense core of a two-hundredth.
-const KNOT_ROWS: usize = 256;
-const CORE_ROWS: usize = 4096;
+use crate::tuning::gaps::ROWS_MAX;
+use crate::tuning::k_means::EXCESS_MAX;
+use crate::tuning::*;
 
 /// What each sampled point weighs.
 pub struct Weights {
@@ -35,8 +29,8 @@ pub struct Weights {
     pub later_seconds: Vec<f64>,
 }
 
-/// Walls through a connected cloud, whose points near them will be open.
-pub struct Cut {
+/// Faces through a connected cloud, whose points near them will be open.
+pub struct CloudCut {
     pub rows: Vec<u32>,
     /// A typical radius, over the cloud's greatest standard deviation.
     pub reach: f64,
@@ -49,12 +43,12 @@ pub struct Tree {
     pub cells: u32,
     pub bundles: Vec<Bundle>,
     /// Each comes before those of its parts.
-    pub cuts: Vec<Cut>,
-    /// The cell outside each fence, and the cell whose region it joins.
-    pub lodgers: Vec<(u32, u32)>,
+    pub cuts: Vec<CloudCut>,
+    /// The cell outside each bounding ball, and the cell whose region it joins.
+    pub overflow_cells: Vec<(u32, u32)>,
 }
 
-/// Knots and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
+/// Dense cores and gaps, by the hash of the rows that they part. They do not depend on loads, so all drafts share them.
 #[derive(Default)]
 pub struct Seams {
     large: HashMap<u64, Option<Parting>>,
@@ -66,25 +60,25 @@ struct Grower<'a> {
     request: &'a Request,
     seams: &'a mut Seams,
     weights: &'a Weights,
-    is_fenced: bool,
+    is_in_ball: bool,
     tree: Tree,
 }
 
 #[derive(Clone)]
 struct Parting {
-    rule: Rule,
+    splitter: Splitter,
     parts: Vec<Vec<u32>>,
-    /// Whether the walls are so free that the parts need not stay neighbours.
+    /// Whether the faces are so free that the parts need not stay neighbours.
     clean: bool,
     /// For each part that is known to make a region by itself, its load.
     settled: Vec<Option<f64>>,
 }
 
 pub fn grow(density: &DensityModel, request: &Request, seams: &mut Seams, weights: &Weights) -> Tree {
-    let mut grower = Grower { density, request, seams, weights, is_fenced: false, tree: Tree::default() };
+    let mut grower = Grower { density, request, seams, weights, is_in_ball: false, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
-        grower.tree.nodes.push(Node { rule: Rule::Whole, children: vec![root] });
+        grower.tree.nodes.push(Node { splitter: Splitter::Whole, children: vec![root] });
     }
     Tree { bundles, ..grower.tree }
 }
@@ -97,7 +91,7 @@ impl Grower<'_> {
     }
 
     fn new_node(&mut self) -> usize {
-        self.tree.nodes.push(Node { rule: Rule::Whole, children: Vec::new() });
+        self.tree.nodes.push(Node { splitter: Splitter::Whole, children: Vec::new() });
         self.tree.nodes.len() - 1
     }
 
@@ -110,20 +104,21 @@ impl Grower<'_> {
     /// An outlier's ball crosses the bisectors of many far clusters, and would ask all their regions. Every
     /// region would then wait for any that is lost. So a cluster of several regions is put in a sphere, which
     /// such a ball seldom touches, and one of its regions takes whatever lies outside.
-    fn grow_fenced(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
+    fn grow_in_ball(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
         let (load, points) = self.weigh(&rows);
-        if self.request.may_stay_whole(load, points) || rows.len() < FENCED_ROWS_MIN {
+        if self.request.may_stay_whole(load, points) || rows.len() < BOUNDED_ROWS_MIN {
             return self.grow(rows, depth);
         }
-        let (at, sphere) = (self.new_node(), fence(&self.density.vectors, &rows));
-        self.is_fenced = true;
+        let (at, sphere) = (self.new_node(), bounding_ball(&self.density.vectors, &rows));
+        self.is_in_ball = true;
         let (inside, bundles) = self.grow(rows, depth);
-        self.is_fenced = false;
+        self.is_in_ball = false;
         // Among many cells an outlier finds near points, and the region has little else to do after `home`.
         let varied = bundles.iter().max_by_key(|bundle| bundle.cells.len());
         let host = varied.and_then(|bundle| bundle.cells.iter().max_by(|a, b| a.1.total_cmp(&b.1)));
-        self.tree.lodgers.push((self.tree.cells, host.expect("a tree has a cell").0));
-        self.tree.nodes[at] = Node { rule: Rule::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] };
+        self.tree.overflow_cells.push((self.tree.cells, host.expect("a tree has a cell").0));
+        self.tree.nodes[at] =
+            Node { splitter: Splitter::Sphere(sphere), children: vec![inside, self.leaf(0.0).0] };
         (Child::Node(at as u32), bundles)
     }
 
@@ -133,22 +128,22 @@ impl Grower<'_> {
             return self.leaf(load);
         }
         let parting = self.seam(&rows).or_else(|| self.core(&rows, load)).or_else(|| self.cut(&rows));
-        let Some(Parting { rule, parts, clean, settled }) = parting else { return self.leaf(load) };
-        let mut node = Node { rule, children: Vec::new() };
+        let Some(Parting { splitter, parts, clean, settled }) = parting else { return self.leaf(load) };
+        let mut node = Node { splitter, children: Vec::new() };
         if parts.iter().any(|part| part.len() == count) {
             return self.leaf(load);
         }
 
         let (at, mut bundles, mut places) = (self.new_node(), Vec::new(), Vec::new());
         for (part, rows) in parts.into_iter().enumerate() {
-            let needs_fence = clean && !self.is_fenced && matches!(node.rule, Rule::Diagram(_));
+            let needs_ball = clean && !self.is_in_ball && matches!(node.splitter, Splitter::Diagram(_));
             let (child, grown) = match settled.get(part) {
                 Some(&Some(load)) => self.leaf(load),
-                _ if needs_fence => self.grow_fenced(rows, depth + 1),
+                _ if needs_ball => self.grow_in_ball(rows, depth + 1),
                 _ => self.grow(rows, depth + 1),
             };
             node.children.push(child);
-            if let Rule::Diagram(diagram) = &node.rule {
+            if let Splitter::Diagram(diagram) = &node.splitter {
                 grown.iter().for_each(|_| places.extend_from_slice(diagram.pivot(part)));
             }
             bundles.extend(grown);
@@ -157,34 +152,34 @@ impl Grower<'_> {
         (Child::Node(at as u32), if clean { bundles } else { gather(vectors.dim, &bundles, &places) })
     }
 
-    /// Parts these rows around a knot, along gaps, or between scales, which costs next to nothing.
+    /// Parts these rows around a dense core, along gaps, or between scales, which costs next to nothing.
     fn seam(&mut self, rows: &[u32]) -> Option<Parting> {
         let vectors = &self.density.vectors;
         let along_gaps = || {
             let frame = frame_around(vectors, rows);
             let local = frame.place_rows(vectors, &rows[..rows.len().min(ROWS_MAX)]);
             let Clusters { pivots, biases, clean } = find_clusters(vectors.dim, &local)?;
-            let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
-            Some(Parting::new(rule, biases.len(), clean, vectors, rows))
+            let splitter = Splitter::Diagram(Diagram::new(frame, &pivots, &biases));
+            Some(Parting::new(splitter, biases.len(), clean, vectors, rows))
         };
         let around = |sphere| Parting::around(sphere, vectors, rows);
         let find = || {
-            let knot = find_knot(vectors, rows, KNOT_ROWS).map(around);
-            knot.or_else(along_gaps).or_else(|| find_shell(vectors, rows).map(around))
+            let core = find_dense_core(vectors, rows, LARGE_CORE_ROWS).map(around);
+            core.or_else(along_gaps).or_else(|| find_shell(vectors, rows).map(around))
         };
         self.seams.large.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone()
     }
 
-    /// Walls off a dense core that is a small share of a large cloud, but most of a region or more.
+    /// Splits off a dense core that is a small share of a large cloud, but most of a region or more.
     fn core(&mut self, rows: &[u32], load: f64) -> Option<Parting> {
-        if load < tuning::CORED_LOAD_MIN || rows.len() < 2 * CORE_ROWS {
+        if load < CORED_LOAD_MIN || rows.len() < 2 * CORE_ROWS {
             return None;
         }
         let vectors = &self.density.vectors;
         let find =
-            || find_knot(vectors, rows, CORE_ROWS).map(|sphere| Parting::around(sphere, vectors, rows));
+            || find_dense_core(vectors, rows, CORE_ROWS).map(|sphere| Parting::around(sphere, vectors, rows));
         let core = self.seams.cores.entry(xxh3_64(bytemuck::cast_slice(rows))).or_insert_with(find).clone();
-        core.filter(|core| self.weigh(&core.parts[0]).0 >= tuning::CORE_LOAD_MIN)
+        core.filter(|core| self.weigh(&core.parts[0]).0 >= CORE_LOAD_MIN)
     }
 
     /// Cuts a connected cloud with one diagram, or only notes that it would.
@@ -200,24 +195,22 @@ impl Grower<'_> {
             Vec::from_iter(rows.iter().map(|&row| (sample[row as usize].radius * frame.scale) as f32));
         // A sampled point's radius is borrowed from a probe, perhaps of another scale. The rows' own spacing cannot be so wrong.
         let radius = median(radii.iter().map(|&radius| radius.into())).unwrap_or(0.0).min(cloud.spacing());
-        let reach = (radius / cloud.spread()).min(tuning::REFINED_RADII.end * 2.0);
-        self.tree.cuts.push(Cut { rows: rows.to_vec(), reach, parts: targets.len() });
+        let reach = (radius / cloud.spread()).min(REFINED_RADII.end * 2.0);
+        self.tree.cuts.push(CloudCut { rows: rows.to_vec(), reach, parts: targets.len() });
         if is_dry {
             return None;
         }
         let start = cloud.split(&targets);
-        let refined = tuning::REFINED_RADII
-            .contains(&reach)
-            .then(|| self.refine(&cloud, rows, &radii, &targets, &start));
+        let refined =
+            REFINED_RADII.contains(&reach).then(|| self.refine(&cloud, rows, &radii, &targets, &start));
         let ((pivots, biases), loads) = refined.flatten().unwrap_or_else(|| {
             (cloud.level(&targets, &start.0, start.1).unwrap_or_else(|| cloud.halve(&targets)), Vec::new())
         });
-        let rule = Rule::Diagram(Diagram::new(frame, &pivots, &biases));
-        let mut parting = Parting::new(rule, biases.len(), false, vectors, rows);
+        let splitter = Splitter::Diagram(Diagram::new(frame, &pivots, &biases));
+        let mut parting = Parting::new(splitter, biases.len(), false, vectors, rows);
         // The descent knows where the crossings are, which the sampled points' own loads do not.
         let is_settled = |load: f64, rows: &[u32]| {
-            load <= tuning::REFINED_LOAD_MAX
-                && self.weigh(rows).1 <= tuning::REFINED_LOAD_MAX * self.request.region_points
+            load <= REFINED_LOAD_MAX && self.weigh(rows).1 <= REFINED_LOAD_MAX * self.request.region_points
         };
         let parts = loads.iter().zip(&targets).zip(&parting.parts);
         parting.settled = parts
@@ -226,7 +219,7 @@ impl Grower<'_> {
         Some(parting)
     }
 
-    /// Better walls than `start`, and the load of each part. `None` if the job is too short to wait for them, the
+    /// Better faces than `start`, and the load of each part. `None` if the job is too short to wait for them, the
     /// sample too small to show them, or the descent could not hold the loads.
     fn refine(
         &self,
@@ -238,20 +231,18 @@ impl Grower<'_> {
     ) -> Option<(Pivots, Vec<f64>)> {
         let (parts, sample) = (targets.len(), || rows.iter().map(|&row| &self.density.sample[row as usize]));
         let later: f64 = rows.iter().map(|&row| self.weights.later_seconds[row as usize]).sum();
-        let patience = tuning::REFINING_TIME_SHARE * later / f64::from(self.request.cores);
+        let patience = REFINING_TIME_SHARE * later / f64::from(self.request.cores);
         let effort = (patience / costs::refining_seconds(cloud.dim, parts)) as usize;
-        if effort < tuning::REFINING_ROWS_PER_PART_MIN * parts
-            || rows.len() < tuning::REFINED_SAMPLE_PER_PART_MIN * parts
-        {
+        if effort < REFINING_ROWS_PER_PART_MIN * parts || rows.len() < REFINED_SAMPLE_PER_PART_MIN * parts {
             return None;
         }
         let goal = Goal {
             radii,
             footprints: &Vec::from_iter(sample().map(|sampled| sampled.points / self.request.region_points)),
             targets,
-            crossing_share: tuning::CROSSING_WORK_SHARE * later
+            crossing_share: CROSSING_WORK_SHARE * later
                 / (later + sample().map(|sampled| sampled.seconds).sum::<f64>()),
-            effort: effort.min(tuning::REFINING_ROWS_FEW_PARTS.max(tuning::REFINING_ROWS_PER_PART * parts)),
+            effort: effort.min(REFINING_ROWS_FEW_PARTS.max(REFINING_ROWS_PER_PART * parts)),
         };
         let (mut pivots, mut biases) = start.clone();
         let loads = refine(cloud, &goal, &mut pivots, &mut biases);
@@ -265,7 +256,7 @@ impl Grower<'_> {
         // A cloud that is most of the job must not take a region that the rest needs.
         let is_most = load > 0.5 * f64::from(self.request.regions);
         let whole = if is_most { (load + 0.1).floor() } else { load.round() }.max(1.0) as usize;
-        if whole > tuning::DIAGRAM_PARTS_MAX.min(rows) {
+        if whole > DIAGRAM_PARTS_MAX.min(rows) {
             let parts = whole.isqrt().clamp(2, rows);
             let share = |part| ((part + 1) * whole / parts - part * whole / parts) as f64 / whole as f64;
             return (0..parts).map(|part| load * share(part)).collect();
@@ -280,13 +271,13 @@ impl Grower<'_> {
 }
 
 impl Parting {
-    fn new(rule: Rule, count: usize, clean: bool, vectors: &Points, rows: &[u32]) -> Self {
-        let node = Node { rule, children: Vec::new() };
+    fn new(splitter: Splitter, count: usize, clean: bool, vectors: &Points, rows: &[u32]) -> Self {
+        let node = Node { splitter, children: Vec::new() };
         let parts = grouped(count, node.choose(vectors, rows).into_iter().zip(rows.iter().copied()));
-        Self { rule: node.rule, parts, clean, settled: Vec::new() }
+        Self { splitter: node.splitter, parts, clean, settled: Vec::new() }
     }
 
     fn around(sphere: Sphere, vectors: &Points, rows: &[u32]) -> Self {
-        Self::new(Rule::Sphere(sphere), 2, true, vectors, rows)
+        Self::new(Splitter::Sphere(sphere), 2, true, vectors, rows)
     }
 }

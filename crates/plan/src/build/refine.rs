@@ -1,20 +1,20 @@
-//! Moves a diagram's walls to where few balls cross them.
+//! Moves a diagram's faces to where few balls cross them.
 //!
-//! k-means makes parts compact, but what costs bytes is the number of balls that cross a wall. So this runs
+//! k-means makes parts compact, but what costs bytes is the number of balls that cross a face. So this runs
 //! stochastic gradient descent on a smooth count of those crossings.
 //!
 //! Left alone, the descent would give every row to one part. So the two halves of a pivot have separate jobs. Its
-//! bias follows its part's load, and nothing else. Its vector follows the gradient, turning its walls about a *hinge*
+//! bias follows its part's load, and nothing else. Its vector follows the gradient, turning its faces about a *hinge*
 //! that lies among them, so that a turn moves little load. What the descent wanted of the bias becomes the part's
 //! *price* (a Lagrange multiplier), and a part whose growth would save crossings is allowed a little more load.
 
 use std::ops::Range;
 
+use kestrel_partition::lanes::{Columns, Largest, dot, flat, padded, squares};
+use kestrel_partition::rounded;
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 
 use super::balance::Cloud;
-use crate::partition::diagram::rounded;
-use crate::partition::lanes::{Columns, Largest, dot, flat, padded, squares};
 use crate::stats::median;
 use crate::tuning::descent::*;
 
@@ -52,7 +52,7 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
         prices: vec![0.0; biases.len()],
         mean: 0.0,
     };
-    let nearest = Walls::new(dim, pivots, biases).nearest();
+    let nearest = Faces::new(dim, pivots, biases).nearest();
     let mut parts = Vec::from_iter(pivots.chunks_exact(dim).zip(nearest).map(Part::new));
     let (steps, total) = (goal.effort / batch, goal.targets.iter().sum::<f64>());
     for step in 0..steps {
@@ -62,7 +62,7 @@ pub fn refine(cloud: &Cloud, goal: &Goal, pivots: &mut Vec<f32>, biases: &mut [f
         let shares = sums.shares(goal, batch as f64 / rows as f64 * total);
         for (at, (part, pivot)) in parts.iter_mut().zip(pivots.chunks_exact_mut(dim)).enumerate() {
             let (price, blocks) = (&mut count.prices[at], at * dim.div_ceil(LANES)..);
-            part.follow_walls(sums.flows[at], flat(&sums.movers[blocks.clone()]), fresh);
+            part.follow_faces(sums.flows[at], flat(&sums.movers[blocks.clone()]), fresh);
             let wanted = goal.targets[at] / total * f64::from(1.0 + LOAD_PER_PRICE * *price);
             biases[at] += part.shift((shares[at] - wanted) as f32 * batch as f32, left);
             biases[at] += part.turn(pivot, flat(&sums.pivots[blocks]), sums.biases[at], left);
@@ -89,7 +89,7 @@ fn finite(value: f32, most: f32) -> f32 {
 
 /// What the descent remembers of one part.
 struct Part {
-    /// The mean of the rows by its walls.
+    /// The mean of the rows by its faces.
     hinge: Vec<f32>,
     /// The distance to the nearest other pivot at the start, which is the unit of its steps.
     scale: f32,
@@ -114,16 +114,16 @@ impl Part {
     }
 
     /// Takes in a batch's [`Sums::flows`] and [`Sums::movers`], with a weight of `fresh`.
-    fn follow_walls(&mut self, flow: f32, movers: &[f32], fresh: f32) {
+    fn follow_faces(&mut self, flow: f32, movers: &[f32], fresh: f32) {
         self.flow += fresh * (flow - self.flow);
         for (hinge, sum) in self.hinge.iter_mut().zip(movers) {
             *hinge += finite(0.5 * fresh * (sum - flow * *hinge) / self.flow, self.scale);
         }
     }
 
-    /// The change of bias that sheds some of a surplus of so many rows, when a share `left` of the steps remains.
-    fn shift(&self, surplus: f32, left: f32) -> f32 {
-        -(left + 0.02) * finite(BIAS_GAIN * surplus / self.flow, BIAS_STEP_MAX * self.scale * self.scale)
+    /// The change of bias that sheds some of an overload of so many rows, when a share `left` of the steps remains.
+    fn shift(&self, overload: f32, left: f32) -> f32 {
+        -(left + 0.02) * finite(BIAS_GAIN * overload / self.flow, BIAS_STEP_MAX * self.scale * self.scale)
     }
 
     /// Moves the pivot down these derivatives, and returns the change of bias that keeps its score at the hinge.
@@ -144,7 +144,7 @@ impl Part {
 struct Count<'a> {
     cloud: &'a Cloud<'a>,
     goal: &'a Goal<'a>,
-    /// For each row, the depth beyond which a wall no longer counts.
+    /// For each row, the depth beyond which a face no longer counts.
     widths: Vec<f32>,
     mean_load: f64,
     /// What a row of mean load pays for lying in each part, as a share of `mean`.
@@ -156,8 +156,8 @@ struct Count<'a> {
 impl Count<'_> {
     /// Adds up these rows, whose numbers wrap around the cloud.
     fn over(&self, pivots: &[f32], biases: &[f32], rows: Range<usize>) -> Sums {
-        let walls = Walls::new(self.cloud.dim, pivots, biases);
-        with_simd!(Kernel::chosen(), simd => vectorised!(simd, walls.sums(simd, self, rows)))
+        let faces = Faces::new(self.cloud.dim, pivots, biases);
+        with_simd!(Kernel::chosen(), simd => vectorised!(simd, faces.sums(simd, self, rows)))
     }
 }
 
@@ -195,7 +195,7 @@ impl Sums {
 }
 
 /// A diagram, laid out for the descent.
-struct Walls {
+struct Faces {
     columns: Columns,
     /// The pivots again, each in `width` blocks.
     pivots: Vec<Floats>,
@@ -205,7 +205,7 @@ struct Walls {
     closeness: Vec<Floats>,
 }
 
-impl Walls {
+impl Faces {
     fn new(dim: usize, pivots: &[f32], biases: &[f32]) -> Self {
         let columns = Columns::from_rows(dim, pivots);
         let mut closeness = Vec::with_capacity(biases.len() * biases.len().div_ceil(LANES));
@@ -296,8 +296,8 @@ impl Walls {
         largest
     }
 
-    /// A row at `t` widths from a wall counts `(1 − t²)⁴`. Changing a pivot moves the wall in proportion to the row's
-    /// foot on it, so each crossing adds a multiple of that foot to the derivatives of the wall's two pivots.
+    /// A row at `t` widths from a face counts `(1 − t²)⁴`. Changing a pivot moves the face in proportion to the row's
+    /// foot on it, so each crossing adds a multiple of that foot to the derivatives of the face's two pivots.
     #[inline(always)]
     fn add_crossings<S: Simd>(
         &self,
@@ -314,7 +314,7 @@ impl Walls {
             let fall = 1.0 - t * t;
             let cube = fall * fall * fall;
             let mut push = 8.0 * t * cube * steepness;
-            // Only the nearest wall can move the row to another part.
+            // Only the nearest face can move the row to another part.
             if nearest == Some(other) {
                 let flow = KERNEL_HEIGHT
                     * cube
@@ -347,7 +347,7 @@ impl Walls {
     }
 }
 
-/// A wall within a row's width.
+/// A face within a row's width.
 struct Near {
     /// The part beyond it.
     other: usize,

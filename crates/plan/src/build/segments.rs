@@ -3,11 +3,11 @@
 //! A region is halved across its widest direction again and again, as in a PCA tree. Compact segments matter only for
 //! time: a search in one then seldom reaches far into the others.
 
+use kestrel_partition::{Cut, Plan, along, grouped};
 use kestrel_search::Points;
 use rayon::prelude::*;
 
 use crate::estimate::density::DensityModel;
-use crate::partition::plan::{Cut, Plan, along, grouped};
 
 /// Steps of the power method. Any direction is safe, and one that is nearly the widest does as well.
 const POWER_STEPS: usize = 8;

@@ -1,27 +1,17 @@
-//! Chooses spheres. One walls off a tight knot inside a wider cloud, such as a bot inside a merchant: flat walls cannot
+//! Chooses spheres. One encloses a dense core inside a wider cloud, such as a bot inside a merchant: flat faces cannot
 //! do that with few pivots, and one diagram cannot serve two scales in float32. Another parts a cloud's small scales
-//! from its large ones. A third *fences* a whole cluster.
+//! from its large ones. A third is the bounding ball of a whole cluster.
 
+use kestrel_partition::Sphere;
+use kestrel_partition::lanes::square;
 use kestrel_search::{Points, squared_distance};
 
-use crate::partition::lanes::square;
-use crate::partition::sphere::Sphere;
 use crate::stats::frame_around;
+use crate::tuning::spheres::*;
 
-/// One row in this many is tried as a knot's centre.
-const CENTRE_STRIDE: usize = 16;
-/// A cloud spans too many scales for one diagram if its middle three fifths of distances from its centre differ this much.
-const SCALES_RATIO: f64 = 12.0;
-const KNOT_ROWS_MIN: usize = 20;
-/// A knot ends where the distance must grow this many times over to take in a twentieth more rows.
-const CONTRAST: f64 = 8.0;
-/// A fence's centre is found from this many rows, in this many steps.
-const FENCE_ROWS: usize = 512;
-const FENCE_STEPS: usize = 24;
-const FENCE_MARGIN: f64 = 1.08;
-/// The sphere about the largest knot that holds over [`KNOT_ROWS_MIN`] of the first `count` rows, if there is
+/// The sphere about the largest dense core that holds over [`CORE_ROWS_MIN`] of the first `count` rows, if there is
 /// one. The sample is in random order.
-pub fn find_knot(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> {
+pub fn find_dense_core(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> {
     let rows = &rows[..rows.len().min(count)];
     let around = |&centre: &u32| {
         let centre = points.vector(centre as usize);
@@ -31,29 +21,29 @@ pub fn find_knot(points: &Points, rows: &[u32], count: usize) -> Option<Sphere> 
         let ends_at = |&at: &usize| {
             distances.get(at + 2 + at / 20).is_some_and(|&next| next > CONTRAST * distances[at])
         };
-        let end = (KNOT_ROWS_MIN..distances.len()).find(ends_at)?;
+        let end = (CORE_ROWS_MIN..distances.len()).find(ends_at)?;
         Some((end, Sphere { centre: centre.to_vec(), radius: 0.4 * CONTRAST * distances[end] }))
     };
-    rows.iter().take(count / CENTRE_STRIDE).filter_map(around).max_by_key(|knot| knot.0).map(|knot| knot.1)
+    rows.iter().take(count / CENTRE_STRIDE).filter_map(around).max_by_key(|core| core.0).map(|core| core.1)
 }
 
 /// A sphere that halves these rows, if their distances from their centre span several decades. Few lie near it then,
-/// whereas every flat wall would pass close by the small ones.
+/// whereas every flat face would pass close by the small ones.
 pub fn find_shell(points: &Points, rows: &[u32]) -> Option<Sphere> {
     let centre = frame_around(points, rows).centre;
     let distance = |&row: &u32| squared_distance(&centre, points.vector(row as usize)).sqrt();
-    let mut distances = Vec::from_iter(rows.iter().take(FENCE_ROWS).map(distance));
+    let mut distances = Vec::from_iter(rows.iter().take(BALL_ROWS).map(distance));
     distances.sort_unstable_by(f64::total_cmp);
     let [low, middle, high] = [2, 5, 8].map(|tenths| distances[distances.len() * tenths / 10]);
-    (rows.len() > KNOT_ROWS_MIN && high > SCALES_RATIO * low).then_some(Sphere { centre, radius: middle })
+    (rows.len() > CORE_ROWS_MIN && high > SCALES_RATIO * low).then_some(Sphere { centre, radius: middle })
 }
 
 /// A sphere that holds these rows with a little to spare, by Bădoiu and Clarkson's steps towards the farthest.
-pub fn fence(points: &Points, rows: &[u32]) -> Sphere {
+pub fn bounding_ball(points: &Points, rows: &[u32]) -> Sphere {
     let vectors = |rows: &[u32]| Vec::from_iter(rows.iter().map(|&row| points.vector(row as usize)));
-    let few = vectors(&rows[..rows.len().min(FENCE_ROWS)]);
+    let few = vectors(&rows[..rows.len().min(BALL_ROWS)]);
     let mut centre = few[0].to_vec();
-    for step in 1..=FENCE_STEPS {
+    for step in 1..=BALL_STEPS {
         let squares = few.iter().map(|vector| (square(vector, &centre), vector));
         let farthest = squares.max_by(|a, b| a.0.total_cmp(&b.0)).expect("there is a row").1;
         for (centre, &value) in centre.iter_mut().zip(*farthest) {
@@ -61,5 +51,5 @@ pub fn fence(points: &Points, rows: &[u32]) -> Sphere {
         }
     }
     let squares = vectors(rows).into_iter().map(|vector| squared_distance(vector, &centre));
-    Sphere { radius: FENCE_MARGIN * squares.fold(0.0, f64::max).sqrt(), centre }
+    Sphere { radius: BALL_MARGIN * squares.fold(0.0, f64::max).sqrt(), centre }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use kestrel_task::{Exchange, JobSpec, Kind, Layout};
 
-use super::count::{Counted, Traveller};
+use super::count::{Counted, SentPoint};
 use crate::estimate::density::DensityModel;
 use crate::tuning::{SKETCHES_OVER_POOLED, bytes, shares};
 
 /// A plan's probes, and the sizes that its bytes are reckoned from.
-pub struct Ledger<'a> {
+pub struct ByteModel<'a> {
     /// The job.
     pub spec: &'a JobSpec,
     /// Its sample and probes.
@@ -17,7 +17,7 @@ pub struct Ledger<'a> {
     /// What each probe would send. Empty with one region.
     pub counted: Vec<Counted>,
     /// What a point that crosses a border is like.
-    pub traveller: Traveller,
+    pub sent_point: SentPoint,
     /// The regions that have any points.
     pub regions: f64,
 }
@@ -32,7 +32,7 @@ pub struct Bytes {
     pub error: f64,
 }
 
-impl Ledger<'_> {
+impl ByteModel<'_> {
     /// Some quantity of the probes, scaled up to all the job's points.
     pub fn total(&self, quantity: impl Fn(&Counted) -> f64) -> f64 {
         self.counted.iter().map(quantity).sum::<f64>() * self.spec.points as f64
@@ -45,7 +45,7 @@ impl Ledger<'_> {
     }
 
     /// The blocks that shards send to the regions' segments.
-    pub fn routed_blocks(&self, segments: u32) -> f64 {
+    fn routed_blocks(&self, segments: u32) -> f64 {
         (f64::from(self.spec.shards * segments) * self.regions).min(self.density.points()).max(1.0)
     }
 
@@ -66,10 +66,13 @@ impl Ledger<'_> {
         let mean = sums.iter().sum::<f64>() / probes;
         let error = sums.iter().map(|sum| (sum - mean) * (sum - mean)).sum::<f64>().sqrt();
 
-        let (borders, segments) = (self.borders(), f64::from(layout.segments));
+        // Sketches cross many borders at which none has a candidate.
+        let (touched, borders) = (self.borders(|probe| &probe.touched), self.borders(|probe| &probe.holders));
+        let segments = f64::from(layout.segments);
         for (kind, bytes) in &mut kinds {
             let blocks = match kind {
                 Kind::Profiles => borders,
+                Kind::Support => touched * segments,
                 Kind::Requests | Kind::Fingerprints | Kind::KDistances | Kind::Sightings => {
                     borders * segments * segments
                 }
@@ -85,10 +88,10 @@ impl Ledger<'_> {
 
     /// The ordered pairs of regions that have anything to say to each other. Those that no probe crosses are estimated from
     /// the ones that only one or two do (Chao's estimator of unseen species).
-    fn borders(&self) -> f64 {
+    fn borders(&self, crossed: fn(&Counted) -> &[u32]) -> f64 {
         let mut seen = BTreeMap::<_, u32>::new();
-        for Counted { home, holders, .. } in &self.counted {
-            holders
+        for probe @ Counted { home, .. } in &self.counted {
+            crossed(probe)
                 .iter()
                 .for_each(|other| *seen.entry((home.min(other), home.max(other))).or_default() += 1);
         }
@@ -101,7 +104,7 @@ impl Ledger<'_> {
     fn routed_bytes(&self, layout: Layout, packed: f64) -> Vec<(Kind, f64)> {
         let (spec, moved, blocks) = (self.spec, self.density.points(), self.routed_blocks(layout.segments));
         let (count, shards, is_plain) =
-            (spec.points as f64, f64::from(spec.shards.max(1)), spec.stays_in_place(layout));
+            (spec.points as f64, f64::from(spec.shards.max(1)), spec.routes_unpacked(layout));
         let point = if is_plain {
             8.0 + 4.0 * spec.dim as f64
         } else {
@@ -121,8 +124,8 @@ impl Ledger<'_> {
 
     /// Returns what one probe adds to each kind of file.
     fn probe_bytes(&self, layout: Layout, packed: f64) -> impl Fn(&Counted) -> Vec<(Kind, f64)> {
-        let (Traveller { pass_bytes: [sketch, refinement, details], one_way }, id) =
-            (self.traveller, self.id_bytes());
+        let (SentPoint { pass_bytes: [sketch, refinement, details], one_way }, id) =
+            (self.sent_point, self.id_bytes());
         let answer = shares::NEW_IDS * (id + libm::log2(layout.segments.into()) / 8.0);
         let share = move |[base, slope]: [f64; 2]| base + slope * one_way;
         let profiled = bytes::PROFILED

@@ -5,16 +5,15 @@
 //! travels. [`crate::tuning::shares`] stands in for those, given how many of a probe's pairs are one-way.
 
 use kestrel_codec::{Grid, write_details, write_refinements, write_sketches};
+use kestrel_partition::lanes::square;
+use kestrel_partition::{Plan, Walk};
 use kestrel_search::Points;
 use kestrel_task::JobSpec;
 use rayon::prelude::*;
 
-use crate::costs::Traffic;
+use crate::costs::RemoteWork;
 use crate::estimate::density::DensityModel;
 use crate::estimate::probes::{scan_stride, scanned_k};
-use crate::partition::lanes::square;
-use crate::partition::plan::Plan;
-use crate::partition::visits::Walk;
 use crate::tuning::*;
 
 /// What one probe would do.
@@ -23,7 +22,7 @@ pub struct Counted {
     /// Its region.
     pub home: u32,
     /// Its search work in other regions.
-    pub traffic: Traffic,
+    pub remote: RemoteWork,
     /// The borders that it crosses in the first pass.
     pub sketches: f64,
     /// Its final neighbours in other regions.
@@ -32,6 +31,8 @@ pub struct Counted {
     pub within_radius: Abroad,
     /// The regions that hold those.
     pub holders: Vec<u32>,
+    /// The regions that its ball touches.
+    pub touched: Vec<u32>,
     /// The distance to its k-th neighbour in its own region.
     radius: f64,
     /// The share of it that travels, since a repeated vector does so once.
@@ -51,7 +52,7 @@ pub struct Abroad {
 
 /// What a typical point that crosses a border is like.
 #[derive(Clone, Copy)]
-pub struct Traveller {
+pub struct SentPoint {
     /// The bytes that the codec writes for its coordinates, in each of the three passes.
     pub pass_bytes: [f64; 3],
     /// The share of its neighbours that surely do not list it in turn.
@@ -70,13 +71,16 @@ pub fn count(spec: &JobSpec, density: &DensityModel, plan: &Plan, scales: &[f64]
         for &(region, bound) in walk.reach(vector, reach, &(home..home + 1)) {
             let scale = scales[home as usize].min(scales[region as usize]).max(1e-6 * reach);
             let lengths = [separator(home, region).depth(vector), bound.into(), counted.radius];
-            counted.borders.push(lengths.map(|length| (length / scale) as f32));
+            let border = lengths.map(|length| (length / scale) as f32);
+            counted.borders.push(border);
+            counted.touched.extend(is_query(&border).then_some(region));
         }
-        let visits = counted.borders.iter().filter(|border| is_query(border)).count() as f64;
-        let visit_depth = (visits * density.probes[at].candidates).sqrt();
-        counted.traffic = Traffic { open: visits.min(1.0), visits, visit_depth } * counted.weight;
+        let remote_queries = counted.touched.len() as f64;
+        let remote_depth = (remote_queries * density.probes[at].candidates).sqrt();
+        counted.remote =
+            RemoteWork { open: remote_queries.min(1.0), remote_queries, remote_depth } * counted.weight;
         if density.scanned.id_ranges.is_empty() {
-            let [points, regions] = shares::UNSCANNED.map(|share| share * counted.traffic.visits);
+            let [points, regions] = shares::UNSCANNED.map(|share| share * counted.remote.remote_queries);
             (counted.neighbours, counted.within_radius) =
                 (Abroad { points, regions }, Abroad { points: 2.0 * points, regions });
         }
@@ -114,9 +118,10 @@ fn search_at_home(
         ranks.for_each(|rank| listed.push_point(rank, vector, &mut points));
         regions.extend(plan.assign(&points).into_iter().map(|cell| plan.region_of(cell)));
     }
-    // For the few whose list is too short, its limit is a better guess than any extrapolation.
-    let last = kth_at_home(&regions);
-    counted.radius = last.map_or(listed.limit.max(probe.radius), |rank| listed.distances[rank]);
+    // A list is too short where many regions meet, so those few probes cross many borders. Their radii are extrapolated.
+    let (last, found) = (kth_at_home(&regions), regions.iter().filter(|&&region| region == home).count());
+    let growth = libm::pow((k as f64 + 0.5) / (found as f64 + 0.5), 1.0 / density.dimension.max(1.0));
+    counted.radius = last.map_or((listed.limit * growth).max(probe.radius), |rank| listed.distances[rank]);
     let abroad = |count: usize| {
         let mut others = Vec::from_iter(regions.iter().copied().take(count).filter(|&region| region != home));
         let points = (others.len() * stride) as f64;
@@ -162,7 +167,7 @@ fn cheapest_rule(counted: &[Counted]) -> [f32; 3] {
 }
 
 /// The mean of some probes that travel. Each is encoded on its own grid, and its listed points stand for its block.
-pub fn typical_traveller(spec: &JobSpec, density: &DensityModel, counted: &[Counted]) -> Traveller {
+pub fn typical_sent_point(spec: &JobSpec, density: &DensityModel, counted: &[Counted]) -> SentPoint {
     // A vector is written this often, so that the padding of its block does not count.
     const REPEATS: usize = 8;
     let (sample, k) = (&density.survey.sample, scanned_k(spec));
@@ -187,11 +192,11 @@ pub fn typical_traveller(spec: &JobSpec, density: &DensityModel, counted: &[Coun
         [sketch, refinement as f64 / REPEATS as f64, details as f64 / REPEATS as f64, one_way]
     };
     let (mut sums, mut total) = ([0.0; 4], f64::MIN_POSITIVE);
-    for at in (0..counted.len()).filter(|&at| counted[at].traffic.visits > 0.0).take(ENCODED_PROBES) {
-        let weight = counted[at].traffic.visits;
+    for at in (0..counted.len()).filter(|&at| counted[at].remote.remote_queries > 0.0).take(ENCODED_PROBES) {
+        let weight = counted[at].remote.remote_queries;
         sums.iter_mut().zip(examine(at)).for_each(|(sum, value)| *sum += weight * value);
         total += weight;
     }
     let [pass_bytes @ .., one_way] = sums.map(|sum| sum / total);
-    Traveller { pass_bytes, one_way }
+    SentPoint { pass_bytes, one_way }
 }

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use kestrel_partition::grouped;
 use kestrel_task::{Exchange, Forecast, JobSpec, Kind, Layout};
+use rayon::prelude::*;
 
-use super::bytes::{Bytes, Ledger};
-use super::count::{Counted, count, typical_traveller};
+use super::bytes::{ByteModel, Bytes};
+use super::count::{Counted, count, typical_sent_point};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
-use crate::costs::{self, Traffic};
+use crate::costs::{self, RemoteWork};
 use crate::estimate::density::{DensityModel, Sampled};
-use crate::partition::plan::grouped;
-use crate::sizes::{capacity, host_workers, segments_max};
+use crate::sizes::{capacity, host_share, host_workers, segments_max};
 use crate::stats::median;
 use crate::tuning::prices::*;
 use crate::tuning::*;
@@ -30,6 +31,8 @@ pub struct Outlook {
     pub sketches: f64,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
+    /// The disk that the fullest host needs.
+    pub host_disk_bytes: f64,
     /// The part of replication that exists only because there are several regions.
     pub boundary_replication: f64,
     /// Likewise, the share of all work.
@@ -45,7 +48,7 @@ struct Load {
     /// The sampled points that stand for them.
     sample: f64,
     home_seconds: f64,
-    traffic: Traffic,
+    remote: RemoteWork,
 }
 
 /// What a plan's regions add up to, whichever exchange they use.
@@ -55,8 +58,8 @@ struct Totals<'a> {
     loads: Vec<Load>,
     /// The points that move home.
     moved: f64,
-    traffic: Traffic,
-    ledger: Ledger<'a>,
+    remote: RemoteWork,
+    byte_model: ByteModel<'a>,
 }
 
 /// The outlooks of the sketch exchange and of the direct one.
@@ -68,23 +71,29 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlo
         let load = &mut loads[plan.region_of(cell) as usize];
         (load.points, load.sample) = (load.points + sampled.points, load.sample + 1.0);
         load.home_seconds += draft.seconds[row];
-        load.traffic = load.traffic
-            + Traffic::guess(sampled.candidates, draft.visits[row] + STRAY_VISITS) * sampled.points;
+        load.remote = load.remote
+            + RemoteWork::guess(sampled.candidates, draft.remote_queries[row] + STRAY_REMOTE_QUERIES)
+                * sampled.points;
     }
     let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
     let scales = Vec::from_iter(members.iter().map(scale));
     let counted = if loads.len() > 1 { count(spec, density, plan, &scales) } else { Vec::new() };
-    let traffic = share_out(&mut loads, &counted, spec.points as f64);
+    let remote = share_out(&mut loads, &counted, spec.points as f64);
     let regions = loads.iter().map(|load| load.points.min(1.0)).sum();
-    let ledger =
-        Ledger { spec, density, traveller: typical_traveller(spec, density, &counted), counted, regions };
-    let totals = Totals { spec, density, loads, moved: density.points(), traffic, ledger };
+    let byte_model = ByteModel {
+        spec,
+        density,
+        sent_point: typical_sent_point(spec, density, &counted),
+        counted,
+        regions,
+    };
+    let totals = Totals { spec, density, loads, moved: density.points(), remote, byte_model };
 
     let fitting = (1..segments_max(spec)).find(|&segments| totals.peak_points(segments) <= capacity(spec));
     let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
     let parts = totals.parts(totals.peak_points(segments), segments);
-    let packed = packed_bytes(spec, density, members, totals.moved / totals.ledger.routed_blocks(segments));
+    let packed = packed_bytes(spec, density, &members, segments);
     [Exchange::Sketch, Exchange::Direct]
         .map(|exchange| totals.outlook(Layout { regions: plan.regions(), segments, parts, exchange }, packed))
 }
@@ -92,31 +101,33 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlo
 impl Totals<'_> {
     fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
         let (Self { spec, loads, .. }, Layout { regions, segments, parts, exchange }) = (self, layout);
-        let Bytes { kinds, crossing, error } = self.ledger.bytes(layout, packed);
+        let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
         let (written, input_bytes) = (kinds.values().sum::<f64>(), spec.input_bytes().max(1) as f64);
         let peak_points = self.peak_points(segments) * f64::from(segments);
         let doublings = libm::log2(segments.into());
         let slowdown = 1.0 + SEGMENTS_TIME_SHARE * doublings * doublings;
         let home_seconds = Vec::from_iter(loads.iter().map(|load| slowdown * load.home_seconds));
         let later_seconds =
-            Vec::from_iter(loads.iter().map(|load| slowdown * load.traffic.seconds(spec, exchange)));
+            Vec::from_iter(loads.iter().map(|load| slowdown * load.remote.seconds(spec, exchange)));
         let (home, later) = (home_seconds.iter().sum::<f64>(), later_seconds.iter().sum::<f64>());
+        // A region's files lie with its owner. Routed points, and the result's second copy, may lie on any node.
+        let result = spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * spec.list_length() as f64);
+        let owned = crossing + self.state_bytes(parts * segments) + result;
+        let spread = written - crossing + if spec.workers > 1 { result } else { 0.0 };
         Outlook {
             forecast: Forecast {
-                regions,
-                segments,
-                parts,
-                exchange,
+                layout,
                 replication: written / input_bytes,
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
                 task_memory_bytes: (peak_points / f64::from(segments)
                     * costs::memory_per_point(spec, segments, parts))
                     as u64,
-                disk_bytes: (written + self.kept_bytes(parts * segments)) as u64,
+                disk_bytes: (owned + spread) as u64,
             },
+            host_disk_bytes: owned * host_share(spec, regions) + spread * host_share(spec, spec.workers),
             kind_bytes: kinds,
             replication_error: error / input_bytes,
-            sketches: self.ledger.sketches(),
+            sketches: self.byte_model.sketches(),
             peak_points,
             boundary_replication: crossing / input_bytes,
             boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
@@ -152,16 +163,14 @@ impl Totals<'_> {
         spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)
     }
 
-    /// What regions keep for their own later tasks, and every copy of the result.
-    fn kept_bytes(&self, parts: u32) -> f64 {
+    /// What regions keep for their own later tasks.
+    fn state_bytes(&self, parts: u32) -> f64 {
         let (spec, k) = (self.spec, self.spec.list_length() as f64);
         let indexed = if self.loads.len() > 1 || parts > 1 { self.moved } else { 0.0 };
-        let open = if parts > 1 { self.moved } else { self.traffic.open };
-        let state = indexed * (costs::point_bytes(spec) + 8.0)
+        let open = if parts > 1 { self.moved } else { self.remote.open };
+        indexed * (costs::point_bytes(spec) + 8.0)
             + open * 4.0 * k
-            + STATE_BYTES_PER_VISIT * self.traffic.visits;
-        let copies = if spec.workers > 1 { 2.0 } else { 1.0 };
-        state + copies * spec.points as f64 * (8.0 + RESULT_BYTES_PER_NEIGHBOUR * k)
+            + STATE_BYTES_PER_REMOTE_QUERY * self.remote.remote_queries
     }
 
     /// Each round waits for its slowest host. A host's idle nodes lend their cores to its busy ones.
@@ -195,7 +204,7 @@ impl Totals<'_> {
     }
 
     fn quantities(&self) -> BTreeMap<String, f64> {
-        let Self { spec, traffic, .. } = self;
+        let Self { spec, remote, .. } = self;
         let (k, width) = (spec.list_length() as f64, costs::width(spec));
         let searched = |cost: fn(f64) -> f64| {
             width
@@ -211,58 +220,45 @@ impl Totals<'_> {
             ("neighbours", k * self.moved),
             ("home_depth", searched(f64::sqrt)),
             ("candidates", searched(|candidates| candidates)),
-            ("open_neighbours", k * traffic.open),
-            ("visits", traffic.visits),
-            ("visit_searches", traffic.visits * width),
-            ("visit_depth", traffic.visit_depth * width),
-            ("one_way", self.ledger.traveller.one_way),
-            ("neighbours_abroad", self.ledger.total(|probe| probe.neighbours.points)),
-            ("neighbour_regions", self.ledger.total(|probe| probe.neighbours.regions)),
-            ("candidates_abroad", self.ledger.total(|probe| probe.within_radius.points)),
-            ("candidate_regions", self.ledger.total(|probe| probe.within_radius.regions)),
+            ("open_neighbours", k * remote.open),
+            ("remote_queries", remote.remote_queries),
+            ("remote_searches", remote.remote_queries * width),
+            ("remote_depth", remote.remote_depth * width),
         ];
         quantities.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
     }
 }
 
-/// Replaces each region's guessed traffic, and returns the job's. The probes together give that total. Each region's
+/// Replaces each region's guessed remote work, and returns the job's. The probes together give that total. Each region's
 /// share of it comes from its own probes, of which a large job has only a few, and from the guess.
-fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> Traffic {
+fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> RemoteWork {
     let total =
-        probes.iter().map(|probe| probe.traffic).sum::<Traffic>() * (points / probes.len().max(1) as f64);
+        probes.iter().map(|probe| probe.remote).sum::<RemoteWork>() * (points / probes.len().max(1) as f64);
     let scale_to_total = |loads: &mut [Load]| {
-        let sum: Traffic = loads.iter().map(|load| load.traffic).sum();
+        let sum: RemoteWork = loads.iter().map(|load| load.remote).sum();
         let scale = total.zip(sum, |total, sum| if sum > 0.0 { total / sum } else { 0.0 });
-        loads
-            .iter_mut()
-            .for_each(|load| load.traffic = load.traffic.zip(scale, |value, scale| value * scale));
+        loads.iter_mut().for_each(|load| load.remote = load.remote.zip(scale, |value, scale| value * scale));
     };
     scale_to_total(loads);
-    let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe.traffic)));
+    let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe.remote)));
     for (load, own) in loads.iter_mut().zip(by_region) {
-        let pooled = own.iter().copied().sum::<Traffic>() * load.points + load.traffic * PRIOR_PROBES;
-        load.traffic = pooled * (1.0 / (own.len() as f64 + PRIOR_PROBES));
+        let pooled = own.iter().copied().sum::<RemoteWork>() * load.points + load.remote * PRIOR_PROBES;
+        load.remote = pooled * (1.0 / (own.len() as f64 + PRIOR_PROBES));
     }
     scale_to_total(loads);
     total
 }
 
-/// The bytes of one vector on its way home, from packing each region's sampled rows in blocks of the real size.
-fn packed_bytes(
-    spec: &JobSpec,
-    density: &DensityModel,
-    mut regions: Vec<Vec<usize>>,
-    block_points: f64,
-) -> f64 {
-    let whole = 4.0 * spec.dim as f64;
-    regions.retain(|rows| !rows.is_empty());
-    let (mut bytes, mut weight, step) = (0.0, 0.0, regions.len() / 48 + 1);
-    for mut rows in regions.into_iter().step_by(step) {
-        let share = rows.len() as f64;
-        rows.truncate((block_points as usize).clamp(1, 1024));
+/// The bytes of one vector on its way home, from packing each region's sampled rows as one shard's block would be.
+/// No region is skipped, since the few that hold a bot pack several times as well as the rest.
+fn packed_bytes(spec: &JobSpec, density: &DensityModel, regions: &[Vec<usize>], segments: u32) -> f64 {
+    let pack = |rows: &Vec<usize>| {
+        let points = rows.iter().map(|&row| density.sample[row].points).sum::<f64>();
+        let block_points = points / f64::from(spec.shards * segments);
+        let rows = &rows[..rows.len().min((block_points as usize).clamp(1, 1024))];
         let packed = kestrel_codec::pack(spec.dim, rows.iter().map(|&row| density.vectors.vector(row)));
-        bytes += share * packed.len() as f64 / rows.len() as f64;
-        weight += share;
-    }
-    if weight > 0.0 { bytes / weight } else { whole }
+        points * packed.len() as f64 / rows.len().max(1) as f64
+    };
+    let bytes: Vec<f64> = regions.par_iter().map(pack).collect();
+    bytes.iter().sum::<f64>() / density.points().max(1.0)
 }

@@ -7,6 +7,7 @@
 //! Every node waits for each draft, so the search starts at the count that the data's shape suggests: several regions
 //! for each worker on clustered data, and one on connected data. It goes on only if that draft breaks a limit.
 
+use kestrel_partition::Plan;
 use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary, Result, TaskError};
 use libm::{log, pow};
 
@@ -16,11 +17,10 @@ use crate::build::grow::Seams;
 use crate::build::segments::cut_regions;
 use crate::costs::task_memory;
 use crate::estimate::density::DensityModel;
-use crate::partition::plan::Plan;
 use crate::sizes::*;
 use crate::tuning::*;
 
-struct Candidate {
+struct Trial {
     /// The plan has more regions than this if it tapers, and fewer if the data had no use for them all.
     asked: u32,
     plan: Plan,
@@ -35,7 +35,7 @@ struct Planner<'a> {
     seams: Seams,
     /// Whether the data's boundaries are so cheap that a cluster should take several regions for each worker.
     is_clustered: bool,
-    tried: Vec<Candidate>,
+    tried: Vec<Trial>,
 }
 
 /// The best plan, or the reason why the job is refused.
@@ -55,14 +55,14 @@ pub fn choose(spec: &JobSpec, density: &DensityModel) -> Result<(Plan, PlanSumma
             planner.attempt(other);
         }
     }
-    let Candidate { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
-    plan.cuts = cut_regions(density, &plan, outlook.forecast.segments);
+    let Trial { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
+    plan.cuts = cut_regions(density, &plan, outlook.forecast.layout.segments);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
-    alternatives.sort_by_key(|forecast| forecast.regions);
-    alternatives.dedup_by_key(|forecast| forecast.regions);
+    alternatives.sort_by_key(|forecast| forecast.layout.regions);
+    alternatives.dedup_by_key(|forecast| forecast.layout.regions);
     let summary = PlanSummary {
-        warning: verdict(spec, &outlook.forecast, &alternatives)?,
+        warning: verdict(spec, &outlook, &alternatives)?,
         chosen: outlook.forecast,
         alternatives,
         region_seconds: outlook.home_seconds.iter().map(|&seconds| seconds as f32).collect(),
@@ -120,10 +120,16 @@ impl Planner<'_> {
         (self.density.sample.len() / 16) as u32
     }
 
-    /// This count, or the first higher one that fits memory. Uneven regions can overflow although their mean fits.
+    /// This count, or the first higher one that fits. Uneven regions can overflow memory although their mean fits, and
+    /// few regions can overflow their hosts' disks although all the disks together have room.
     fn fitting(&mut self, mut regions: u32) -> u32 {
+        let spec = self.spec;
         for _ in 0..SEARCH_DRAFTS_MAX {
-            let overflow = self.attempt(regions).forecast.task_memory_bytes as f64 / task_memory(self.spec);
+            let Outlook { forecast, host_disk_bytes, .. } = self.attempt(regions);
+            let mut overflow = forecast.task_memory_bytes as f64 / task_memory(spec);
+            if forecast.disk_bytes as f64 <= disk(spec, spec.workers) {
+                overflow = overflow.max(host_disk_bytes / disk(spec, host_workers(spec)));
+            }
             if overflow <= 1.0 || regions > self.regions_known() {
                 break;
             }
@@ -176,8 +182,8 @@ impl Planner<'_> {
     fn attempt(&mut self, regions: u32) -> &Outlook {
         let known = self.tried.iter().position(|tried| tried.asked == regions);
         let at = known.unwrap_or_else(|| {
-            let candidate = self.candidate(regions);
-            self.tried.push(candidate);
+            let trial = self.trial(regions);
+            self.tried.push(trial);
             self.tried.len() - 1
         });
         &self.tried[at].outlook
@@ -199,7 +205,7 @@ impl Planner<'_> {
     }
 
     /// Drafts a plan, and gives it the faster exchange that it can afford.
-    fn make(&mut self, request: Request) -> Candidate {
+    fn make(&mut self, request: Request) -> Trial {
         let spec = self.spec;
         let mut draft = draft(spec, self.density, &request, &mut self.seams);
         if spec.regions.is_some() {
@@ -208,15 +214,15 @@ impl Planner<'_> {
         let [sketch, direct] = forecast(spec, self.density, &draft);
         let direct_replication = direct.forecast.replication;
         let is_direct = direct_replication <= direct_budget(spec)
-            && fits_disk(spec, &direct.forecast)
+            && fits_disk(spec, &direct)
             && direct.forecast.seconds <= sketch.forecast.seconds;
         let outlook = if is_direct { direct } else { sketch };
-        Candidate { asked: request.regions, plan: draft.plan, outlook, direct_replication }
+        Trial { asked: request.regions, plan: draft.plan, outlook, direct_replication }
     }
 
-    /// Larger pieces have fewer walls, which may be all that the direct exchange lacks. All workers wait
+    /// Larger pieces have fewer borders, which may be all that the direct exchange lacks. All workers wait
     /// for each draft, so this estimates how much larger, and tries twice at most.
-    fn coarsen_for_direct(&mut self, request: Request, fine: &Candidate) -> Option<(Request, Candidate)> {
+    fn coarsen_for_direct(&mut self, request: Request, fine: &Trial) -> Option<(Request, Trial)> {
         let workers = request.taper_for?;
         let saving = 1.0 - direct_budget(self.spec) / fine.direct_replication;
         let likely = 1.0 - (saving - LARGE_PIECES_SAVING).max(0.0) / DIRECT_REPLICATION_ELASTICITY;
@@ -226,15 +232,15 @@ impl Planner<'_> {
                 break;
             }
             let coarser = Request { regions, small_pieces: false, ..request };
-            let made = Candidate { asked: fine.asked, ..self.make(coarser) };
-            if made.outlook.forecast.exchange == Exchange::Direct {
+            let made = Trial { asked: fine.asked, ..self.make(coarser) };
+            if made.outlook.forecast.layout.exchange == Exchange::Direct {
                 return Some((coarser, made));
             }
         }
         None
     }
 
-    fn candidate(&mut self, regions: u32) -> Candidate {
+    fn trial(&mut self, regions: u32) -> Trial {
         let mut request = self.request(regions, self.is_clustered);
         let mut made = self.make(request);
         if let Some(coarser) = self.coarsen_for_direct(request, &made) {
@@ -246,7 +252,7 @@ impl Planner<'_> {
             made.outlook.peak_points / capacity(self.spec) / f64::from(segments_for(self.spec, mean));
         if overflow > 1.0 && mean < made.outlook.peak_points / overflow && mean < request.region_points {
             request.region_points = request.region_points.min(FILL * made.outlook.peak_points / overflow);
-            made = Candidate { asked: regions, ..self.make(request) };
+            made = Trial { asked: regions, ..self.make(request) };
         }
         made
     }
@@ -254,12 +260,12 @@ impl Planner<'_> {
     fn best(&self) -> usize {
         let spec = self.spec;
         let rank = |at: usize| {
-            let forecast = &self.tried[at].outlook.forecast;
-            let (roomy, stored) = (fits_memory(spec, forecast), fits_disk(spec, forecast));
-            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, &self.tried[at].outlook));
+            let outlook @ Outlook { forecast, .. } = &self.tried[at].outlook;
+            let (roomy, stored) = (fits_memory(spec, forecast), fits_disk(spec, outlook));
+            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, outlook));
             let measure = match (roomy, stored, timely, lean) {
                 (false, ..) => forecast.task_memory_bytes as f64,
-                (true, false, ..) => forecast.disk_bytes as f64,
+                (true, false, ..) => outlook.host_disk_bytes,
                 (true, true, true, false) => forecast.replication,
                 _ => forecast.seconds,
             };
@@ -272,16 +278,11 @@ impl Planner<'_> {
 /// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for its own error
 /// and for a lost host.
 fn excess(spec: &JobSpec, outlook: &Outlook) -> f64 {
-    let Forecast { regions, replication, disk_bytes, .. } = outlook.forecast;
-    let lost_regions = (regions * host_workers(spec)).div_ceil(spec.workers);
-    let lost = if spec.workers > 1 {
-        (f64::from(lost_regions) / f64::from(regions)).min(LOST_SHARE_MAX)
-    } else {
-        0.0
-    };
+    let Forecast { layout, replication, disk_bytes, .. } = outlook.forecast;
+    let lost = if spec.workers > 1 { host_share(spec, layout.regions).min(LOST_SHARE_MAX) } else { 0.0 };
     let room = lost * (LOST_BYTES_REPEATS * replication + LOST_INDEX_COPIES)
         + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
-    let overflow = (disk_bytes as f64 - disk(spec)) / spec.input_bytes().max(1) as f64;
+    let overflow = (disk_bytes as f64 - disk(spec, spec.workers)) / spec.input_bytes().max(1) as f64;
     (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
 }
 
@@ -299,13 +300,14 @@ fn fits_memory(spec: &JobSpec, forecast: &Forecast) -> bool {
     forecast.task_memory_bytes as f64 <= task_memory(spec)
 }
 
-/// The free disk of all workers together.
-fn disk(spec: &JobSpec) -> f64 {
-    spec.worker_disk_bytes.map_or(f64::INFINITY, |bytes| bytes as f64 * f64::from(spec.workers))
+/// The free disk of so many workers together.
+fn disk(spec: &JobSpec, workers: u32) -> f64 {
+    spec.worker_disk_bytes.map_or(f64::INFINITY, |bytes| bytes as f64 * f64::from(workers))
 }
 
-fn fits_disk(spec: &JobSpec, forecast: &Forecast) -> bool {
-    forecast.disk_bytes as f64 <= disk(spec)
+/// The nodes of a host are taken to share its disk.
+fn fits_disk(spec: &JobSpec, outlook: &Outlook) -> bool {
+    outlook.host_disk_bytes <= disk(spec, host_workers(spec))
 }
 
 fn is_timely(spec: &JobSpec, forecast: &Forecast) -> bool {
@@ -318,8 +320,8 @@ fn size(bytes: f64) -> String {
 }
 
 /// The warning that the chosen plan deserves, or its refusal. A plan that is only shown is never refused.
-fn verdict(spec: &JobSpec, chosen: &Forecast, alternatives: &[Forecast]) -> Result<Option<String>> {
-    let mut problems = Vec::new();
+fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Result<Option<String>> {
+    let (chosen, mut problems) = (&outlook.forecast, Vec::new());
     if !fits_memory(spec, chosen) {
         let (needed, had) = (chosen.task_memory_bytes as f64, task_memory(spec));
         let remedy = match spec.regions {
@@ -335,9 +337,10 @@ fn verdict(spec: &JobSpec, chosen: &Forecast, alternatives: &[Forecast]) -> Resu
             needed / had
         ));
     }
-    if !fits_disk(spec, chosen) {
-        let (needed, free) = (size(chosen.disk_bytes as f64), size(disk(spec)));
-        problems.push(format!("the job needs about {needed} of disk but {free} is free"));
+    if !fits_disk(spec, outlook) {
+        let (needed, free) = (size(outlook.host_disk_bytes), size(disk(spec, host_workers(spec))));
+        let user = if spec.host_count() > 1 { "the fullest host" } else { "the job" };
+        problems.push(format!("{user} needs about {needed} of disk but {free} is free"));
     }
     if !problems.is_empty() && !spec.insist && !spec.explain {
         return Err(TaskError::BadInput(problems.join("; and ") + ". To run it anyway, pass --insist"));

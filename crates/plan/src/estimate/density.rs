@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 
+use kestrel_partition::{grouped, voronoi_biases};
 use kestrel_search::{Points, squared_distance};
 use kestrel_task::JobSpec;
 use libm::{exp, log};
@@ -11,14 +12,8 @@ use super::probes::{Neighbourhood, Scanned, scan_stride, scanned_k};
 use super::scan;
 use super::survey::Survey;
 use crate::costs;
-use crate::partition::diagram::voronoi_biases;
-use crate::partition::plan::grouped;
 use crate::stats::median;
-use crate::tuning::SEARCHED_RADII;
-
-const DISTRICT_PROBES: usize = 256;
-/// The nearest points from which a probe's dimension is estimated.
-const SLOPE_POINTS: usize = 24;
+use crate::tuning::{DISTRICT_PROBES, SEARCHED_RADII, SLOPE_POINTS};
 
 /// A probe's neighbourhood among all the job's points.
 #[derive(Clone, Debug)]
@@ -56,7 +51,7 @@ pub struct DensityModel {
 }
 
 /// Distances from a probe, ascending, each with the number of the job's points that it stands for.
-type Profile = Vec<(f64, f64)>;
+type RankedDistances = Vec<(f64, f64)>;
 
 /// A vector as the key of a map. It is compared by value, since a hash can be made to collide.
 #[derive(PartialEq)]
@@ -77,7 +72,7 @@ impl Hash for Key<'_> {
 }
 
 impl DensityModel {
-    /// The points that reach a region: all but the surplus of repeats.
+    /// The points that reach a region: all but the excess of repeats.
     pub fn points(&self) -> f64 {
         self.sample.iter().map(|sampled| sampled.points).sum()
     }
@@ -93,21 +88,22 @@ impl DensityModel {
         let moved =
             |others: f64| (f64::from(spec.shards) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0);
 
-        let profiles: Vec<Profile> =
-            (0..survey.probes).map(|at| profile(spec, &survey, at, &scanned.neighbourhoods[at])).collect();
-        let slopes: Vec<Option<f64>> = profiles.iter().map(|profile| slope(profile)).collect();
+        let ranked: Vec<RankedDistances> = (0..survey.probes)
+            .map(|at| ranked_distances(spec, &survey, at, &scanned.neighbourhoods[at]))
+            .collect();
+        let slopes: Vec<Option<f64>> = ranked.iter().map(|ranked| slope(ranked)).collect();
         let typical = median(slopes.iter().flatten().copied()).unwrap_or(1.0).max(1.0 / (spec.dim as f64));
         let mut probes: Vec<Probe> = Vec::from_iter((0..survey.probes).map(|at| {
             let slope =
                 slopes[at].map_or(typical, |slope| 0.6 * slope + 0.4 * typical).max(1.0 / spec.dim as f64);
             let listed = scanned.neighbourhoods[at].distances.get(scanned_k(spec) - 1).copied();
             Probe {
-                radius: listed.unwrap_or_else(|| radius(&profiles[at], spec.list_length() as f64, slope)),
-                is_repeat: profiles[at].first().is_some_and(|near| near.0 == 0.0),
+                radius: listed.unwrap_or_else(|| radius(&ranked[at], spec.list_length() as f64, slope)),
+                is_repeat: ranked[at].first().is_some_and(|near| near.0 == 0.0),
                 candidates: 0.0,
             }
         }));
-        count_candidates(spec, &survey, &profiles, &mut probes);
+        count_candidates(spec, &survey, &ranked, &mut probes);
 
         let mut distinct: Vec<(u32, f64)> = firsts.into_values().collect();
         distinct.sort_unstable_by_key(|first| first.0);
@@ -135,7 +131,12 @@ impl DensityModel {
 }
 
 /// What the scan found within its limit, and the sample beyond that.
-fn profile(spec: &JobSpec, survey: &Survey, probe: usize, listed: &Neighbourhood) -> Profile {
+fn ranked_distances(
+    spec: &JobSpec,
+    survey: &Survey,
+    probe: usize,
+    listed: &Neighbourhood,
+) -> RankedDistances {
     let distance =
         |&row: &u32| squared_distance(survey.sample.vector(probe), survey.sample.vector(row as usize)).sqrt();
     // The limit was computed in float32, and may be the distance of one of these.
@@ -146,8 +147,8 @@ fn profile(spec: &JobSpec, survey: &Survey, probe: usize, listed: &Neighbourhood
 }
 
 /// The nearest few observations that are not repeats of the probe, as logarithms of distance and of rank.
-fn near_logs(profile: &[(f64, f64)], count: usize) -> impl Iterator<Item = (f64, f64)> {
-    let ranks = profile.iter().scan(0.0, |rank, &(distance, mass)| {
+fn near_logs(ranked: &[(f64, f64)], count: usize) -> impl Iterator<Item = (f64, f64)> {
+    let ranks = ranked.iter().scan(0.0, |rank, &(distance, mass)| {
         *rank += mass;
         // The i-th arrival of a Poisson process comes at about i − 0.46, on a logarithmic average.
         Some((distance, *rank - 0.46 * mass))
@@ -156,17 +157,17 @@ fn near_logs(profile: &[(f64, f64)], count: usize) -> impl Iterator<Item = (f64,
 }
 
 /// How fast distance grows with rank, on logarithmic axes: one over the intrinsic dimension (Hill's estimator).
-fn slope(profile: &[(f64, f64)]) -> Option<f64> {
-    let logs: Vec<(f64, f64)> = near_logs(profile, SLOPE_POINTS).collect();
+fn slope(ranked: &[(f64, f64)]) -> Option<f64> {
+    let logs: Vec<(f64, f64)> = near_logs(ranked, SLOPE_POINTS).collect();
     let last = *logs.last().filter(|_| logs.len() > 2)?;
     let rises = logs.iter().fold((0.0, 0.0), |sum, near| (sum.0 + last.0 - near.0, sum.1 + last.1 - near.1));
     Some((rises.0 / rises.1).min(1.0))
 }
 
 /// The distance within which `rank` points lie, extrapolated for a probe that has no list.
-fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
-    let repeats: f64 = profile.iter().take_while(|near| near.0 == 0.0).map(|near| near.1).sum();
-    let logs: Vec<(f64, f64)> = near_logs(profile, usize::MAX).collect();
+fn radius(ranked: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
+    let repeats: f64 = ranked.iter().take_while(|near| near.0 == 0.0).map(|near| near.1).sum();
+    let logs: Vec<(f64, f64)> = near_logs(ranked, usize::MAX).collect();
     if repeats >= rank || logs.is_empty() {
         return 0.0;
     }
@@ -182,10 +183,10 @@ fn radius(profile: &[(f64, f64)], rank: f64, slope: f64) -> f64 {
 }
 
 /// A search costs what it cannot prune: about the points within a few radii.
-fn count_candidates(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probes: &mut [Probe]) {
+fn count_candidates(spec: &JobSpec, survey: &Survey, ranked: &[RankedDistances], probes: &mut [Probe]) {
     let reaches: Vec<f64> = probes.iter().map(|probe| SEARCHED_RADII * probe.radius).collect();
     let wide: Vec<u32> = (0..probes.len() as u32)
-        .filter(|&at| profiles[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
+        .filter(|&at| ranked[at as usize].last().is_some_and(|last| last.0 < reaches[at as usize]))
         .collect();
     let pool = survey.pool().start..survey.pool().end.min(survey.probes + 4096);
     let limits: Vec<f32> = wide
@@ -195,8 +196,8 @@ fn count_candidates(spec: &JobSpec, survey: &Survey, profiles: &[Profile], probe
         .collect();
     let counts =
         scan::count(&survey.frame.place_columns(&survey.sample, &wide), &limits, &survey.local(pool.clone()));
-    let mut totals: Vec<f64> = (profiles.iter().zip(&reaches))
-        .map(|(profile, &reach)| profile.iter().take_while(|near| near.0 < reach).map(|near| near.1).sum())
+    let mut totals: Vec<f64> = (ranked.iter().zip(&reaches))
+        .map(|(ranked, &reach)| ranked.iter().take_while(|near| near.0 < reach).map(|near| near.1).sum())
         .collect();
     for (&at, count) in wide.iter().zip(counts) {
         totals[at as usize] =
@@ -238,26 +239,23 @@ fn interpolate(survey: &Survey, probes: &[Probe], rows: &[u32]) -> Vec<(f64, f64
 /// Two probes near each row: the nearest of those that share its district. Trying them all took half of a large plan's time.
 fn near_pairs(survey: &Survey, probes: &[u32], rows: &[u32]) -> Vec<[u32; 2]> {
     let Survey { sample, frame, .. } = survey;
-    let podiums = |rows: &[u32], among: &[u32]| {
+    let top_two = |rows: &[u32], among: &[u32]| {
         let pivots = frame.place_rows(sample, among);
-        frame.place_columns(sample, rows).podiums_among(&pivots, &voronoi_biases(sample.dim, &pivots))
+        frame.place_columns(sample, rows).top_two_among(&pivots, &voronoi_biases(sample.dim, &pivots))
     };
     let capitals = &probes[..probes.len().div_ceil(DISTRICT_PROBES)];
     let districts = |rows: &[u32]| {
-        grouped(
-            capitals.len(),
-            podiums(rows, capitals).into_iter().map(|podium| podium.first).zip(0..rows.len()),
-        )
+        grouped(capitals.len(), top_two(rows, capitals).into_iter().map(|top| top.first).zip(0..rows.len()))
     };
     let mut pairs = vec![[0; 2]; rows.len()];
     for ((members, locals), &capital) in districts(rows).into_iter().zip(districts(probes)).zip(capitals) {
         let mut among = Vec::from_iter(locals.into_iter().map(|at| probes[at]));
         // Rounding can put a capital in another's district.
         among.extend(among.is_empty().then_some(capital));
-        for (podium, &at) in
-            podiums(&Vec::from_iter(members.iter().map(|&at| rows[at])), &among).iter().zip(&members)
+        for (top, &at) in
+            top_two(&Vec::from_iter(members.iter().map(|&at| rows[at])), &among).iter().zip(&members)
         {
-            pairs[at] = [podium.first, podium.second].map(|rank| among[rank as usize]);
+            pairs[at] = [top.first, top.second].map(|rank| among[rank as usize]);
         }
     }
     pairs

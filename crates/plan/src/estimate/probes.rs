@@ -5,14 +5,13 @@
 //! needs a limit on their distance, which the sample is too sparse to give. A first pass over the *probe sample*, one
 //! point in 32, finds that limit.
 
+use kestrel_partition::{Frame, grouped};
 use kestrel_search::Points;
 use kestrel_task::messages::{HITS, Hits, LIMITS, Limits, NEARBY, PROBE_SAMPLE, PROBES, Probes, Vectors};
-use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
+use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
 use super::scan::Districts;
 use super::survey::{Survey, draw, listed_points};
-use crate::partition::frame::Frame;
-use crate::partition::plan::grouped;
 use crate::tuning::LISTED_K_MAX;
 
 /// With long lists the scan looks at one point in this many, so that it returns no more than with short ones.
@@ -59,7 +58,7 @@ pub fn scan(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
 
 /// The index of the hit in the probe sample whose distance is the scan's limit.
 fn limiting_hit(spec: &JobSpec) -> usize {
-    listed_points(spec).div_ceil(GLIMPSE_STRIDE) - 1
+    listed_points(spec).div_ceil(PRESAMPLE_STRIDE) - 1
 }
 
 /// Each probe's nearest `count` of these rows that are under its limit.

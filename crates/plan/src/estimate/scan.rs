@@ -1,13 +1,11 @@
 //! Brute force between a few thousand probes and many points, for estimates only.
 
+use kestrel_partition::lanes::{Columns, dot, flat, padded, square, squares};
+use kestrel_partition::{Diagram, Frame, grouped, rounded, voronoi_biases};
 use kestrel_search::Points;
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::partition::diagram::{Diagram, rounded, voronoi_biases};
-use crate::partition::frame::Frame;
-use crate::partition::lanes::{Columns, dot, flat, padded, square, squares};
-use crate::partition::plan::grouped;
 use crate::tuning::PROBES_PER_DISTRICT;
 
 /// Rows tried against a block of probes together.

@@ -1,21 +1,14 @@
 //! The two stages that sample the data, and pick the *probes*: sampled points whose neighbourhoods stand for everyone's.
 
+use kestrel_partition::Frame;
 use kestrel_search::Points;
-use kestrel_task::messages::{self, PROBE_SAMPLE, PROBES, Probes, SAMPLE, SURVEY, Vectors};
-use kestrel_task::{Files, GLIMPSE_STRIDE, JobSpec, Result};
+use kestrel_task::messages::{JoinedSample, PROBE_SAMPLE, PROBES, Probes, SAMPLE, SURVEY, Vectors};
+use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
 use super::scan::nearest;
-use crate::partition::frame::Frame;
 use crate::sizes::{regions_max, segments_min};
 use crate::stats::{frame_around, uniform};
 use crate::tuning::*;
-
-/// Each probe keeps this many neighbours from the sample.
-const NEIGHBOURS: usize = 24;
-/// Neighbours are sought among this many sampled points at most.
-const POOL_MAX: usize = 1 << 17;
-/// With one region only the report needs the sample, and this many shards are enough for that.
-const GLANCED_SHARDS: u32 = 2;
 
 /// How many points to sample, all shards together.
 fn sample_size(spec: &JobSpec) -> f64 {
@@ -61,12 +54,12 @@ pub fn sample(shard: u32, spec: &JobSpec, files: &dyn Files) -> Result<()> {
         return Ok(());
     }
     let stride = (spec.points as f64 / sample_size(spec) / f64::from(skip)).max(1.0);
-    let thinning = if stride >= GLIMPSE_STRIDE as f64 { GLIMPSE_STRIDE as f64 } else { 1.0 };
-    let points = if thinning > 1.0 { files.glimpse()? } else { files.shard()? };
+    let thinning = if stride >= PRESAMPLE_STRIDE as f64 { PRESAMPLE_STRIDE as f64 } else { 1.0 };
+    let points = if thinning > 1.0 { files.presample()? } else { files.shard()? };
     let sampled = draw(points.len(), stride / thinning, 2 * u64::from(shard));
     SAMPLE.write(files, [(0, Vectors(points.select(&sampled).coords))])?;
     if has_probe_sample(spec) {
-        let mut share = draw(points.len(), GLIMPSE_STRIDE as f64 / thinning, 2 * u64::from(shard) + 1);
+        let mut share = draw(points.len(), PRESAMPLE_STRIDE as f64 / thinning, 2 * u64::from(shard) + 1);
         share.retain(|row| sampled.binary_search(row).is_err());
         PROBE_SAMPLE.write(files, [(0, Vectors(points.select(&share).coords))])?;
     }
@@ -107,7 +100,7 @@ impl Survey {
     }
 
     pub fn read(spec: &JobSpec, files: &dyn Files) -> Result<Self> {
-        let messages::Survey { sample, neighbours } =
+        let JoinedSample { sample, neighbours } =
             SURVEY.read_one(files, 0)?.ok_or_else(|| SURVEY.malformed())?;
         let mut survey = Self::of(spec, sample.0);
         let each = NEIGHBOURS.min(survey.pool().len()).max(1);
@@ -140,5 +133,5 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
         )?;
     }
     let neighbours = found.iter().flatten().map(|found| found.1 + survey.probes as u32).collect();
-    SURVEY.write(files, [(0, messages::Survey { sample: Vectors(survey.sample.coords), neighbours })])
+    SURVEY.write(files, [(0, JoinedSample { sample: Vectors(survey.sample.coords), neighbours })])
 }

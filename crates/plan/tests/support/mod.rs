@@ -9,10 +9,10 @@ use std::io::Write;
 use std::sync::Mutex;
 
 use arrow_array::RecordBatch;
-use kestrel_plan::Plan;
+use kestrel_partition::Plan;
 use kestrel_search::Points;
 use kestrel_task::{
-    Files, Graph, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, StageSpec, TaskId, glimpse_of,
+    Files, Graph, Input, JobSpec, Kind, PlanSummary, Result, Section, Stage, StageSpec, TaskId, presample_of,
 };
 use rayon::prelude::*;
 
@@ -22,7 +22,7 @@ pub type Shelf = BTreeMap<(Kind, u32), Vec<(u32, RecordBatch)>>;
 pub enum Source<'a> {
     Shards(&'a (dyn Fn(u32) -> Points + Sync)),
     /// For a job too large to hold: what is sampled of each shard, and what is scanned.
-    Glimpses(&'a (dyn Fn(u32) -> Points + Sync), &'a (dyn Fn(u32) -> Points + Sync)),
+    Presamples(&'a (dyn Fn(u32) -> Points + Sync), &'a (dyn Fn(u32) -> Points + Sync)),
 }
 
 struct Task<'a> {
@@ -34,14 +34,14 @@ struct Task<'a> {
 
 impl Files for Task<'_> {
     fn shard(&self) -> Result<Points> {
-        let (Source::Shards(shard) | Source::Glimpses(_, shard)) = self.source;
+        let (Source::Shards(shard) | Source::Presamples(_, shard)) = self.source;
         Ok(shard(self.id.index))
     }
 
-    fn glimpse(&self) -> Result<Points> {
+    fn presample(&self) -> Result<Points> {
         match self.source {
-            Source::Shards(shard) => Ok(glimpse_of(shard(self.id.index))),
-            Source::Glimpses(glimpse, _) => Ok(glimpse(self.id.index)),
+            Source::Shards(shard) => Ok(presample_of(shard(self.id.index))),
+            Source::Presamples(presample, _) => Ok(presample(self.id.index)),
         }
     }
 
@@ -104,7 +104,7 @@ fn try_round_zero(spec: &JobSpec, source: Source) -> Result<Planned> {
         let busy: Vec<u32> = (0..width).filter(|&at| idle_without.is_none_or(|kind| has(kind, at))).collect();
         let start = ProcessTime::now();
         let run = |&index: &u32| kestrel_plan::run(TaskId { stage, index }, spec, &task(stage, index));
-        summary = busy.par_iter().map(run).collect::<Result<Vec<_>>>()?.pop().and_then(|facts| facts.plan);
+        summary = busy.par_iter().map(run).collect::<Result<Vec<_>>>()?.pop().and_then(|output| output.plan);
         seconds.push((stage, start.elapsed().as_secs_f64()));
     }
     let plan = Plan::read(&task(Stage::Route, 0)).unwrap();
@@ -134,6 +134,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         worker_memory_bytes: 4 << 30,
         worker_disk_bytes: None,
         explain: false,
+        pace: None,
     }
 }
 

@@ -27,12 +27,14 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// last thing that an overloaded member needs, so a silent connection is kept for this long.
 const REDIAL_AFTER: Duration = Duration::from_secs(8);
 
+/// Why a request failed, in the terms that decide whether it may be sent again.
 #[derive(Clone, Debug)]
 pub enum Fault {
     /// No member with a leader answered, and the request was never sent.
     Unavailable(String),
     /// The request may or may not take effect.
     Unknown(String),
+    /// The client's certificate, or the member's, was refused.
     Denied(String),
     /// etcd understood the request, and said no.
     Rejected(String),
@@ -71,6 +73,7 @@ struct Link {
     silent_since: Option<Instant>,
 }
 
+/// The members of one etcd cluster, and which of them is in use.
 pub struct Members {
     urls: Vec<String>,
     options: ConnectOptions,
@@ -84,6 +87,7 @@ pub struct Members {
 }
 
 impl Members {
+    /// Connects to none of them yet.
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
         let current = Mutex::new((Route { member: 0, term: 0 }, None));

@@ -104,8 +104,9 @@ fn vetoes(when: &mut Vec<Clause>) -> PyResult<Vec<TxnOp>> {
     when.split_off(CLAUSES_MAX / 2).chunks(CLAUSES_MAX / 2).enumerate().map(veto).collect()
 }
 
+/// Sends each request once, to a member that has a leader. Its calls release the GIL.
 #[pyclass(frozen)]
-struct EtcdClient(Arc<Members>);
+pub struct EtcdClient(Arc<Members>);
 
 impl EtcdClient {
     fn send<T: Send, F>(&self, py: Python<'_>, request: impl FnOnce(Client) -> F + Send) -> PyResult<T>
@@ -245,6 +246,7 @@ async fn renew(members: Arc<Members>, id: i64, period: Duration, lost: watch::Se
     }
 }
 
+/// A lease that is renewed in the background until it is lost, abandoned or collected.
 #[pyclass(frozen)]
 struct Lease {
     #[pyo3(get)]
@@ -270,6 +272,7 @@ impl Drop for Lease {
     }
 }
 
+/// A stream of the changes under a prefix, from one member.
 #[pyclass(frozen)]
 struct Watch {
     members: Arc<Members>,
@@ -311,9 +314,4 @@ impl Watch {
         };
         Ok(py.detach(|| RUNTIME.block_on(wait))?)
     }
-}
-
-pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
-    module.add("EtcdError", module.py().get_type::<EtcdError>())?;
-    module.add_class::<EtcdClient>()
 }

@@ -20,7 +20,7 @@ use crate::radius::{FINAL, length};
 use crate::ragged::Ragged;
 use crate::region::Segment;
 
-/// The hubs that are searched for before any radius has shrunk. Each may match every local point.
+/// The most hubs that are searched for before any radius has shrunk. Each may match every local point.
 const FIRST_HUBS: usize = 8;
 
 /// How much the receiver knows of the remote points.
@@ -74,6 +74,21 @@ pub struct Finding<'a> {
 }
 
 impl Finding<'_> {
+    /// Whether the nearest forward candidate to the sketch is listed, or there is none. Only then can the sender tell
+    /// from the levels that the point has no neighbour here.
+    ///
+    /// It is not enough that k points come before the missing ones. They do so only for the sketch, and for the
+    /// point itself a missing one may come first.
+    pub fn has_nearest(&self) -> bool {
+        match self.extent {
+            Extent::All => true,
+            Extent::Nearest { horizon } => {
+                self.candidates.iter().any(|found| found.is_forward && found.squared <= horizon)
+            }
+            Extent::Unknown => false,
+        }
+    }
+
     /// The candidates' positions, if none is missing.
     #[inline]
     pub fn shortlist(&self) -> Option<impl Iterator<Item = u32>> {
@@ -87,8 +102,11 @@ pub enum Extent {
     /// Every one.
     All,
     /// All the reverse ones, and the forward ones that are among the k nearest to the sketch. Of those k, any that
-    /// the other region answers for are left out, and none takes their place: they still come before all the rest.
-    Nearest,
+    /// the other region answers for are left out, and none takes their place.
+    Nearest {
+        /// No candidate that is missing is nearer to the sketch than this squared distance.
+        horizon: f64,
+    },
     /// There are more of either kind. A whole point has its nearest k forward ones, and is a *hub*: see [`Receiver::nearest_hubs`].
     Unknown,
 }
@@ -159,7 +177,8 @@ impl<'a> Receiver<'a> {
     }
 
     /// Finds the candidates of every point of every block, and returns what was collected for each block.
-    pub fn find<C: Collector>(&self, blocks: &[Block]) -> Result<Vec<C>> {
+    /// It takes the memory of so many `threads`.
+    pub fn find<C: Collector>(&self, blocks: &[Block], threads: usize) -> Result<Vec<C>> {
         let searches_max = tuning::searches_at_once(self.segment.context.spec);
         let empty = |block| Slice { block, lane: self.segment.lane, points: 0..0, searches: 0 };
         let mut found = Vec::from_iter(blocks.iter().map(|block| (empty(block), C::default())));
@@ -170,7 +189,7 @@ impl<'a> Receiver<'a> {
                 return found.into_iter().map(end).collect();
             }
             // Each block gets an even share, but not so few that its searches would lie far apart.
-            let mut left = searches_max * rayon::current_num_threads();
+            let mut left = searches_max * threads;
             let share = left.div_ceil(unfinished).max(searches_max / 4);
             found.iter_mut().for_each(|(slice, _)| left -= slice.advance(share.min(left)));
             let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
@@ -187,7 +206,8 @@ impl<'a> Receiver<'a> {
     /// group in the middle of a cloud. Each hub is its place in the block.
     ///
     /// A local point can list only its nearest k of them. So the hubs are searched for in growing batches, and each local
-    /// radius shrinks to the k-th distance so far. Returns `(position, squared distance, hub)`.
+    /// radius shrinks to the k-th distance so far. That is no bound, since hubs may tie. So a hub that finds more than its
+    /// share of a batch's limit is put back, for a smaller batch. Returns `(position, squared distance, hub)`.
     pub fn nearest_hubs(&self, block: &Block, mut hubs: Vec<u32>) -> Result<Vec<(u32, f64, u32)>> {
         let (context, Incoming { coords, points, ids, .. }) = (self.segment.context, &block.incoming);
         let (k, dim, mut nearest) = (self.k(), context.spec.dim, Vec::new());
@@ -199,45 +219,56 @@ impl<'a> Receiver<'a> {
         let counts = |(&home, &code): (&u32, &u32)| {
             if length(home) <= block.rule.support_radius { length_above(code) } else { 0.0 }
         };
-        let (mut lengths, mut done) =
-            (Vec::from_iter(self.home_radii.iter().zip(self.radii()).map(counts)), 0);
-        while done < hubs.len() {
-            let batch = &hubs[done..hubs.len().min(done + done.max(FIRST_HUBS))];
-            done += batch.len();
+        let mut lengths = Vec::from_iter(self.home_radii.iter().zip(self.radii()).map(counts));
+        let (matches_max, mut batches) = (tuning::hub_matches_max(k, lengths.len()), Vec::new());
+        while !hubs.is_empty() {
+            batches.push(hubs.split_off(if hubs.len() > FIRST_HUBS { hubs.len() / 2 } else { 0 }));
+        }
+        while let Some(batch) = batches.pop() {
             let queries =
                 Vec::from_iter(batch.iter().flat_map(|&hub| &coords[hub as usize * dim..][..dim]).copied());
             let balls =
                 vec![Ball { radius: -1.0, error: 0.0, reverse_radius_max: f64::INFINITY }; batch.len()];
-            let joined =
-                context.search(|stop| self.index.join(&queries, &balls, &lengths, usize::MAX, stop))?;
+            let share = matches_max / batch.len();
+            let joined = context.search(|stop| self.index.join(&queries, &balls, &lengths, share, stop))?;
+            let (mut overflowed, before) = (Vec::new(), nearest.len());
             self.with_ranks(Some(block), |ranks| {
                 for (row, &hub) in batch.iter().enumerate() {
-                    let ours = pairs(joined.row(row).expect("there is no limit"))
+                    overflowed.extend(joined.row(row).is_none().then_some(hub));
+                    let ours = pairs(joined.row(row).unwrap_or_default())
                         .filter(|&(position, _)| is_ours(points[hub as usize], position, ranks));
                     nearest.extend(ours.map(|(position, squared)| (position, squared, hub)));
                 }
             })?;
             drop(joined);
+            batches.extend(overflowed.chunks(batch.len().div_ceil(2)).map(<[u32]>::to_vec));
+            if nearest.len() == before {
+                continue;
+            }
             // A hub's first id is its lowest, so the first k hubs in this order hold the first k ids.
             nearest.par_sort_unstable_by_key(|&(position, squared, hub)| {
                 (position, squared.to_bits(), ids.row(hub as usize)[0], hub)
             });
-            let lists = nearest.chunk_by(|a, b| a.0 == b.0).map(|list| &list[..list.len().min(k)]);
-            for &(position, squared, _) in lists.clone().filter_map(|list| list.get(k - 1)) {
-                lengths[position as usize] =
-                    lengths[position as usize].min((squared.sqrt() as f32).next_up());
-            }
-            nearest = lists.flatten().copied().collect();
+            let (mut last, mut count) = (u32::MAX, 0);
+            nearest.retain(|&(position, squared, _)| {
+                (last, count) = (position, if position == last { count + 1 } else { 1 });
+                if count == k {
+                    let length = &mut lengths[position as usize];
+                    *length = length.min((squared.sqrt() as f32).next_up());
+                }
+                count <= k
+            });
         }
+        nearest.shrink_to_fit();
         Ok(nearest)
     }
 
-    /// Lends `visit` the rank with which each position was sent to the block's region. Without a block, or where
+    /// Lends `read` the rank with which each position was sent to the block's region. Without a block, or where
     /// the border has no support, the table is empty.
-    fn with_ranks(&self, block: Option<&Block>, visit: impl FnOnce(&[u8])) -> Result<()> {
+    fn with_ranks(&self, block: Option<&Block>, read: impl FnOnce(&[u8])) -> Result<()> {
         let Segment { context, layout, lane, .. } = self.segment;
         let Some(block) = block.filter(|block| block.rule.has_support()) else {
-            visit(&[]);
+            read(&[]);
             return Ok(());
         };
         let sent = RANKS.read_one(context.files, lane_key(lane, block.sender / layout.segments))?;
@@ -246,7 +277,7 @@ impl<'a> Receiver<'a> {
         let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
         let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.home_radii.len()]);
         positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
-        visit(&ranks);
+        read(&ranks);
         positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);
         self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
         Ok(())
@@ -275,20 +306,20 @@ impl<'a> Receiver<'a> {
         let joined = join(&queries, &balls)?;
 
         // Where there were too many, the two directions are searched apart, since only the nearest k matter forwards.
-        let crowded = Vec::from_iter(
+        let overflowed = Vec::from_iter(
             (0..balls.len()).filter(|&at| self.pass != Pass::Coarse && joined.row(at).is_none()),
         );
-        let queries = Vec::from_iter(crowded.iter().flat_map(|&at| &queries[at * dim..][..dim]).copied());
+        let queries = Vec::from_iter(overflowed.iter().flat_map(|&at| &queries[at * dim..][..dim]).copied());
         let reach = |&at: &usize| (balls[at].radius.max(0.0) + balls[at].error) * ROUND_UP;
-        let limits = Vec::from_iter(crowded.iter().map(reach).map(|reach| reach * reach));
+        let limits = Vec::from_iter(overflowed.iter().map(reach).map(|reach| reach * reach));
         let nearest = context.search(|stop| index.neighbours_of(&queries, &limits, k, stop))?;
-        let reverse = Vec::from_iter(crowded.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
+        let reverse = Vec::from_iter(overflowed.iter().map(|&at| Ball { radius: -1.0, ..balls[at] }));
         let reverse = join(&queries, &reverse)?;
 
         let collect = |span: Range<usize>| {
             let mut searched = Searched::default();
             for at in span {
-                let Ok(at) = crowded.binary_search(&at) else {
+                let Ok(at) = overflowed.binary_search(&at) else {
                     searched.extents.push(if joined.row(at).is_some() {
                         Extent::All
                     } else {
@@ -303,7 +334,7 @@ impl<'a> Receiver<'a> {
                 both.sort_unstable_by_key(|pair| pair.0);
                 both.dedup_by_key(|pair| pair.0);
                 searched.extents.push(if reverse.row(at).is_some() {
-                    Extent::Nearest
+                    Extent::Nearest { horizon: nearest.row(at).1.last().copied().unwrap_or(0.0) }
                 } else {
                     Extent::Unknown
                 });
@@ -411,5 +442,29 @@ fn ball(point: &RemotePoint, rule: Rule, dim: usize) -> Ball {
         radius: if point.radius == FINAL { -1.0 } else { length(point.radius) },
         error: point.grid.map_or(0.0, |exponent| Grid { exponent }.error(point.error, dim)),
         reverse_radius_max: if point.is_wanted { generous } else { 0.0 },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The k nearest to the sketch were a dense group that the other region answers for, at 0.42. A second group, just
+    /// behind them, was nearer to the point itself. The one listed candidate says nothing of that group.
+    #[test]
+    fn a_candidate_beyond_the_horizon_does_not_speak_for_the_missing_ones() {
+        let has_nearest = |distance: f64, extent| {
+            let candidates = &[Candidate {
+                position: 0,
+                squared: distance * distance,
+                is_forward: true,
+                is_reverse: true,
+            }];
+            let point = RemotePoint { grid: Some(-9), error: 1, radius: 1, rank: 141, is_wanted: true };
+            Finding { at: 0, point, error: 0.003, candidates, extent }.has_nearest()
+        };
+        let nearest = Extent::Nearest { horizon: 0.42 * 0.42 };
+        assert!(!has_nearest(0.445, nearest) && !has_nearest(0.3, Extent::Unknown));
+        assert!(has_nearest(0.42, nearest) && has_nearest(0.445, Extent::All));
     }
 }

@@ -6,7 +6,7 @@ use kestrel_codec::{
     Grid, pack, read_ids, read_numbers, read_sketches, unpack, write_ids, write_numbers, write_sketches,
 };
 use kestrel_search::Points;
-use kestrel_task::messages::{CandidateLists, Candidates, Identities, RemotePoint};
+use kestrel_task::messages::{CandidateLists, Identities, RemotePoint, RemotePoints};
 
 use crate::ragged::Ragged;
 
@@ -94,13 +94,13 @@ impl Incoming {
     }
 
     /// The form in which a later task gets them.
-    pub fn store(self, dim: usize) -> Candidates {
+    pub fn store(self, dim: usize) -> RemotePoints {
         let mut rest = &self.coords[..];
         let write = |run: &[RemotePoint]| {
             write_vectors(dim, run[0].grid, rest.split_off(..run.len() * dim).expect("each has a vector"))
         };
         let vectors = self.points.chunk_by(|a, b| a.grid == b.grid).map(write).collect();
-        Candidates {
+        RemotePoints {
             points: self.points,
             vectors,
             lanes: self.lanes.into_iter().map(Shortlists::store).collect(),
@@ -108,7 +108,7 @@ impl Incoming {
     }
 
     /// Appends what [`Incoming::store`] made. `None` if it is malformed.
-    pub fn load(&mut self, dim: usize, stored: Candidates) -> Option<()> {
+    pub fn load(&mut self, dim: usize, stored: RemotePoints) -> Option<()> {
         let mut vectors = stored.vectors.iter();
         for run in stored.points.chunk_by(|a, b| a.grid == b.grid) {
             let start = self.coords.len();

@@ -1,7 +1,7 @@
 //! How regions complete each other's lists.
 //!
 //! Two neighbours in different regions need meet only once, so one of them travels, and its receiver searches in both
-//! directions: for the traveller's neighbours, and for the local points that would list the traveller.
+//! directions: for the sent point's neighbours, and for the local points that would list it.
 //!
 //! ```text
 //!            sender                                       receiver
@@ -19,6 +19,15 @@
 //!
 //! That is the *sketch* exchange. Where bytes are plentiful the *direct* one does it in one pass: `send` sends the same
 //! points whole, and `join` searches and answers.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `rule` | Which points cross a border, and the proof that this is enough. |
+//! | `profile`, `balance` | The choice of rules: by two regions alone, or by `price` and `balance` where regions have parts or segments. |
+//! | `support` | The stages `sketch` and `send`. |
+//! | `send`, `levels` | `refine`, `shrink` and `complete`; the rough distances. |
+//! | `receive`, `candidates`, `incoming`, `answers` | `match`, `measure`, `answer` and `join`; their search, their state and their reply. |
+//! | `ties` | `merge` and `resolve`. |
 //!
 //! A repeated vector travels once, as its first copy, and its other copies share what that one finds. A region that is
 //! larger than memory sends each segment by itself, to the same lane of the other region. That lane's tasks search all

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_plan::{Plan, Visit};
+use kestrel_partition::{Plan, RemoteQuery};
 use kestrel_search::Points;
 use kestrel_task::messages::{OWN_PROFILES, Offer, PROFILES, Profile, RegionSample, Rules};
 use kestrel_task::{Exchange, Result};
@@ -38,41 +38,51 @@ pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_
         Points { dim: context.spec.dim, ids: vec![0; radii.len()], coords: sample.vectors.0.clone() };
     let Some(widest) = high_radius(radii.iter().copied()) else { return Ok(()) };
     let squares = Vec::from_iter(radii.iter().map(|&radius| length(radius).max(widest)).map(|r| r * r));
-    let mut by_region = BTreeMap::<u32, Vec<Visit>>::new();
-    for visit in plan.visits(context.index, &points, &squares) {
-        by_region.entry(visit.region).or_default().push(visit);
+    let mut by_region = BTreeMap::<u32, Vec<RemoteQuery>>::new();
+    for remote in plan.remote_queries(context.index, &points, &squares) {
+        by_region.entry(remote.region).or_default().push(remote);
     }
     let separators = plan.separators(context.index);
-    let profile = |(region, mut visits): (u32, Vec<Visit>)| {
-        let radius = |visit: &Visit| radii[visit.row as usize];
-        let is_within = |visit: &Visit, radius: f64| f64::from(visit.bound) <= radius;
+    let profile = |(region, mut remote_queries): (u32, Vec<RemoteQuery>)| {
+        let radius = |remote: &RemoteQuery| radii[remote.row as usize];
+        let is_within = |remote: &RemoteQuery, radius: f64| f64::from(remote.bound) <= radius;
         // A border inside a dense cluster has a scale of its own, far below that of the whole region.
-        let queries = visits.iter().filter(|visit| is_within(visit, length(radius(visit)))).map(radius);
+        let queries =
+            remote_queries.iter().filter(|remote| is_within(remote, length(radius(remote)))).map(radius);
         let radius_max = high_radius(queries).map_or(widest, |high| widest.min(high));
-        visits.retain(|visit| is_within(visit, length(radius(visit)).max(radius_max)));
+        remote_queries.retain(|remote| is_within(remote, length(radius(remote)).max(radius_max)));
         let (separator, step, scale) = (
             &separators[region as usize],
-            visits.len().div_ceil(tuning::PROFILE_POINTS_MAX),
+            remote_queries.len().div_ceil(tuning::PROFILE_POINTS_MAX),
             UNITS / radius_max,
         );
-        let point = |visit: &Visit| {
-            let (depth, bound) = (separator.depth(points.vector(visit.row as usize)), f64::from(visit.bound));
+        let point = |remote: &RemoteQuery| {
+            let (depth, bound) =
+                (separator.depth(points.vector(remote.row as usize)), f64::from(remote.bound));
             (
                 (depth * scale).round() as i8,
                 (bound * scale).round() as u8,
-                (length(radius(visit)) * scale).round() as u8,
+                (length(radius(remote)) * scale).round() as u8,
             )
         };
         // A probe is searched for as far as the typical sketch is, whose reach is also that of the receiver's points.
-        let reach = |visit: &Visit| length(radius(visit)).max(tuning::SUPPORT_RADIUS_TYPICAL * radius_max);
-        let is_shallow =
-            |visit: &&Visit| separator.depth(points.vector(visit.row as usize)) <= reach(visit) / 2.0;
-        let probes = visits.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
-        let probes = probes.map(|visit| Crossing { position: visit.row, radius: code_above(reach(visit)) });
-        let border = Border { rule: Rule::default(), separator: Default::default(), is_first: false };
-        let (probes, _) =
-            write_runs(Exchange::Sketch, &points, &Vec::from_iter(probes), &border, &mut Vec::new());
-        let points = visits.iter().step_by(step.max(1)).map(point).collect();
+        let reach =
+            |remote: &RemoteQuery| length(radius(remote)).max(tuning::SUPPORT_RADIUS_TYPICAL * radius_max);
+        let is_shallow = |remote: &&RemoteQuery| {
+            separator.depth(points.vector(remote.row as usize)) <= reach(remote) / 2.0
+        };
+        let probes =
+            remote_queries.iter().filter(|_| with_probes).filter(is_shallow).step_by(tuning::PROBE_STRIDE);
+        let probes =
+            probes.map(|remote| Crossing { position: remote.row, radius: code_above(reach(remote)) });
+        let (probes, _) = write_runs(
+            Exchange::Sketch,
+            &points,
+            &Vec::from_iter(probes),
+            &Border::default(),
+            &mut Vec::new(),
+        );
+        let points = remote_queries.iter().step_by(step.max(1)).map(point).collect();
         (region, Profile { radius_max, weight: (sample.stride * step) as f32, points, probes })
     };
     let mut profiles: Vec<_> = by_region.into_par_iter().map(profile).collect();
@@ -108,7 +118,7 @@ pub fn agree(context: Context) -> Result<Rules> {
     };
     let rules: Vec<_> =
         PROFILES.read(context.files, context.index)?.into_par_iter().map(rule).collect::<Result<_>>()?;
-    Ok(Rules { borders: rules.into_iter().flatten().collect(), is_late: false })
+    Ok(Rules { borders: rules.into_iter().flatten().collect(), parts: Vec::new() })
 }
 
 /// The rules, as the region of `own` sees them, that are the cheapest at some price for the one way against the

@@ -1,19 +1,22 @@
 //! The receiver's side of each pass. One task takes the messages of one lane, and searches all its region's segments.
 
+use std::cmp::Reverse;
+use std::sync::Mutex;
+
 use kestrel_codec::{Grid, complete, read_flags, read_numbers, refine, write_flags, write_numbers};
-use kestrel_plan::Plan;
+use kestrel_partition::Plan;
 use kestrel_task::messages::{
     ANSWERS, DETAILS, Details, ESTIMATES, Estimates, Ids, MATCHED, MEASURED, OWN_RULES, RECEIVED_IDS,
     REFINEMENTS, REVERSE_BOUNDS, REVERSE_MATCHES, Refinements, ReverseBounds, SENT_IDS, SUPPORT, SURVIVORS,
     Support, Survivors, TOLD, lane_key,
 };
-use kestrel_task::{Channel, Facts, Result};
+use kestrel_task::{Channel, Result, TaskOutput};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::answers::{Precision, Ranked, reply};
-use super::candidates::{Block, Collector, Extent, Finding, Pass, Receiver};
+use super::candidates::{Block, Collector, Finding, Pass, Receiver};
 use super::incoming::{Incoming, Shortlists};
 use super::levels::{Levels, distance_bounds};
 use super::rule::{Border, Rule};
@@ -25,7 +28,7 @@ use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// The `Match` stage: searches for coarse sketches.
-pub fn match_sketches(context: Context) -> Result<Facts> {
+pub fn match_sketches(context: Context) -> Result<TaskOutput> {
     let (files, dim, (segment, _)) = (context.files, context.spec.dim, Segment::of_part(context)?);
     let (mut messages, open_support) = (SUPPORT.read(files, context.index)?, open_support(segment)?);
     // When this task is redone and its survivors are safe, the other sketches are known to have no candidate.
@@ -53,11 +56,11 @@ pub fn match_sketches(context: Context) -> Result<Facts> {
         receive(segment, Pass::Coarse, messages, open, close)?.into_iter().flatten().unzip();
     SURVIVORS.write(files, replies)?;
     MATCHED.write(files, kept)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Measure` stage: tests the candidates of refined sketches, and bounds their distances for both ends.
-pub fn measure(context: Context) -> Result<Facts> {
+pub fn measure(context: Context) -> Result<TaskOutput> {
     let (files, dim, segment) = (context.files, context.spec.dim, Segment::of(context)?);
     let open = |sender, _, message: &Refinements| {
         let mut incoming = Incoming::default();
@@ -72,28 +75,31 @@ pub fn measure(context: Context) -> Result<Facts> {
         let (estimates, kept, reverse) = estimate(context, block, lanes)?;
         Some(((sender, estimates), (sender, kept.store(dim)), reverse))
     };
-    let messages = REFINEMENTS.read(files, context.index)?;
+    let mut messages = REFINEMENTS.read(files, context.index)?;
+    messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
     let (replies, kept, reverse): (Vec<_>, Vec<_>, Vec<_>) =
         receive(segment, Pass::Refined, messages, open, close)?.into_iter().flatten().collect();
     ESTIMATES.write(files, replies)?;
     MEASURED.write(files, kept)?;
     write_by_lane(segment, REVERSE_BOUNDS, reverse, |bounds| !bounds.pairs.is_empty())?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Answer` stage: ranks the candidates of completed points.
-pub fn answer(context: Context) -> Result<Facts> {
+pub fn answer(context: Context) -> Result<TaskOutput> {
     let (files, dim) = (context.files, context.spec.dim);
     let open = |sender, _, message: &Details| {
         let (stored, mut measured) = (MEASURED.read_one(files, sender)?, Incoming::default());
         stored.and_then(|stored| measured.load(dim, stored)).ok_or_else(|| MEASURED.malformed())?;
         apply_details(dim, &measured, message).ok_or_else(|| DETAILS.malformed())
     };
-    answer_whole(Segment::of(context)?, Pass::Completed, DETAILS.read(files, context.index)?, open)
+    let mut messages = DETAILS.read(files, context.index)?;
+    messages.sort_by_key(|(_, message)| Reverse(message.bits.len()));
+    answer_whole(Segment::of(context)?, Pass::Completed, messages, open)
 }
 
 /// The `Join` stage of a direct exchange: searches for whole points.
-pub fn join(context: Context) -> Result<Facts> {
+pub fn join(context: Context) -> Result<TaskOutput> {
     let (segment, _) = Segment::of_part(context)?;
     let open_support = open_support(segment)?;
     let open = |sender, rule, message: &Support| {
@@ -104,8 +110,12 @@ pub fn join(context: Context) -> Result<Facts> {
 }
 
 /// Runs a pass over a task's messages, a *wave* of senders at a time, so that memory does not grow with the traffic.
-/// `open` decodes one sender's points, and `close` takes what was collected for them in each segment.
-fn receive<M: Sync, C: Collector, T: Send>(
+/// `open` decodes one sender's points, and `close` takes what was collected for them in each segment. Its results are returned by sender.
+///
+/// A pass that searches has one wave at a time, which all threads share. The later passes mostly test stored candidates, a
+/// block at a time, and blocks differ greatly in size. So each thread takes waves of its own, unless each would load
+/// the segments again. The largest messages had then better come first.
+fn receive<M: Send + Sync, C: Collector, T: Send>(
     segment: Segment,
     pass: Pass,
     messages: Vec<(u32, M)>,
@@ -121,31 +131,43 @@ fn receive<M: Sync, C: Collector, T: Send>(
         Ok(Block { sender, rule, incoming: open(sender, rule, message)? })
     };
     let only = (layout.segments == 1).then(|| Receiver::load(segment, pass)).transpose()?;
-    let (mut messages, mut closed) = (messages.into_iter(), Vec::new());
-    while !messages.as_slice().is_empty() {
-        context.check_cancelled()?;
+    let (waves, threads) = match only.is_some() && matches!(pass, Pass::Refined | Pass::Completed) {
+        true => (rayon::current_num_threads(), 1),
+        false => (1, rayon::current_num_threads()),
+    };
+    let points_max = tuning::wave_points(context.spec, layout, pass == Pass::Coarse, threads);
+    let messages = Mutex::new(messages.into_iter());
+    let next_wave = || {
         let mut blocks: Vec<Block> = Vec::new();
-        for next in messages.as_slice().chunks(rayon::current_num_threads()) {
-            blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
-            let points = blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>();
-            if points >= tuning::wave_points(context.spec, layout, pass == Pass::Coarse) {
+        while blocks.iter().map(|block| block.incoming.points.len()).sum::<usize>() < points_max {
+            let next = Vec::from_iter(messages.lock().expect("no user panics").by_ref().take(threads));
+            if next.is_empty() {
                 break;
             }
+            blocks.extend(next.par_iter().map(open).collect::<Result<Vec<_>>>()?);
         }
-        messages.by_ref().take(blocks.len()).for_each(drop);
-        let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
-        for segment in segment.siblings() {
-            let collected = match &only {
-                Some(receiver) => receiver.find(&blocks)?,
-                None => Receiver::load(segment, pass)?.find(&blocks)?,
-            };
-            found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
+        context.check_cancelled().map(|()| Some(blocks).filter(|blocks| !blocks.is_empty()))
+    };
+    let run_waves = |_| {
+        let mut closed = Vec::new();
+        while let Some(blocks) = next_wave()? {
+            let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
+            for segment in segment.siblings() {
+                let collected = match &only {
+                    Some(receiver) => receiver.find(&blocks, threads)?,
+                    None => Receiver::load(segment, pass)?.find(&blocks, threads)?,
+                };
+                found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
+            }
+            let blocks = blocks.into_par_iter().zip(found).with_max_len(1);
+            closed.par_extend(blocks.map(|(block, lanes)| (block.sender, close(block, lanes))));
         }
-        closed.par_extend(
-            blocks.into_par_iter().zip(found).with_max_len(1).map(|(block, lanes)| close(block, lanes)),
-        );
-    }
-    Ok(closed)
+        Ok(closed)
+    };
+    let closed: Vec<_> = (0..waves).into_par_iter().with_max_len(1).map(run_waves).collect::<Result<_>>()?;
+    let mut closed = Vec::from_iter(closed.into_iter().flatten());
+    closed.sort_by_key(|(sender, _)| *sender);
+    Ok(closed.into_iter().map(|(_, closed)| closed).collect())
 }
 
 /// Returns the way to open a message of the first pass.
@@ -196,7 +218,7 @@ struct Measured {
 
 impl Collector for Measured {
     fn add(&mut self, receiver: &Receiver, _: &Block, finding: Finding) {
-        let Finding { at, point, error, candidates, extent } = finding;
+        let Finding { at, point, error, candidates, .. } = finding;
         let (levels, forward) =
             (Levels::new(length(point.radius), error), || candidates.iter().filter(|found| found.is_forward));
         self.levels.push(levels.into_iter().flat_map(|levels| {
@@ -205,8 +227,7 @@ impl Collector for Measured {
                 std::iter::repeat_n(levels.of(found.squared.sqrt()), copies.len())
             })
         }));
-        let may_have_forward = extent != Extent::All || forward().next().is_some();
-        if extent == Extent::Unknown || may_have_forward && self.levels.row(at).is_empty() {
+        if !finding.has_nearest() || forward().next().is_some() && levels.is_none() {
             self.unjudged.push(at as u32);
         }
         for found in candidates.iter().filter(|found| found.is_reverse) {
@@ -290,12 +311,12 @@ fn apply_details(dim: usize, measured: &Incoming, message: &Details) -> Option<I
 }
 
 /// The last pass of either exchange.
-fn answer_whole<M: Sync>(
+fn answer_whole<M: Send + Sync>(
     segment: Segment,
     pass: Pass,
     messages: Vec<(u32, M)>,
     open: impl Fn(u32, Rule, &M) -> Result<Incoming> + Sync,
-) -> Result<Facts> {
+) -> Result<TaskOutput> {
     let (context, precision) = (segment.context, Precision::of(segment));
     let close = |block: Block, lanes: Vec<Ranked>| {
         let (sender, known) =
@@ -313,5 +334,5 @@ fn answer_whole<M: Sync>(
     }
     ANSWERS.write(context.files, replies)?;
     write_by_lane(segment, REVERSE_MATCHES, reverse, |matches| !matches.pairs.is_empty())?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }

@@ -10,11 +10,12 @@
 //! `depth(x) + h_B > r(x)`. Depths add up to at most `d`, so `depth(y) < h_B`; and `bound(y) ≤ d ≤ ρ`. So `y` is sent as
 //! support, and A finds the pair by searching in reverse. Any three numbers are safe; good ones halve the traffic.
 //!
-//! If both were sent, only the one of lower *rank* goes on, so that the pair is found once and only one end travels whole.
+//! If both were sent, only the one of lower *rank* goes on, keeping the other as a candidate. So the pair is found once, and
+//! only one end travels whole for it.
 //! A point whose radius is longer than `ρ` has rank zero, and always looks for its own neighbours. Two points of
 //! rank zero both go on, and each finds the other at most once, since no reverse search is made for so long a radius.
 
-use kestrel_plan::Separator;
+use kestrel_partition::Separator;
 
 use crate::radius::length;
 
@@ -73,7 +74,8 @@ impl From<Rule> for [f64; 3] {
     }
 }
 
-/// A border, as the region that sends across it sees it.
+/// A border, as the region that sends across it sees it. The default has no rule, and so ranks no point.
+#[derive(Default)]
 pub struct Border {
     /// What the two regions agreed.
     pub rule: Rule,

@@ -10,7 +10,7 @@ use kestrel_task::messages::{
     REFINEMENTS, REQUESTS, REVERSE_BOUNDS, Radii, Refinements, Requests, ReverseBounds, SENT, SENT_IDS,
     SHRUNK, SURVIVORS, Shrunk, Survivors, lane_key,
 };
-use kestrel_task::{Facts, Result};
+use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
 
 use super::incoming::write_identities;
@@ -20,7 +20,7 @@ use crate::radius::{code_above, length};
 use crate::region::Segment;
 
 /// The `Refine` stage: sends more bits of the sketches that have candidates.
-pub fn refine(context: Context) -> Result<Facts> {
+pub fn refine(context: Context) -> Result<TaskOutput> {
     let (files, segment) = (context.files, Segment::of(context)?);
     let (index, parts) = (segment.index()?, segment.layout.parts);
     let refine = |replies: &[(u32, Survivors)]| {
@@ -42,14 +42,14 @@ pub fn refine(context: Context) -> Result<Facts> {
         replies.par_chunk_by(|a, b| a.0 / parts == b.0 / parts).map(refine).collect::<Result<_>>()?;
     REFINEMENTS.write(files, messages)?;
     REFINED.write(files, sent)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Shrink` stage: shortens each radius by the rough distances of all its point's pairs, whichever region found
 /// them. That tells which of the segment's points must still be completed, and which remote ones it must ask for.
 ///
 /// A point in a corner of its region has few of its neighbours at home, so its home radius is far too long.
-pub fn shrink(context: Context) -> Result<Facts> {
+pub fn shrink(context: Context) -> Result<TaskOutput> {
     let (files, segment) = (context.files, Segment::of(context)?);
     let index = segment.unsearched_index()?;
     let read = |(receiver, estimates): (u32, Estimates)| {
@@ -75,11 +75,11 @@ pub fn shrink(context: Context) -> Result<Facts> {
     REQUESTS.write(files, reverse.into_par_iter().filter_map(request).collect::<Vec<_>>())?;
     SHRUNK.write(files, heard.into_par_iter().map(|heard| heard.judge(&radii)).collect::<Vec<_>>())?;
     FINAL_RADII.write(files, [(segment.lane, Radii(radii))])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Complete` stage: sends the rest of the points that may still have a neighbour abroad, or be one.
-pub fn complete(context: Context) -> Result<Facts> {
+pub fn complete(context: Context) -> Result<TaskOutput> {
     let (files, segment) = (context.files, Segment::of(context)?);
     let (index, requests) = (segment.unsearched_index()?, REQUESTS.read(files, context.index)?);
     let (points, k, segments) = (index.points(), context.spec.list_length(), segment.layout.segments);
@@ -118,7 +118,7 @@ pub fn complete(context: Context) -> Result<Facts> {
     DETAILS.write(files, messages)?;
     COMPLETED.write(files, sent)?;
     SENT_IDS.write(files, ids)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// One receiver's estimates, decoded.
@@ -129,8 +129,8 @@ struct Heard {
     are_judged: Vec<u8>,
     /// For each that has any, its levels and the lowest of them.
     nearest: Vec<Option<(Levels, u32)>>,
-    /// A position, and a distance that some point of that region is within. Each stands for a different pair.
-    distances: Vec<(u32, f32)>,
+    /// A position, and the bits of a float32 distance that some point of that region is within. Each stands for a different pair.
+    distances: Vec<[u32; 2]>,
 }
 
 impl Heard {
@@ -146,7 +146,7 @@ impl Heard {
             let mut level = levels.top;
             for step in steps.by_ref().take(counts[at] as usize) {
                 level = level.checked_sub(step)?;
-                distances.push((sent.positions[at], (levels.at_most(level) as f32).next_up()));
+                distances.push([sent.positions[at], (levels.at_most(level) as f32).next_up().to_bits()]);
             }
             nearest[at] = Some((levels, level));
         }
@@ -178,12 +178,14 @@ fn shrunken_radii(
     let (k, mut radii) = (segment.context.spec.list_length(), segment.radii(HOME_RADII, index.points())?);
     for lists in segment.open_lists() {
         let lists = lists?;
-        let found_here = reverse.iter().flat_map(|found| found.pairs.iter().zip(&found.distances));
-        let at_home = lists.siblings.pairs.iter().zip(&lists.siblings.squared);
-        let bounds = (heard.iter().flat_map(|heard| heard.distances.iter().copied()))
-            .chain(found_here.map(|(pair, [_, greatest])| (pair[0], *greatest)))
-            .chain(at_home.map(|(pair, squared)| (pair[0], (squared.sqrt() as f32).next_up())));
-        let bounds = lists.group(0, bounds);
+        let pairs = heard.iter().map(|heard| &heard.distances[..]);
+        let pairs = pairs.chain(reverse.iter().map(|found| &found.pairs[..]));
+        let pairs = Vec::from_iter(pairs.chain([&lists.siblings.pairs[..]]));
+        let bounds = lists.group(0, &pairs, |source, at| match source.checked_sub(heard.len()) {
+            None => f32::from_bits(pairs[source][at][1]),
+            Some(found) if found < reverse.len() => reverse[found].distances[at][1],
+            Some(_) => (lists.siblings.squared[at].sqrt() as f32).next_up(),
+        });
         let shrink = |squared: &mut Vec<f64>, (at, &position): (usize, &u32)| {
             let bounds = Some(bounds.of(position)).filter(|bounds| !bounds.is_empty())?;
             lists.list(at, index, squared);

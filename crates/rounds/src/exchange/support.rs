@@ -1,18 +1,18 @@
 //! The first pass: choosing the points that cross each border, and the message that carries them.
 
 use kestrel_codec::{Grid, read_flags, read_numbers, write_flags, write_numbers, write_sorted};
-use kestrel_plan::{Plan, Walk};
+use kestrel_partition::{Plan, Strips, Walk};
 use kestrel_search::Points;
 use kestrel_task::messages::{
     HOME_RADII, OWN_RULES, Outgoing, PART_RADII, RANKS, RULES, Radii, Ranks, RemotePoint, SENT, SUPPORT,
     Support, SupportRun, lane_key,
 };
-use kestrel_task::{Exchange, Facts, Result};
+use kestrel_task::{Exchange, Result, TaskOutput};
 use rayon::prelude::*;
 
 use super::incoming::{Incoming, read_vectors, write_identities, write_vectors};
 use super::profile::agree;
-use super::rule::{Border, Rule};
+use super::rule::Border;
 use super::tuning;
 use crate::Context;
 use crate::radius::{FINAL, length};
@@ -22,7 +22,7 @@ use crate::region::Segment;
 const WALK_ROWS: usize = 4096;
 
 /// The `Sketch` stage, or in a direct exchange the `Send` stage.
-pub fn send_support(context: Context) -> Result<Facts> {
+pub fn send_support(context: Context) -> Result<TaskOutput> {
     let (files, segment) = (context.files, Segment::of(context)?);
     let Segment { layout, region: home, lane, .. } = segment;
     let (plan, index) = (Plan::read(files)?, segment.index()?);
@@ -34,8 +34,7 @@ pub fn send_support(context: Context) -> Result<Facts> {
         true => RULES.read_one(files, home)?.ok_or_else(|| RULES.malformed())?,
         false => agree(context)?,
     };
-    let border =
-        |region| Border { rule: Rule::default(), separator: Default::default(), is_first: home < region };
+    let border = |region| Border { is_first: home < region, ..Border::default() };
     let (mut borders, separators) = (Vec::from_iter((0..plan.regions()).map(border)), plan.separators(home));
     for &(region, rule) in &rules.borders {
         let separator = separators[region as usize].clone();
@@ -43,9 +42,9 @@ pub fn send_support(context: Context) -> Result<Facts> {
     }
 
     let crossings = find_crossings(segment, &plan, index.points(), &radii, &borders)?;
-    let parts = layout.parts_for(rules.is_late);
     let write = |(region, (crossings, border)): (usize, (Vec<Crossing>, &Border))| {
         let (region, mut ranks) = (region as u32, Vec::with_capacity(crossings.len()));
+        let parts = rules.parts.get(region as usize).cloned().unwrap_or(0..layout.parts);
         // Each sender begins at a part of its own, so that small blocks are spread over them all.
         let size = crossings.len().div_ceil(parts.len()).max(tuning::BLOCK_POINTS_MIN);
         let turns = parts.clone().cycle().skip(home as usize % parts.len());
@@ -65,7 +64,7 @@ pub fn send_support(context: Context) -> Result<Facts> {
     RANKS.write(files, ranks.into_iter().flatten())?;
     SENT.write(files, sent)?;
     HOME_RADII.write(files, [(lane, Radii(radii))])?;
-    Ok(Facts { copies, ..Facts::default() })
+    Ok(TaskOutput { copies, ..TaskOutput::default() })
 }
 
 /// A point that is sent to some region.
@@ -77,7 +76,7 @@ pub struct Crossing {
     pub radius: u32,
 }
 
-/// For each region, the points that [`Rule`] sends there, by position.
+/// For each region, the points that its rule sends there, by position.
 fn find_crossings(
     Segment { context, region: home, .. }: Segment,
     plan: &Plan,
@@ -87,6 +86,8 @@ fn find_crossings(
 ) -> Result<Vec<Vec<Crossing>>> {
     let home = home..home + 1;
     let support_radius_max = borders.iter().map(|border| border.rule.support_radius).fold(0.0, f64::max);
+    // Outside its strip, `Rule::bound_max` sends no point.
+    let strips = Strips::new(plan, borders.iter().map(|border| (&border.separator, border.rule.into())));
     let walk_from = |first: usize| {
         let (mut walk, mut found) = (Walk::new(plan, points.dim), Vec::new());
         for (row, &code) in radii.iter().enumerate().skip(first).take(WALK_ROWS) {
@@ -99,8 +100,8 @@ fn find_crossings(
                 let may_be_sent = bound <= radius.max(rule.support_radius);
                 may_be_sent.then(|| rule.bound_max(separator.depth(vector), radius)).flatten()
             };
-            for &(region, bound) in walk.reach_each(vector, radius.max(support_radius_max), &home, bound_max)
-            {
+            let radii = radius..radius.max(support_radius_max);
+            for &(region, bound) in walk.reach_each(vector, radii, &home, &strips, bound_max) {
                 let radius = if f64::from(bound) <= radius { code } else { FINAL };
                 found.push((region, Crossing { position: row as u32, radius }));
             }

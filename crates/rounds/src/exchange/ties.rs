@@ -6,7 +6,7 @@
 
 use kestrel_codec::{read_sorted, write_sorted};
 use kestrel_task::messages::{ExactDistances, GATHERED, RemoteNeighbours, TIE_BREAKS, TIES, TOLD, Ties};
-use kestrel_task::{Facts, Result};
+use kestrel_task::{Result, TaskOutput};
 use rayon::prelude::*;
 
 use super::answers::{Precision, gather};
@@ -33,21 +33,18 @@ impl Entry {
 }
 
 /// The `Merge` stage.
-pub fn merge(context: Context) -> Result<Facts> {
+pub fn merge(context: Context) -> Result<TaskOutput> {
     let segment = Segment::of(context)?;
     let (index, precision) = (segment.unsearched_index()?, Precision::of(segment));
     let [mut told, found] = gather(segment)?;
     for lists in segment.open_lists() {
         let lists = lists?;
-        let exact = found.iter().chain([&lists.siblings]).map(|found| (found, EXACT));
-        let sources = told.iter().zip(0..).chain(exact);
-        let entries = sources.flat_map(|(from, source)| {
-            let pairs = from.pairs.iter().zip(&from.squared).enumerate();
-            pairs.map(move |(place, (pair, &squared))| {
-                (pair[0], Entry::new(precision, squared, source, place))
-            })
+        let sources = Vec::from_iter(told.iter().chain(&found).chain([&lists.siblings]));
+        let pairs = Vec::from_iter(sources.iter().map(|from| &from.pairs[..]));
+        let remote = lists.group(0, &pairs, |source, place| {
+            let teller = if source < told.len() { source as u32 } else { EXACT };
+            Entry::new(precision, sources[source].squared[place], teller, place)
         });
-        let remote = lists.group(0, entries);
         let tied_in = |(squared, entries): &mut (Vec<f64>, Vec<Entry>), (at, &position): (usize, &u32)| {
             entries.clear();
             if remote.of(position).iter().any(|entry| entry.source != EXACT) {
@@ -73,11 +70,11 @@ pub fn merge(context: Context) -> Result<Facts> {
     TIES.write(context.files, requests)?;
     told.extend(found);
     GATHERED.write(context.files, (0..).zip(told))?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Resolve` stage.
-pub fn resolve(context: Context) -> Result<Facts> {
+pub fn resolve(context: Context) -> Result<TaskOutput> {
     let reply = |(region, ties): (u32, Ties)| {
         let told = TOLD.read_one(context.files, region)?.ok_or_else(|| TIES.malformed())?;
         let mut places = Vec::new();
@@ -87,7 +84,7 @@ pub fn resolve(context: Context) -> Result<Facts> {
     };
     let replies = TIES.read(context.files, context.index)?.into_iter().map(reply);
     TIE_BREAKS.write(context.files, replies.collect::<Result<Vec<_>>>()?)?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// All that was found for a segment's points outside its region, with distances that can be ranked.

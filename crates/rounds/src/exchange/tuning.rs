@@ -1,7 +1,8 @@
 //! The exchange's heuristics. They change bytes and time, never an answer. `journal/half-depth-exchange.md` has
 //! the measurements behind them.
 
-pub use kestrel_plan::{SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
+use kestrel_plan::width;
+pub use kestrel_plan::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 use kestrel_task::{JobSpec, Layout};
 
 /// The typical radius of the points that support is sent for, as a share of the support radius. Bytes hardly depend on it.
@@ -17,17 +18,22 @@ pub const PROBE_STRIDE: usize = 48;
 pub const PRIOR_PROBES: f64 = 3.0;
 /// The most points of its own from which a region estimates its home search.
 pub const HOME_PROBES_MAX: usize = 1024;
-/// A search's time follows the count of points within this many radii. From 2 to 3 did about as well.
-pub const SEARCHED_RADII: f64 = 2.4;
 /// What a sketch that a rule adds or removes costs, as a share of the border's usual one.
-pub const MARGINAL_SKETCH_SHARE: f64 = 0.85;
-/// Regions are taken to get their first sketches when this share of them have ended their home searches. Only the
-/// earlier half are awaited, but some of those always take longer than the model says.
-pub const FIRST_SKETCHES_QUANTILE: f64 = 0.85;
-/// A region sheds work only beyond this multiple of the usual region's.
+pub const MARGINAL_SKETCH_SHARE: f64 = 0.7;
+/// A region's timed parts are pooled with this share of a home search at its host's pace, and a host's likewise
+/// with the job's.
+pub const PRIOR_SEARCHES: f64 = 0.25;
+/// Hosts are taken to get their first sketches when this share of them have ended their home searches.
+pub const FIRST_SKETCHES_QUANTILE: f64 = 0.5;
+/// A host sheds work only beyond this multiple of the mean host's.
 pub const BALANCE_TARGET: f64 = 1.02;
-/// A region whose work is over the target by a share `x` counts as `x²` times this many regions' sketches.
+/// A region sheds work beyond this multiple of the usual node's, however light its host is, since borrowed cores
+/// speed up its later passes less well.
+pub const REGION_WORK_MAX: f64 = 1.7;
+/// A node whose work is over the target by a share `x` counts as `x²` times this many regions' sketches.
 pub const OVERLOAD_PENALTY: f64 = 60.0;
+/// A sender gets parts of its own, which wait for no other, if it brings this share of one part's work.
+pub const EARLY_SENDER_SHARE_MIN: f64 = 0.25;
 /// How often each border's rule is reconsidered.
 pub const BALANCE_SWEEPS: u32 = 24;
 
@@ -49,11 +55,6 @@ pub const BLOCK_POINTS_MIN: usize = 8192;
 // The model of work that `balance` evens out, in CPU seconds of a recent server core. Only its proportions matter:
 // the scheduler times the real tasks. `journal/balance.md` has its errors.
 
-/// The cost of handling a vector, against one of 24 dimensions.
-fn width(spec: &JobSpec) -> f64 {
-    (spec.dim + 16) as f64 / 40.0
-}
-
 /// Unpacking and indexing one point, and finding the borders that it must cross.
 pub fn index_seconds(spec: &JobSpec) -> f64 {
     2e-6 * width(spec)
@@ -63,12 +64,18 @@ pub fn index_seconds(spec: &JobSpec) -> f64 {
 /// roots give with the same bits on every processor.
 pub fn search_seconds(spec: &JobSpec, near: f64) -> f64 {
     let near = near + spec.k as f64;
-    0.1e-6 * width(spec) * (near * near * near).sqrt().sqrt().sqrt()
+    0.18e-6 * width(spec) * (near * near * near).sqrt().sqrt().sqrt()
 }
 
 /// All the passes for one sketch, given the seconds of a home search that has as many points nearby.
 pub fn sketch_seconds(spec: &JobSpec, search: f64) -> f64 {
-    1.2 * search + 1.5e-6 * width(spec)
+    0.67 * search + 1.5e-6 * width(spec)
+}
+
+/// How many times longer than usual a region's sketches take, given the same for the timed part of its home search.
+/// Some of that was chance, so it is the power 3/4.
+pub fn later_slowness(slowness: f64) -> f64 {
+    (slowness * slowness * slowness).sqrt().sqrt()
 }
 
 /// Merging, storing and scoring one point's list.
@@ -81,6 +88,11 @@ pub fn candidates_max(k: usize) -> usize {
     8 * k + 16
 }
 
+/// The most matches that one batch of hubs may find among so many points. A lone hub always fits.
+pub fn hub_matches_max(k: usize, points: usize) -> usize {
+    points * k.div_ceil(4).max(1)
+}
+
 /// The points that each thread searches for in one go. Each takes its vector, and about 25 bytes for each neighbour,
 /// and all of them at most an eighth of the memory.
 pub fn searches_at_once(spec: &JobSpec) -> usize {
@@ -88,11 +100,11 @@ pub fn searches_at_once(spec: &JobSpec) -> usize {
     (bytes / (4 * spec.dim + 25 * spec.k.max(20))).max(64)
 }
 
-/// The remote points that a receiver holds at once. A region of several segments reads them all for each wave, so its
+/// The remote points in a wave that has so many threads. A region of several segments reads them all for each wave, so its
 /// waves take a fifth of the memory. After the first pass every point has candidates, and their distances.
-pub fn wave_points(spec: &JobSpec, layout: Layout, is_first_pass: bool) -> usize {
+pub fn wave_points(spec: &JobSpec, layout: Layout, is_first_pass: bool, threads: usize) -> usize {
     let bytes = if layout.segments > 1 { spec.worker_memory_bytes as usize / 5 } else { 0 };
     let each = 4 * spec.dim + 10 * spec.k.max(20) + 16 * layout.segments as usize;
-    let points = (bytes / each).max(searches_at_once(spec) * (3 + rayon::current_num_threads()));
+    let points = (bytes / each).max(searches_at_once(spec) * (3 + threads));
     if is_first_pass { points } else { points / 3 }
 }

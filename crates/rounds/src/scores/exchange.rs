@@ -7,7 +7,7 @@ use kestrel_task::messages::{
     CANDIDATES, FINGERPRINTS, K_DISTANCE_COUNTS, K_DISTANCES, KDistances, NUMBERING, Numbering, Numbers,
     OWN_K_DISTANCES, OwnKDistances,
 };
-use kestrel_task::{Facts, Result, Scoring};
+use kestrel_task::{Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -38,11 +38,11 @@ fn dropped_bits(context: Context) -> u32 {
 }
 
 /// The `ScoreAsk` stage.
-pub fn ask(context: Context) -> Result<Facts> {
+pub fn ask(context: Context) -> Result<TaskOutput> {
     let (k, files) = (context.spec.list_length(), open_rows(context)?);
     let groups = row_groups(&files);
     if groups.is_empty() {
-        return Ok(Facts::default());
+        return Ok(TaskOutput::default());
     }
     let read = |group: &RowGroup| {
         let mut k_distances = match k {
@@ -63,7 +63,7 @@ pub fn ask(context: Context) -> Result<Facts> {
     NUMBERING.write(context.files, [(0, numbering)])?;
     K_DISTANCE_COUNTS.write(context.files, [(0, histogram(&own.k_distances))])?;
     OWN_K_DISTANCES.write(context.files, [(0, own)])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 fn number_neighbours(context: Context, groups: &[RowGroup], ids: &[u64]) -> Result<Numbering> {
@@ -110,7 +110,7 @@ fn by_owner(numbering: &Numbering) -> Vec<Wanted> {
 }
 
 /// The `ScoreAnswer` stage.
-pub fn answer(context: Context) -> Result<Facts> {
+pub fn answer(context: Context) -> Result<TaskOutput> {
     let (own, dropped) = (read_state(context, OWN_K_DISTANCES)?, dropped_bits(context));
     let mut points = Vec::from_iter(own.ids.iter().map(|&id| hash(id)).zip(0u32..));
     points.par_sort_unstable_by_key(|point| point.0);
@@ -127,7 +127,7 @@ pub fn answer(context: Context) -> Result<Facts> {
     let (replies, matched): (Vec<_>, Vec<_>) = requests.into_par_iter().map(reply).collect::<Result<_>>()?;
     K_DISTANCES.write(context.files, replies)?;
     CANDIDATES.write(context.files, [(0, matched)])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// Every point that can be in a region's lists: its own, and then each owner's candidates.

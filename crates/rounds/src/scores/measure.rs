@@ -5,7 +5,8 @@
 //! local = r / m, unless the point is a near-duplicate or another point vouches for it
 //! ```
 //!
-//! `journal/outlier-scores.md` has the trials behind each rule.
+//! `journal/outlier-scores.md` has the trials behind each rule. The other scores are computed here too, in `Reader::read`,
+//! and each is carried in one of those two measures.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -14,7 +15,7 @@ use kestrel_task::messages::{
     CANDIDATES, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS, OWN_K_DISTANCES, OwnFindings,
     OwnKDistances, SCALE, SIGHTINGS, Sightings,
 };
-use kestrel_task::{DuplicatePart, Facts, Metric, Result, Scoring};
+use kestrel_task::{DuplicatePart, Metric, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
 use super::duplicates::{Components, Parts};
@@ -123,7 +124,7 @@ impl Reader<'_> {
 }
 
 /// The `ScoreMeasure` stage.
-pub fn measure(context: Context) -> Result<Facts> {
+pub fn measure(context: Context) -> Result<TaskOutput> {
     let (own, files) = (read_state(context, OWN_K_DISTANCES)?, open_rows(context)?);
     let (neighbours, groups) = (Neighbours::receive(context, &own.k_distances)?, row_groups(&files));
     // A cosine distance goes as the square of a length.
@@ -166,11 +167,11 @@ pub fn measure(context: Context) -> Result<Facts> {
     let row_groups = groups.iter().map(|group| (group.kind, group.rows.len() as u32)).collect();
     let (measures, Parts { parts, part_of }) = (Measures { row_groups, far, local }, parts);
     OWN_FINDINGS.write(context.files, [(0, OwnFindings { measures, parts, part_of, dictionaries })])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `ScoreCombine` stage: adds what other regions' lists say of this one's points.
-pub fn combine(context: Context) -> Result<Facts> {
+pub fn combine(context: Context) -> Result<TaskOutput> {
     let OwnFindings { mut measures, mut parts, part_of, dictionaries } = read_state(context, OWN_FINDINGS)?;
     let (asked, sightings) =
         (read_state(context, CANDIDATES)?, SIGHTINGS.read(context.files, context.index)?);
@@ -202,5 +203,5 @@ pub fn combine(context: Context) -> Result<Facts> {
         }
     }
     MEASURES.write(context.files, [(0, measures)])?;
-    Ok(Facts { duplicates: DuplicatePart::worth_passing_on(parts), ..Facts::default() })
+    Ok(TaskOutput { duplicates: DuplicatePart::worth_passing_on(parts), ..TaskOutput::default() })
 }

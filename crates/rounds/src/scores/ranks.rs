@@ -3,7 +3,7 @@
 
 use kestrel_tables::{Reason, Score};
 use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE};
-use kestrel_task::{DuplicatePart, Facts, Kind, Result, Scoring, TaskError};
+use kestrel_task::{DuplicatePart, Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 
 use super::{ROWS, read_state, scoring};
@@ -68,25 +68,25 @@ impl Ranking {
 }
 
 /// The `ScoreScale` stage.
-pub fn scale(context: Context) -> Result<Facts> {
+pub fn scale(context: Context) -> Result<TaskOutput> {
     let parts = K_DISTANCE_COUNTS.read(context.files, 0)?;
     let Ranking { histogram, above } = Ranking::new(sum(parts.iter().map(|(_, part)| part)));
     let total = histogram.counts.iter().sum::<u64>();
     let bin = histogram.first + above.partition_point(|&above| above * SCALE_RARITY > total) as u32;
     SCALE.write(context.files, [(0, f32::from_bits(bin << BIN_SHIFT))])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `ScoreRank` stage.
-pub fn rank(context: Context) -> Result<Facts> {
+pub fn rank(context: Context) -> Result<TaskOutput> {
     let parts = MEASURE_COUNTS.read(context.files, 0)?;
     let totals = [0, 1].map(|measure| sum(parts.iter().map(|(_, part)| &part[measure])));
     MEASURE_TOTALS.write(context.files, [(0, totals)])?;
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// The `Scores` stage.
-pub fn scores(context: Context) -> Result<Facts> {
+pub fn scores(context: Context) -> Result<TaskOutput> {
     let (measures, scoring) = (read_state(context, MEASURES)?, scoring(context));
     let ([by_far, by_local], points) =
         (read_state(context, MEASURE_TOTALS)?.map(Ranking::new), context.spec.points as f64);
@@ -109,7 +109,7 @@ pub fn scores(context: Context) -> Result<Facts> {
             measures.row_groups.iter().filter(|group| group.0 == kind).map(|group| group.1 as usize);
         write_scores(context, kind, &Vec::from_iter(lengths.filter_map(|length| rest.split_off(..length))))?;
     }
-    Ok(Facts::default())
+    Ok(TaskOutput::default())
 }
 
 /// If the job has scores, stores those of a shard's excess copies, whose row groups have these `lengths`, and

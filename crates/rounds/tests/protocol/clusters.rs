@@ -40,7 +40,7 @@ fn check(seed: u64) {
     };
     let (whole, job) = (Job::run(shards.clone(), spec(cluster.k, Some(1))), Job::run(shards, cluster));
     assert_eq!(job.digest(), whole.digest(), "seed {seed}");
-    for &task in job.facts.keys().filter(|task| task.stage == Stage::Home) {
+    for &task in job.outcomes.keys().filter(|task| task.stage == Stage::Home) {
         let stored = [Kind::HomeRows, Kind::Settled];
         let mut redone =
             job.attempt(task, &stored).1.into_iter().filter(|(id, _)| !stored.contains(&id.kind));

@@ -1,7 +1,7 @@
 //! The check for repeated ids: what it costs, and that it names the id and its shards.
 
 use kestrel_search::Points;
-use kestrel_task::columns::block_bytes;
+use kestrel_task::block_bytes;
 use kestrel_task::{Kind, Stage, TaskError, TaskId};
 
 use crate::job::{Job, deal, spec};

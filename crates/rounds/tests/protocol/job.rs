@@ -7,7 +7,8 @@ use std::sync::Mutex;
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
 use kestrel_task::{
-    Facts, FileId, Files, Forecast, Graph, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId,
+    FileId, Files, Forecast, Graph, Input, JobSpec, Kind, Result, RowsFile, Section, Stage, TaskId,
+    TaskOutput,
 };
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -105,11 +106,12 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         worker_memory_bytes: 1 << 32,
         worker_disk_bytes: None,
         explain: false,
+        pace: None,
     }
 }
 
 fn block(batch: &RecordBatch) -> &[u8] {
-    kestrel_task::columns::block_bytes(batch).unwrap()
+    kestrel_task::block_bytes(batch).unwrap()
 }
 
 /// The message of a block that fits one batch.
@@ -128,40 +130,61 @@ pub struct Job {
     spec: JobSpec,
     pub graph: Graph,
     pub disk: Disk,
-    pub facts: BTreeMap<TaskId, Facts>,
+    pub outcomes: BTreeMap<TaskId, TaskOutput>,
+    stages_run: usize,
 }
 
 impl Job {
     pub fn run(shards: Vec<Points>, spec: JobSpec) -> Self {
         let job = Self::run_through(Stage::Scores, shards, spec);
-        assert_eq!(job.facts.values().map(|facts| facts.rows).sum::<u64>(), job.spec.points);
+        assert_eq!(job.outcomes.values().map(|output| output.rows).sum::<u64>(), job.spec.points);
         job
     }
 
     pub fn run_through(last: Stage, shards: Vec<Points>, spec: JobSpec) -> Self {
-        let points = shards.iter().map(|shard| shard.len() as u64).sum();
-        let spec = JobSpec { dim: shards[0].dim, points, shards: shards.len() as u32, ..spec };
-        let mut job =
-            Self { graph: Graph::new(&spec, None), shards, spec, disk: Disk::new(), facts: BTreeMap::new() };
-        let mut stages_run = 0;
-        while let Some(spec) = job.graph.stages().get(stages_run).filter(|spec| spec.stage <= last).cloned() {
-            stages_run += 1;
-            for task in (0..job.graph.tasks(spec.stage)).map(|index| TaskId { stage: spec.stage, index }) {
-                if spec.idle_without.is_none_or(|kind| job.has_input(task, kind)) {
-                    let (facts, outputs) = job.attempt(task, &[]);
-                    job.disk.extend(outputs);
-                    if let Some(plan) = &facts.plan {
-                        job.graph = Graph::new(&job.spec, Some(plan));
-                    }
-                    job.facts.insert(task, facts);
-                }
-            }
-        }
+        let spec = JobSpec { dim: shards[0].dim, shards: shards.len() as u32, ..spec };
+        let (graph, disk, outcomes) = (Graph::new(&spec, None), Disk::new(), BTreeMap::new());
+        let mut job = Self { graph, shards: Vec::new(), spec, disk, outcomes, stages_run: 0 };
+        job.set_shards(shards);
+        job.go_on_through(last);
         job
     }
 
+    /// Gives the tasks that are yet to run these shards, which must be as many as before.
+    pub fn set_shards(&mut self, shards: Vec<Points>) {
+        self.spec.points = shards.iter().map(|shard| shard.len() as u64).sum();
+        self.shards = shards;
+    }
+
+    pub fn go_on_through(&mut self, last: Stage) {
+        while let Some(spec) =
+            self.graph.stages().get(self.stages_run).filter(|spec| spec.stage <= last).cloned()
+        {
+            self.stages_run += 1;
+            for task in (0..self.graph.tasks(spec.stage)).map(|index| TaskId { stage: spec.stage, index }) {
+                if spec.idle_without.is_none_or(|kind| self.has_input(task, kind)) {
+                    let (output, outputs) = self.attempt(task, &[]);
+                    self.disk.extend(outputs);
+                    if let Some(plan) = &output.plan {
+                        self.graph = Graph::new(&self.spec, Some(plan));
+                    }
+                    self.outcomes.insert(task, output);
+                }
+            }
+        }
+    }
+
+    /// Reads and writes files in the place of a stage's first task.
+    pub fn act_as<T>(&mut self, stage: Stage, act: impl FnOnce(&dyn Files) -> Result<T>) -> T {
+        let task = TaskId { stage, index: 0 };
+        let files = Attempt { task, job: self, outputs: Mutex::default(), unwanted: &[] };
+        let (result, outputs) = (act(&files).unwrap(), files.outputs.into_inner().unwrap());
+        self.disk.extend(outputs);
+        result
+    }
+
     pub fn forecast(&self) -> &Forecast {
-        &self.facts.values().find_map(|facts| facts.plan.as_ref()).unwrap().chosen
+        &self.outcomes.values().find_map(|output| output.plan.as_ref()).unwrap().chosen
     }
 
     /// The files of `kind` that the graph lets the task read.
@@ -172,22 +195,24 @@ impl Job {
     }
 
     fn has_input(&self, task: TaskId, kind: Kind) -> bool {
-        let is_mail = self.graph.spec(task.stage).inputs.contains(&Input::Mail(kind));
+        let is_shuffled = self.graph.spec(task.stage).inputs.contains(&Input::Shuffle(kind));
         self.inputs(task, kind)
-            .any(|(_, file)| !is_mail || file.batches.iter().any(|batch| batch.0 == task.index))
+            .any(|(_, file)| !is_shuffled || file.batches.iter().any(|batch| batch.0 == task.index))
     }
 
-    pub fn attempt(&self, task: TaskId, unwanted: &[Kind]) -> (Facts, Disk) {
+    pub fn attempt(&self, task: TaskId, unwanted: &[Kind]) -> (TaskOutput, Disk) {
         self.try_attempt(task, unwanted).unwrap()
     }
 
-    pub fn try_attempt(&self, task: TaskId, unwanted: &[Kind]) -> Result<(Facts, Disk)> {
+    pub fn try_attempt(&self, task: TaskId, unwanted: &[Kind]) -> Result<(TaskOutput, Disk)> {
         let files = Attempt { task, job: self, outputs: Mutex::default(), unwanted };
         Ok((kestrel_rounds::run(task, &self.spec, &files)?, files.outputs.into_inner().unwrap()))
     }
 
     pub fn digest(&self) -> [u64; 2] {
-        [0, 1].map(|lane| self.facts.values().fold(0u64, |sum, facts| sum.wrapping_add(facts.digest[lane])))
+        [0, 1].map(|lane| {
+            self.outcomes.values().fold(0u64, |sum, output| sum.wrapping_add(output.digest[lane]))
+        })
     }
 
     /// Every file of one kind.
@@ -200,7 +225,7 @@ impl Job {
         self.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| block(batch).len()).sum()
     }
 
-    pub fn total(&self, stage: Stage, count: impl Fn(&Facts) -> u64) -> u64 {
-        self.facts.iter().filter(|(task, _)| task.stage == stage).map(|(_, facts)| count(facts)).sum()
+    pub fn total(&self, stage: Stage, count: impl Fn(&TaskOutput) -> u64) -> u64 {
+        self.outcomes.iter().filter(|(task, _)| task.stage == stage).map(|(_, output)| count(output)).sum()
     }
 }

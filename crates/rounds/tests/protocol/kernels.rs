@@ -33,7 +33,7 @@ fn print_fingerprints() {
     let chosen = [
         (Shape::Sheets, 24, 200_000, None, Stage::Scores),
         (Shape::Noise, 24, 20_000, None, Stage::Scores),
-        // Only so many points get a reserve.
+        // Only so many points get a probe sample.
         (Shape::Knots, 12, 1_300_000, None, Stage::Route),
     ];
     let (mut kinds, mut listed) = (BTreeSet::new(), BTreeSet::new());
@@ -48,7 +48,7 @@ fn print_fingerprints() {
         let spec = JobSpec { workers: 4, max_replication, segments, parts, scores, ..spec(7, regions) };
         let job = Job::run_through(last, deal(&shape.points(&mut Random(7), rows, dim), 3), spec);
         job.disk.iter().for_each(|(id, file)| println!("= {shape:?} {rows} {id} {}", fingerprint(file)));
-        job.facts.iter().for_each(|(task, facts)| println!("= {shape:?} {rows} {task} {facts:?}"));
+        job.outcomes.iter().for_each(|(task, output)| println!("= {shape:?} {rows} {task} {output:?}"));
         kinds.extend(job.disk.keys().map(|id| id.kind));
         listed.extend(job.graph.stages().iter().flat_map(|spec| spec.outputs.clone()));
     }

@@ -1,6 +1,7 @@
 //! What the cluster relies on and a comparison of final answers cannot show: that a redone task writes the
 //! same bytes, and that what tasks send stays bounded beside a bot.
 
+mod any_rule;
 mod clusters;
 mod ids;
 mod job;
@@ -10,7 +11,7 @@ mod shapes;
 mod ties;
 
 use kestrel_search::Points;
-use kestrel_task::messages::{Answers, Candidates, Outgoing};
+use kestrel_task::messages::{Answers, Outgoing, RemotePoints};
 use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
 
 use job::{Job, deal, spec};
@@ -28,11 +29,23 @@ fn run_by(exchange: Exchange, points: &Points, regions: u32, parts: u32) -> Job 
 
 fn run_in_segments(exchange: Exchange, points: &Points, regions: u32, (segments, parts): (u32, u32)) -> Job {
     let max_replication = (exchange == Exchange::Sketch).then_some(2.0);
+    // Hosts of very different speeds make many borders leave their cheapest rules.
+    let pace = Some(kestrel_task::Pace {
+        host_nodes: vec![1; regions as usize],
+        region_hosts: (0..regions).collect(),
+        searches: (0..regions).map(|region| [1.0, (1 + region % 3 * 2) as f32]).collect(),
+    });
     let job = Job::run(
         deal(points, SHARDS),
-        JobSpec { max_replication, segments: Some(segments), parts: Some(parts), ..spec(5, Some(regions)) },
+        JobSpec {
+            max_replication,
+            segments: Some(segments),
+            parts: Some(parts),
+            pace,
+            ..spec(5, Some(regions))
+        },
     );
-    assert!(job.forecast().exchange == exchange || regions == 1);
+    assert!(job.forecast().layout.exchange == exchange || regions == 1);
     job
 }
 
@@ -63,7 +76,7 @@ fn a_redone_task_writes_the_same_bytes_on_any_number_of_threads() {
 fn redo_every_task(job: &Job) {
     let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
     let stored = [Kind::HomeRows, Kind::Settled, Kind::Survivors, Kind::FinishRows];
-    for (&task, unwanted) in job.facts.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
+    for (&task, unwanted) in job.outcomes.keys().flat_map(|task| [(task, &[][..]), (task, &stored[..])]) {
         let outputs = one_thread.install(|| job.attempt(task, unwanted).1);
         for &kind in job.graph.spec(task.stage).outputs.iter().filter(|kind| !unwanted.contains(kind)) {
             let file = FileId { kind, index: task.index };
@@ -77,15 +90,15 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     let points = cloud_with_bot(60_000, 1e-4);
     let (whole, job) = (run(&points, 1), run(&points, 12));
     assert_eq!(job.digest(), whole.digest());
-    let is_crowded = |(_, batch): &(u32, _)| {
-        let Candidates { points, lanes, .. } = job::decode(batch);
+    let has_overflowed = |(_, batch): &(u32, _)| {
+        let RemotePoints { points, lanes, .. } = job::decode(batch);
         kestrel_codec::read_numbers(&lanes[0].counts, points.len()).unwrap().contains(&0)
     };
     assert!(
-        job.files(Kind::Matched).any(|(_, file)| file.batches.iter().any(is_crowded)),
-        "no sketch was too crowded"
+        job.files(Kind::Matched).any(|(_, file)| file.batches.iter().any(has_overflowed)),
+        "no sketch had too many candidates"
     );
-    assert!(job.bytes(Kind::Matched) < 100 * job.total(Stage::Sketch, |facts| facts.copies) as usize);
+    assert!(job.bytes(Kind::Matched) < 100 * job.total(Stage::Sketch, |output| output.copies) as usize);
     assert!(job.bytes(Kind::Details) + job.bytes(Kind::Answers) < 60_000 * 4 * DIM);
     let blocks = |kind| job.files(kind).flat_map(|(_, file)| &file.batches).map(|(_, batch)| batch);
     let completed = blocks(Kind::Completed).map(|batch| job::decode::<Outgoing>(batch).positions.len());
@@ -105,7 +118,7 @@ fn a_sketch_beside_a_bot_does_not_pull_the_bot_in() {
     assert!(revealed < 60_000, "{revealed} points were sent whole or named to another region");
 }
 
-/// The hard shapes have ties across walls, and limits that are subnormal, huge or infinite.
+/// The hard shapes have ties across borders, and limits that are subnormal, huge or infinite.
 #[test]
 fn whole_queries_get_the_answer_of_one_region_without_a_sketch() {
     for (seed, shape) in (0..).zip(shapes::SHAPES) {
@@ -114,14 +127,14 @@ fn whole_queries_get_the_answer_of_one_region_without_a_sketch() {
             let job = Job::run(deal(&points, SHARDS), spec(5, Some(regions)));
             assert_eq!(job.digest(), run(&points, 1).digest(), "{shape:?}");
             assert!(
-                job.forecast().exchange == Exchange::Direct || job.bytes(Kind::Answers) == 0,
+                job.forecast().layout.exchange == Exchange::Direct || job.bytes(Kind::Answers) == 0,
                 "{shape:?}"
             );
         }
     }
     let job = run_by(Exchange::Direct, &cloud_with_bot(0, 0.0), 6, 1);
-    assert_eq!(job.total(Stage::Sketch, |facts| facts.copies), 0);
-    assert!(job.total(Stage::Send, |facts| facts.copies) > 500);
+    assert_eq!(job.total(Stage::Sketch, |output| output.copies), 0);
+    assert!(job.total(Stage::Send, |output| output.copies) > 500);
 }
 
 #[test]
@@ -130,7 +143,7 @@ fn a_point_crosses_a_border_once_however_many_segments_lie_behind_it() {
     let [whole, cut] = [1, 5].map(|segments| run_in_segments(Exchange::Sketch, &points, 4, (segments, 2)));
     assert_eq!(cut.digest(), whole.digest());
     assert_eq!(cut.files(Kind::Index).count(), 20);
-    let sketches = |job: &Job| job.total(Stage::Sketch, |facts| facts.copies) as f64;
+    let sketches = |job: &Job| job.total(Stage::Sketch, |output| output.copies) as f64;
     assert!(sketches(&cut) < 1.05 * sketches(&whole), "{} against {}", sketches(&cut), sketches(&whole));
 }
 
@@ -147,14 +160,14 @@ fn a_repeated_vector_crosses_a_border_once() {
             assert!(positions.iter().all(|position| position % 4 == 0), "a later copy was sent");
         }
     }
-    assert!(job.total(Stage::Sketch, |facts| facts.copies) > 100);
+    assert!(job.total(Stage::Sketch, |output| output.copies) > 100);
 }
 
 #[test]
-fn a_pile_of_repeats_stays_where_it_lies() {
+fn a_group_of_duplicates_stays_where_it_lies() {
     let job = run(&cloud_with_bot(60_000, 0.0), 4);
-    assert_eq!(job.total(Stage::Route, |facts| facts.copies), 3000 + u64::from(SHARDS) * 6);
-    assert_eq!(job.total(Stage::Repeats, |facts| facts.rows), 60_000 - u64::from(SHARDS) * 6);
+    assert_eq!(job.total(Stage::Route, |output| output.copies), 3000 + u64::from(SHARDS) * 6);
+    assert_eq!(job.total(Stage::Repeats, |output| output.rows), 60_000 - u64::from(SHARDS) * 6);
 }
 
 #[test]
@@ -163,7 +176,7 @@ fn interleaved_duplicates_with_one_fingerprint_stay_where_they_lie() {
     let twins = [[1.0, -1.0, 3.0, 1.0], [1.0, 1.0, 2.0, 1.0]];
     let mut points = Points::with_capacity(DIM, 6000);
     (0..6000).for_each(|id| points.push(id, &twins[id as usize % 2]));
-    assert_eq!(run(&points, 1).total(Stage::Route, |facts| facts.copies), 2 * u64::from(SHARDS) * 6);
+    assert_eq!(run(&points, 1).total(Stage::Route, |output| output.copies), 2 * u64::from(SHARDS) * 6);
 }
 
 #[test]

@@ -12,8 +12,9 @@ use crate::{DIM, cloud_with_bot, run, run_in_segments};
 fn lattice(random: &mut Random, dim: usize, repeats_max: usize) -> Points {
     let (side, mut points) = (1500f64.powf(1.0 / dim as f64) as usize, Points::with_capacity(dim, 0));
     let step = [3.0, 7.0, 11.0][random.below(3)];
-    for site in 0..side.pow(dim as u32) {
-        let vector = Vec::from_iter((0..dim as u32).map(|axis| step * (site / side.pow(axis) % side) as f32));
+    for corner in 0..side.pow(dim as u32) {
+        let vector =
+            Vec::from_iter((0..dim as u32).map(|axis| step * (corner / side.pow(axis) % side) as f32));
         for _ in 0..random.below(repeats_max + 1).max(random.below(2)) {
             points.push(xxhash_rust::xxh3::xxh3_64(&points.len().to_le_bytes()), &vector);
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_scheduler::metrics::{Ending, Report};
-use kestrel_task::Stage;
+use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
@@ -63,6 +63,19 @@ fn the_regions_of_a_lost_host_are_rebuilt_at_once_on_different_hosts() {
         assert_eq!((hosts.len(), BTreeSet::from_iter(&hosts).len()), (4, 4));
         assert!(report.seconds < 1.33 * calm.seconds && report.replication < limit);
     }
+}
+
+#[test]
+fn every_host_takes_as_many_copies_of_results_as_it_sends() {
+    let mut model = Model::with_parts(0, 48, 130, 48, 16);
+    (model.hardness, model.spec.max_replication) = (120.0, Some(PARTED_REPLICATION + 0.01));
+    let mut world = World::new(&model, 4, 0);
+    world.run(&[]).unwrap();
+    let mut copies = [0; 12];
+    for machine in &world.machines.all {
+        copies[machine.host] += machine.disk.keys().filter(|file| file.kind == Kind::FinishRows).count();
+    }
+    assert_eq!(copies, [8; 12]);
 }
 
 /// The full load is 400 nodes, six to a host. `KESTREL_NODES=120 KESTREL_NODES_PER_HOST=1` tries another size.

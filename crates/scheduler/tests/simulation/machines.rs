@@ -162,7 +162,7 @@ impl Machines {
             sum = sum.wrapping_add(content);
             let file = &model.truth[&id];
             let bytes = match work.stage.input(kind) {
-                Some(Input::Mail(_)) => file.bytes / file.keys.len() as u64,
+                Some(Input::Shuffle(_)) => file.bytes / file.keys.len() as u64,
                 Some(Input::Every(_)) if kind.class() == Class::Exchange => file.bytes / readers,
                 Some(Input::Every(_)) => continue,
                 _ => file.bytes,
@@ -256,16 +256,19 @@ impl Machines {
                     kind,
                     bytes,
                     checksum: content.to_string(),
-                    key_bytes: keys.iter().map(|key| (1000.0 * model.mail_size(kind, *key)) as u64).collect(),
+                    key_bytes: keys
+                        .iter()
+                        .map(|key| (1000.0 * model.shuffle_size(kind, *key)) as u64)
+                        .collect(),
                     keys,
                     mirror: mirror.map(name),
                 });
             }
-            Ok(model.facts(assignment.task, &assignment.wanted))
+            Ok(model.output(assignment.task, &assignment.wanted))
         });
         receipt.disk_free_bytes = Some(self.all[node].free_bytes(model));
-        let keeper = mirrors().next().filter(|mirror| self.reaches(node, *mirror));
-        [node].into_iter().chain(keeper).for_each(|holder| self.all[holder].receipts.push(receipt.clone()));
+        let mirror = mirrors().next().filter(|mirror| self.reaches(node, *mirror));
+        [node].into_iter().chain(mirror).for_each(|holder| self.all[holder].receipts.push(receipt.clone()));
         receipt
     }
 

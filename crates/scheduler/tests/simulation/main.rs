@@ -169,7 +169,7 @@ fn only_a_node_whose_disk_is_filling_gives_up_what_a_recovery_would_read() {
 }
 
 #[test]
-fn a_slow_sick_or_half_connected_node_is_worked_around() {
+fn a_slow_unhealthy_or_half_connected_node_is_worked_around() {
     let calm = long_job(0, &[]).unwrap();
     let endless = [Trouble::Slow, Trouble::WorkerHangs, Trouble::SlowDisk, Trouble::FullDisk];
     let troubles =
@@ -242,7 +242,7 @@ fn a_redone_task_that_writes_other_bytes_fails_the_job() {
 }
 
 #[test]
-fn a_node_that_waits_for_a_silent_peer_is_not_slow_for_losing_a_race() {
+fn a_node_that_waits_for_a_silent_peer_is_not_slow_for_finishing_second() {
     let blamed = |(parts, seed): (u32, u64)| {
         let (model, start) = (Model::with_parts(seed, 10, 20, 10, parts), Dice(seed).between(0.0, 3.0));
         let fault = Fault { trouble: Trouble::Mute, node: 6, start, end: start + 2.0 };

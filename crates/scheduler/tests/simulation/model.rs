@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use kestrel_task::{
-    Class, Correspondents, Facts, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision,
-    Stage, TaskId, Width,
+    Class, Dependencies, FileId, Forecast, Graph, Input, JobSpec, Kind, PlanSummary, Revision, Stage, TaskId,
+    TaskOutput, Width,
 };
 
 /// The replication that a job with parts has, undisturbed.
@@ -51,7 +51,7 @@ pub struct Model {
     pub hardness: f64,
     /// How many times longer than their forecast some regions take.
     pub surprises: BTreeMap<u32, f64>,
-    /// Whether the last part of each region gets a quarter of its mail, and so of that work.
+    /// Whether the last part of each region gets a quarter of its shuffle input, and so of that work.
     pub has_uneven_parts: bool,
     /// The share of their work that late regions do at home and not in `match`, and early ones the other way round.
     pub home_skew: f64,
@@ -62,6 +62,8 @@ pub struct Model {
     pub forecast_errors: [f64; 2],
     /// Whether a node has memory for only one task of a region at a time.
     pub is_memory_tight: bool,
+    /// Whether each early part has senders of its own, and not those of every other.
+    has_own_senders: bool,
     /// Every file of an undisturbed run.
     pub truth: BTreeMap<FileId, Output>,
 }
@@ -104,17 +106,42 @@ impl Model {
             forecast_scale: 1.0,
             forecast_errors: [1.0; 2],
             is_memory_tight: false,
+            has_own_senders: false,
             truth: BTreeMap::new(),
         };
         model.graph = Graph::new(&model.spec, Some(&model.plan()));
-        (0..shards).for_each(|index| model.add(FileId { kind: Kind::Shard, index }, 0));
-        model.graph.clone().stages().iter().for_each(|spec| model.run_stage(spec.stage));
+        model.run();
         // Files are left out at random, so a tiny job may be left with no rows at all, as no real one is.
         if model.rows().next().is_none() {
             println!("model {seed} has no rows, and is drawn again");
             return Model::with_segments(seed + (1 << 40), workers, shards, regions, segments, parts);
         }
         model
+    }
+
+    /// The same job, but that each region has its own number of early parts, and each of those its own senders.
+    pub fn with_own_senders(self) -> Model {
+        let mut model = Model { has_own_senders: true, truth: BTreeMap::new(), ..self };
+        model.run();
+        model
+    }
+
+    fn run(&mut self) {
+        (0..self.spec.shards).for_each(|index| self.add(FileId { kind: Kind::Shard, index }, 0));
+        self.graph.clone().stages().iter().for_each(|spec| self.run_stage(spec.stage));
+    }
+
+    /// The only regions that write to each of a region's first few parts.
+    fn early_senders(&self, receiver: u32) -> Vec<Vec<u32>> {
+        let drawn = hash((self.seed, receiver)) as u32 % self.parts;
+        let senders = |part: u32| {
+            let writes = |&sender: &u32| match self.has_own_senders {
+                true => hash((self.seed, receiver, part, sender)).is_multiple_of(2),
+                false => !Self::is_late(sender),
+            };
+            (0..self.regions).filter(writes).collect()
+        };
+        (0..if self.has_own_senders { drawn } else { self.parts / 2 }).map(senders).collect()
     }
 
     fn is_divided(&self) -> bool {
@@ -143,7 +170,7 @@ impl Model {
                         readers.for_each(|reader| note(reader, kind, file.content));
                     }
                 }
-                Input::Mail(kind) => self
+                Input::Shuffle(kind) => self
                     .files(kind)
                     .for_each(|(_, file)| file.keys.iter().for_each(|key| note(*key, kind, file.content))),
                 Input::Every(kind) => {
@@ -199,19 +226,26 @@ impl Model {
 
     fn add(&mut self, id: FileId, read: u64) {
         let mut dice = Dice(hash((self.seed, id, "keys")));
-        let reader = self.graph.stages().iter().find(|spec| spec.inputs.contains(&Input::Mail(id.kind)));
+        let reader = self.graph.stages().iter().find(|spec| spec.inputs.contains(&Input::Shuffle(id.kind)));
         let readers = reader.map_or(self.regions, |spec| self.graph.tasks(spec.stage)) as usize;
-        let key_count = if self.graph.is_mail(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
+        let key_count = if self.graph.is_shuffled(id.kind) && readers > 0 { 1 + dice.below(12) } else { 0 };
         let mut keys: Vec<u32> = (0..key_count).map(|_| dice.below(readers) as u32).collect();
-        if let Some(those) = self.graph.correspondents(id.kind) {
+        if let Some(those) = self.graph.dependencies(id.kind) {
             keys = self.may_write_to(id.index, those).into_iter().filter(|_| dice.below(4) > 0).collect();
         }
-        if self.is_connected() && self.graph.is_mail(id.kind) {
+        if self.is_connected() && self.graph.is_shuffled(id.kind) {
             keys = (0..readers as u32).collect();
         }
-        if id.kind == Kind::FIRST_PASS && self.is_divided() {
-            let parts = self.graph.layout().parts_for(Self::is_late(id.index / self.segments));
-            keys.retain(|key| parts.contains(&(key % self.parts)));
+        if id.kind == Kind::FIRST_PASS && self.has_own_senders {
+            keys.retain(|key| {
+                let early = self.early_senders(key / self.parts / self.segments);
+                early
+                    .get((key % self.parts) as usize)
+                    .is_none_or(|only| only.contains(&(id.index / self.segments)))
+            });
+        } else if id.kind == Kind::FIRST_PASS && self.is_divided() {
+            let is_late = Self::is_late(id.index / self.segments);
+            keys.retain(|key| self.parts == 1 || is_late == (key % self.parts >= self.parts / 2));
         }
         keys.sort_unstable();
         keys.dedup();
@@ -240,7 +274,7 @@ impl Model {
         let producer = self.graph.producer(kind).unwrap();
         let is_first = producer.outputs.iter().find(|other| other.class() == kind.class()) == Some(&kind);
         let is_about_collisions = |kind| matches!(kind, Kind::IdCollisions | Kind::WholeIds);
-        let mail = self
+        let shuffle = self
             .graph
             .kinds()
             .filter(|&kind| kind.class() == Class::Exchange && !self.is_for_scores_only(kind))
@@ -250,9 +284,9 @@ impl Model {
         match (kind.class(), producer.round, producer.width) {
             _ if is_about_collisions(kind) => 0.001,
             (Class::Exchange, 1, Width::Shards) if is_first => 0.85,
-            // Mail that is stored twice is a bit for each sketch.
+            // The one shuffle that is stored twice has a bit for each sketch.
             (Class::Exchange, ..) if kind.is_durable() => 0.002,
-            (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / mail as f64,
+            (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / shuffle as f64,
             (Class::State, 1, Width::Segments) if is_first => 1.0,
             (Class::State, 1, Width::Parts) if is_first => 0.77,
             (Class::Result, _, Width::Segments) if kind.scores().is_some() => 1.2,
@@ -261,8 +295,8 @@ impl Model {
         }
     }
 
-    /// How much of this mail a reader gets, where the mean is 1.
-    pub fn mail_size(&self, kind: Kind, key: u32) -> f64 {
+    /// How much of this shuffle a reader gets, where the mean is 1.
+    pub fn shuffle_size(&self, kind: Kind, key: u32) -> f64 {
         let is_for_parts = self.graph.readers(kind).any(|spec| spec.width == Width::Parts);
         match key % self.parts {
             _ if !is_for_parts || !self.has_uneven_parts => 1.0,
@@ -286,13 +320,13 @@ impl Model {
         share / f64::from(self.graph.tasks_per_region(stage))
     }
 
-    fn may_write_to(&self, writer: u32, those: Correspondents) -> Vec<u32> {
+    fn may_write_to(&self, writer: u32, those: Dependencies) -> Vec<u32> {
         let files = self.files(those.first());
         match those {
-            Correspondents::AddressedBy(_) => {
+            Dependencies::AddressedBy(_) => {
                 files.filter(|(_, file)| file.keys.contains(&writer)).map(|(id, _)| id.index).collect()
             }
-            Correspondents::Addressing(_) => {
+            Dependencies::Addressing(_) => {
                 files.filter(|(id, _)| id.index == writer).flat_map(|(_, file)| file.keys.clone()).collect()
             }
         }
@@ -317,12 +351,12 @@ impl Model {
         let usual = match (spec.round, spec.width) {
             _ if self.is_divided() && spec.is_regional() => {
                 let region = self.graph.region(task).unwrap();
-                let mail = spec.inputs.iter().filter(|input| matches!(input, Input::Mail(_)));
+                let shuffle = spec.inputs.iter().filter(|input| matches!(input, Input::Shuffle(_)));
                 let is_shortened =
                     spec.outputs.contains(&Kind::Survivors) && !wanted.contains(&Kind::Survivors);
                 self.region_seconds(region)
                     * if is_shortened { 1.0 / 3.0 } else { 1.0 }
-                    * mail.map(|input| self.mail_size(input.kind(), task.index)).product::<f64>()
+                    * shuffle.map(|input| self.shuffle_size(input.kind(), task.index)).product::<f64>()
                     * self.parted_share(task.stage, region)
                     * self.surprises.get(&region).unwrap_or(&1.0)
             }
@@ -333,33 +367,34 @@ impl Model {
             (1, Width::Shards) => 0.4,
             // `shrink` does most of what a sender must do before the last pass.
             _ if task.stage == Stage::Complete => 0.03,
-            // Most regions get little mail, and a few get nearly all.
+            // Most regions get little of a shuffle, and a few get nearly all.
             (2 | 3, Width::Segments) if hash((self.seed, task.index, "mail")).is_multiple_of(8) => 0.5,
             _ => 0.03,
         };
         usual * Dice(hash((self.seed, task))).between(0.85, 1.15)
     }
 
-    pub fn facts(&self, task: TaskId, wanted: &[Kind]) -> Facts {
-        let mut facts = Facts::default();
+    pub fn output(&self, task: TaskId, wanted: &[Kind]) -> TaskOutput {
+        let mut output = TaskOutput::default();
         let written = |kind: &Kind| {
             Some(FileId { kind: *kind, index: task.index }).filter(|id| self.truth.contains_key(id))
         };
         if let Some(id) = wanted.iter().filter(|kind| kind.scores().is_some()).find_map(written) {
             // One row in each file, and all the others in the first.
             let is_first = self.rows().next() == Some(id);
-            facts.rows = if is_first { self.spec.points + 1 - self.rows().count() as u64 } else { 1 };
-            facts.digest = [hash(id), 0];
+            output.rows = if is_first { self.spec.points + 1 - self.rows().count() as u64 } else { 1 };
+            output.digest = [hash(id), 0];
         }
         if self.graph.spec(task.stage).outputs.contains(&Kind::Plan) {
-            facts.plan = Some(self.plan());
+            output.plan = Some(self.plan());
         }
         if task.stage == Stage::Balance {
             let PlanSummary { region_seconds, region_later_seconds, .. } = self.plan();
-            let is_late = (0..self.regions).map(Self::is_late).collect();
-            facts.revision = Some(Revision { sketches: 1e6, region_seconds, region_later_seconds, is_late });
+            let early_senders = (0..self.regions).map(|region| self.early_senders(region)).collect();
+            output.revision =
+                Some(Revision { sketches: 1e6, region_seconds, region_later_seconds, early_senders });
         }
-        facts
+        output
     }
 
     /// The plan's bytes for each kind of exchange file. A job that is not divided is forecast a replication of 1.
@@ -388,10 +423,12 @@ impl Model {
         };
         PlanSummary {
             chosen: Forecast {
-                exchange: kestrel_task::Exchange::Sketch,
-                regions: self.regions,
-                segments: self.segments,
-                parts: self.parts,
+                layout: kestrel_task::Layout {
+                    exchange: kestrel_task::Exchange::Sketch,
+                    regions: self.regions,
+                    segments: self.segments,
+                    parts: self.parts,
+                },
                 replication: if self.is_divided() { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,
                 task_memory_bytes: if self.is_memory_tight { 3 << 30 } else { 1 << 28 },

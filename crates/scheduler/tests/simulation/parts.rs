@@ -68,17 +68,17 @@ pub fn moved_bytes(report: &Report) -> u64 {
 }
 
 fn simulate(seed: u64) -> bool {
-    simulate_segments(seed, 1)
+    simulate_segments(seed, 1, |model| model)
 }
 
 /// Some regions are far harder than forecast, so that there are thefts for the faults to disturb.
-fn simulate_segments(seed: u64, segments: u32) -> bool {
+fn simulate_segments(seed: u64, segments: u32, vary: fn(Model) -> Model) -> bool {
     let mut dice = Dice(seed ^ 0x5eed);
     let (per_host, hosts) = (1 + dice.below(3), 3 + dice.below(8));
     let nodes = hosts * per_host;
     let (shards, regions) = (1 + dice.below(2 * nodes) as u32, 2 + dice.below(2 * nodes) as u32);
     let parts = if segments == 1 { [2, 5, 8, 16] } else { [1, 1, 2, 4] }[dice.below(4)];
-    let mut model = Model::with_segments(seed / 2, nodes as u32, shards, regions, segments, parts);
+    let mut model = vary(Model::with_segments(seed / 2, nodes as u32, shards, regions, segments, parts));
     model.hardness = 3.0;
     model.spec.max_replication = [None, Some(1.7), Some(3.0)][dice.below(3)];
     model.surprises.extend((0..2).map(|_| (dice.below(regions as usize) as u32, 4.0)));
@@ -121,7 +121,12 @@ fn helpers_get_no_copies_once_a_new_owner_has_used_up_the_room() {
 
 #[test]
 fn random_faults_in_regions_of_several_segments_break_no_promise() {
-    check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32));
+    check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32, |model| model));
+}
+
+#[test]
+fn a_part_that_waits_only_for_its_own_senders_misses_no_mail() {
+    check_seeds(|seed| simulate_segments(seed, 1 + (seed / 4 % 2) as u32, Model::with_own_senders));
 }
 
 #[test]
@@ -182,7 +187,7 @@ fn regions_with_short_home_searches_begin_to_match_without_waiting_for_the_long_
 }
 
 #[test]
-fn the_part_with_most_mail_starts_first() {
+fn the_part_with_most_input_starts_first() {
     let mut model = connected(6, None);
     model.has_uneven_parts = true;
     let report = run(&model, 0, &[]);
@@ -217,7 +222,7 @@ fn many_nodes_rebuild_a_lost_region_and_repeat_nothing_that_the_living_have_done
 }
 
 #[test]
-fn the_region_of_a_slow_hung_or_sick_node_moves() {
+fn the_region_of_a_slow_hung_or_unhealthy_node_moves() {
     let model = connected(24, None);
     let calm = run(&model, 0, &[]);
     let troubles = [Trouble::Slow, Trouble::WorkerHangs, Trouble::FullDisk, Trouble::SlowDisk];
@@ -230,7 +235,7 @@ fn the_region_of_a_slow_hung_or_sick_node_moves() {
 }
 
 #[test]
-fn a_hung_task_is_raced_in_seconds_however_long_it_should_have_taken() {
+fn a_hung_task_is_tried_again_in_seconds_however_long_it_should_have_taken() {
     let mut model = Model::new(0, 12, 24, 8);
     model.hardness = 50.0;
     let calm = run(&model, 0, &[]);

@@ -6,7 +6,7 @@ use std::time::Instant;
 use kestrel_scheduler::metrics::Report;
 use kestrel_scheduler::protocol::path;
 use kestrel_scheduler::{Action, Event, Failure, Member, Meters, Progress, Schedule, Setup, StoredFile};
-use kestrel_task::{FileId, Kind};
+use kestrel_task::{FileId, JobSpec, Kind, Pace};
 
 use crate::account::Account;
 use crate::faults::Fault;
@@ -40,6 +40,8 @@ pub struct World<'a> {
     catalog: Vec<Vec<String>>,
     ids: BTreeMap<String, FileId>,
     account: Account,
+    /// What the catalog has recorded, which outlives a coordinator.
+    pace: Option<Pace>,
     /// How many steps have ordered optional copies under a limit.
     pub optional_copies: u32,
     /// Files that lost a copy behind their node's back, which no confirmation in the past can know.
@@ -73,6 +75,7 @@ impl<'a> World<'a> {
             catalog: vec![Vec::new(); model.spec.shards as usize],
             ids: model.truth.keys().map(|id| (path(FOLDER, *id), *id)).collect(),
             account: Account::default(),
+            pace: None,
             optional_copies: 0,
             lost_unseen: Vec::new(),
             fault_round: 0,
@@ -179,20 +182,31 @@ impl<'a> World<'a> {
     }
 
     fn act(&mut self, action: Action) {
+        if let Action::Run { assignment, .. } = &action
+            && assignment.stage.reads_pace()
+        {
+            assert!(self.pace.is_some() && assignment.spec.pace == self.pace, "the rules could differ");
+        }
         match action {
+            Action::Record { pace } => {
+                assert_eq!(pace.region_hosts.len(), self.model.regions as usize);
+                assert!(pace.region_hosts.iter().all(|host| (*host as usize) < pace.host_nodes.len()));
+                assert!(self.pace.replace(pace.clone()).is_none(), "the pace was recorded twice");
+                self.events.push(Event::Recorded(pace));
+            }
             Action::Run { node, assignment } => match &self.machines.all[number(&node)] {
                 machine if machine.is_dead || machine.is_unheard => {
                     self.events
                         .push(Event::Crashed { attempt: assignment.attempt, reason: "refused".into() });
                 }
                 machine => {
-                    let rival = machine
+                    let other_task = machine
                         .running
                         .iter()
                         .find(|task| task.assignment.stage.is_regional() && task.read.is_ok());
-                    let is_crowded = assignment.stage.is_regional() && rival.is_some();
+                    let is_shared = assignment.stage.is_regional() && other_task.is_some();
                     assert!(
-                        !is_crowded || !self.model.is_memory_tight,
+                        !is_shared || !self.model.is_memory_tight,
                         "{} does not fit on {node}",
                         assignment.task
                     );
@@ -336,7 +350,7 @@ impl<'a> World<'a> {
         };
         let setup = Setup {
             folder: FOLDER.into(),
-            spec: self.model.spec.clone(),
+            spec: JobSpec { pace: self.pace.clone(), ..self.model.spec.clone() },
             shards: self.catalog.iter().zip(0..).map(shard).collect(),
             first_attempt: self.turn << 32,
             stall_seconds: STALL_SECONDS,

@@ -7,7 +7,7 @@ const SWEEPS: usize = 4;
 /// A correlation below the root of this is not worth a rotation.
 const NEGLIGIBLE: f64 = 0.003;
 
-/// The same for axes that are inherited: those of neighbouring cells are worth keeping parallel.
+/// The same for axes that are inherited: those of neighbouring patches are worth keeping parallel.
 const TOLERABLE: f64 = 0.5;
 
 /// The rows of an orthonormal matrix, in descending order of variance.

@@ -36,10 +36,10 @@ const NARROW_NORM: f32 = 180.0;
 pub(crate) struct ByteFrame {
     /// A word for each word of an image.
     centre: Vec<i32>,
-    /// `f` times [`FACTOR_UNITS`].
-    factor: i16,
-    /// For each number of leading words less one, the greatest error of a vector, in [`ERROR_UNITS`].
-    errors: Vec<f32>,
+    /// `f` times [`FACTOR_UNITS`] in each half of a word, and the low 16 bits of twice that.
+    factors: [i32; 2],
+    /// For each number of leading words less one, the margin of a query that has no error of its own.
+    margins: Vec<f32>,
 }
 
 /// Two products of `bound` and twice `bound` must fit an `i16` on a narrow kernel.
@@ -82,44 +82,44 @@ impl ByteFrame {
             }
             scale = scale.min(NARROW_NORM / longest.0.into_iter().fold(0.0, f32::max).sqrt());
         }
-        let mut frame = Self { centre, factor: (scale * FACTOR_UNITS) as i16, errors: Vec::new() };
+        let factor = i32::from((scale * FACTOR_UNITS) as i16);
+        let factors = [pair(factor, factor), pair(2 * factor, 2 * factor)];
+        let mut frame = Self { centre, factors, margins: Vec::new() };
         let mut greatest = vec![Ints::default(); frame.centre.len()];
         for words in tiles {
             let mut errors = simd.splat_int(0);
             for (at, (&word, greatest)) in words.iter().zip(&mut greatest).enumerate() {
-                errors = frame.add_errors(simd, errors, at, word);
+                frame.coarsen(simd, at, word, &mut errors);
                 *greatest = simd.max_ints(*greatest, errors);
             }
         }
-        for squared in greatest {
-            frame.errors.push((squared.0.into_iter().fold(0, i32::max) as f32).sqrt());
+        for (width, squared) in (1..).zip(greatest) {
+            // Each of the two errors is measured to within a part in each coordinate. 0.02 covers the floats' rounding.
+            let error = (squared.0.into_iter().fold(0, i32::max) as f32).sqrt();
+            frame.margins.push((error + 2.0 * (2.0 * width as f32).sqrt()) / ERROR_UNITS + 0.02);
         }
         frame
     }
 
-    /// `sums` plus the squared errors of word `at` of some images.
+    /// Word `at` of some images, with a byte's value in each half. Its squared errors are added to `errors`.
     #[inline(always)]
-    pub fn add_errors<S: Simd>(&self, simd: S, sums: Ints, at: usize, words: Ints) -> Ints {
-        // What rounding drops is the product's low 15 bits, read as a signed number.
-        let errors = each_half(words, simd.splat_int(self.centre[at]), |half, centre| {
-            half.wrapping_sub(centre).wrapping_mul(self.factor.wrapping_mul(2)) >> 6
-        });
-        simd.dot_pairs(sums, errors, errors)
-    }
-
-    /// Word `at` of some images, with a byte's value in each half.
-    #[inline(always)]
-    pub fn coarsen<S: Simd>(&self, simd: S, at: usize, words: Ints) -> Ints {
+    pub fn coarsen<S: Simd>(&self, simd: S, at: usize, words: Ints, errors: &mut Ints) -> Ints {
         let offsets = each_half(words, simd.splat_int(self.centre[at]), i16::wrapping_sub);
-        simd.coarsen_pairs(offsets, self.factor, bound::<S>())
+        // What rounding drops is the product's low 15 bits, read as a signed number.
+        let dropped = each_half(offsets, simd.splat_int(self.factors[1]), |a, b| a.wrapping_mul(b) >> 6);
+        *errors = simd.dot_pairs(*errors, dropped, dropped);
+        let (scaled, bound) =
+            (simd.scale_pairs(offsets, simd.splat_int(self.factors[0])), i32::from(bound::<S>()));
+        simd.min_pairs(
+            simd.max_pairs(scaled, simd.splat_int(pair(-bound, -bound))),
+            simd.splat_int(pair(bound, bound)),
+        )
     }
 
     /// How much rounding adds to the distance from each query, given its squared errors over `width` words.
     #[inline(always)]
     pub fn margins<S: Simd>(&self, simd: S, errors: Ints, width: usize) -> Floats {
-        // Each of the two errors was measured to within a part in each coordinate. 0.02 covers the rounding here.
-        let unmeasured = 2.0 * (2.0 * width as f32).sqrt();
-        let margin = simd.splat((self.errors[width - 1] + unmeasured) / ERROR_UNITS + 0.02);
+        let margin = simd.splat(self.margins[width - 1]);
         simd.mul_add(simd.root(simd.to_floats(errors)), simd.splat(ERROR_UNITS.recip()), margin)
     }
 
@@ -229,7 +229,7 @@ impl ByteFrame {
     /// `f`.
     #[inline(always)]
     pub fn scale(&self) -> f32 {
-        f32::from(self.factor) / FACTOR_UNITS
+        halves(self.factors[0])[0] as f32 / FACTOR_UNITS
     }
 }
 
@@ -286,19 +286,25 @@ fn narrow(tiles: [Ints; 2], bits: impl Fn(i32) -> i32) -> Ints {
 /// Adds sums of [`Simd::dot_bytes`].
 #[inline(always)]
 pub(crate) fn add_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
-    if S::NARROW_SUMS { each_half(a, b, i16::wrapping_add) } else { simd.add_ints(a, b) }
+    if S::NARROW_SUMS { simd.add_pairs(a, b) } else { simd.add_ints(a, b) }
 }
 
 /// The greater of each two such sums.
 #[inline(always)]
 pub(crate) fn max_sums<S: Simd>(simd: S, a: Ints, b: Ints) -> Ints {
-    if S::NARROW_SUMS { each_half(a, b, i16::max) } else { simd.max_ints(a, b) }
+    if S::NARROW_SUMS { simd.max_pairs(a, b) } else { simd.max_ints(a, b) }
 }
 
 /// The greatest sum in each of 16 vectors, whose bits are given.
 #[inline(always)]
 pub(crate) fn greatest_sums<S: Simd>(simd: S, sums: &[Floats; LANES]) -> Floats {
-    let columns = simd.transpose(sums);
+    let mut rows = [Floats::default(); 8];
+    for (at, row) in rows.iter_mut().enumerate() {
+        let (first, second) = (&sums[at].0, &sums[at + 8].0);
+        let (low, high) = (simd.join(first, second), simd.join(&first[8..], &second[8..]));
+        *row = max_sums(simd, low.as_ints(), high.as_ints()).as_floats();
+    }
+    let columns = simd.transpose_halves(rows);
     let mut most = columns[0].as_ints();
     for column in &columns[1..] {
         most = max_sums(simd, most, column.as_ints());
@@ -312,11 +318,11 @@ pub(crate) fn greatest_sums<S: Simd>(simd: S, sums: &[Floats; LANES]) -> Floats 
 /// A query's bytes, `bound − q` since one side of a product must be unsigned, from its coarsened words.
 /// A narrow kernel takes the first word alone, twice over.
 #[inline(always)]
-pub(crate) fn query_bytes<S: Simd>(simd: S, [first, second]: [Ints; 2]) -> Ints {
+pub(crate) fn query_bytes<S: Simd>([first, second]: [Ints; 2]) -> Ints {
     let unsigned = |word: Ints| each_half(word, word, |value, _| bound::<S>() - value);
     if S::NARROW_SUMS {
-        let bytes = simd.dot_pairs(simd.splat_int(0), unsigned(first), simd.splat_int(pair(1, 256)));
-        simd.make_pairs(bytes, bytes)
+        let bytes: [u8; 4 * LANES] = bytemuck::cast(unsigned(first));
+        bytemuck::cast(std::array::from_fn::<u8, { 4 * LANES }, _>(|at| bytes[at / 4 * 4 + at % 2 * 2]))
     } else {
         four_bytes(unsigned(first), unsigned(second))
     }

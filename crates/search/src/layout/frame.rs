@@ -1,11 +1,11 @@
-//! A cell's own coordinates, in which 16-bit integers are precise enough to filter with.
+//! A patch's own coordinates, in which 16-bit integers are precise enough to filter with.
 //!
-//! A frame centres a vector, scales it so that the cell's radius is [`RADIUS_STEPS`] *steps*, turns it
-//! to the cell's principal axes, and rounds each coordinate to a whole step.
+//! A frame centres a vector, scales it so that the patch's radius is [`RADIUS_STEPS`] *steps*, turns it
+//! to the patch's principal axes, and rounds each coordinate to a whole step.
 //!
 //! # The margin
 //!
-//! Let `p` lie in the cell, and `q` within [`NEAR_STEPS`] of its centre. Let `D` be the root of the
+//! Let `p` lie in the patch, and `q` within [`NEAR_STEPS`] of its centre. Let `D` be the root of the
 //! contract's squared distance between them, in steps, and `d` the distance between their rounded
 //! images. Then **`|d − D| ≤ margin − ½`**. With `u = 2⁻²⁴`, `m` turned coordinates, and `v` the exact
 //! centred and scaled vector, one image differs from the exact rotation of `v` by at most:
@@ -43,31 +43,31 @@ const SAMPLE: usize = 512;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Frame {
     pub centre: Vec<f32>,
-    /// The distance from the centre to the cell's farthest vector.
+    /// The distance from the centre to the patch's farthest vector.
     pub radius: f64,
     /// The root of the steps in a unit of length; the scale itself may not fit an f32.
     root_scale: f32,
     /// For each block of axes and each turned coordinate, that coordinate's weight in each axis.
     axes: Vec<[f32; AXES_BLOCK]>,
-    /// For each axis, the least and the greatest coordinate of the cell's vectors, in steps.
+    /// For each axis, the least and the greatest coordinate of the patch's vectors, in steps.
     pub extents: Vec<[f32; 2]>,
 }
 
 impl Frame {
     /// The centre and scale of a frame for these vectors; [`Frame::fit`] adds the axes.
     #[inline(always)]
-    pub fn around<S: Simd>(simd: S, cell: Matrix) -> Self {
-        let chosen = sample(cell.len(), SAMPLE);
-        let mut sums = vec![0.0; cell.dim];
+    pub fn around<S: Simd>(simd: S, patch: Matrix) -> Self {
+        let chosen = sample(patch.len(), SAMPLE);
+        let mut sums = vec![0.0; patch.dim];
         for &row in &chosen {
-            sums.iter_mut().zip(cell.row(row)).for_each(|(sum, &value)| *sum += f64::from(value));
+            sums.iter_mut().zip(patch.row(row)).for_each(|(sum, &value)| *sum += f64::from(value));
         }
         let mut centre: Vec<f32> = sums.iter().map(|sum| (sum / chosen.len() as f64) as f32).collect();
-        let mut radius = farthest(simd, cell, &centre);
+        let mut radius = farthest(simd, patch, &centre);
         if radius > f64::from(f32::MAX) / 2.0 {
             // Subtracting any other centre could overflow.
             centre.fill(0.0);
-            radius = farthest(simd, cell, &centre);
+            radius = farthest(simd, patch, &centre);
         }
         let root_scale = (f64::from(RADIUS_STEPS) / radius.max(1e-45)).sqrt() as f32;
         Self { centre, radius, root_scale, axes: Vec::new(), extents: Vec::new() }
@@ -78,11 +78,11 @@ impl Frame {
     pub(super) fn fit<S: Simd>(
         &mut self,
         simd: S,
-        cell: Matrix,
+        patch: Matrix,
         inherited: Option<&Axes>,
     ) -> Vec<[i16; LANES]> {
         let turned = self.turned();
-        let axes = self.axes_of(cell, inherited);
+        let axes = self.axes_of(patch, inherited);
         let weights = |block: &[Vec<f64>], column: usize| {
             std::array::from_fn(|axis| block.get(axis).map_or(0.0, |axis| axis[column] as f32))
         };
@@ -90,11 +90,12 @@ impl Frame {
             axes.chunks(AXES_BLOCK).flat_map(|block| (0..turned).map(|at| weights(block, at))).collect();
 
         let mut extents = vec![[simd.splat(f32::MAX), simd.splat(f32::MIN)]; turned];
-        let (mut tile, mut centred) = (vec![Floats::default(); cell.dim], vec![Floats::default(); cell.dim]);
+        let (mut tile, mut centred) =
+            (vec![Floats::default(); patch.dim], vec![Floats::default(); patch.dim]);
         let mut image = vec![Floats::default(); turned.next_multiple_of(LANES)];
-        let mut leading = Vec::with_capacity(cell.len() + LANES);
-        for rows in (0..cell.len() as u32).collect::<Vec<_>>().chunks(LANES) {
-            gather_tile(simd, cell.coords, rows, &mut tile);
+        let mut leading = Vec::with_capacity(patch.len() + LANES);
+        for rows in (0..patch.len() as u32).collect::<Vec<_>>().chunks(LANES) {
+            gather_tile(simd, patch.coords, rows, &mut tile);
             self.project::<S, false>(simd, &tile, &mut centred, &mut image);
             for ([low, high], &column) in extents.iter_mut().zip(&image) {
                 (*low, *high) = (simd.min(*low, column), simd.max(*high, column));
@@ -107,23 +108,23 @@ impl Frame {
             |lanes: Floats, pick: fn(f32, f32) -> f32| lanes.0.into_iter().fold(lanes.0[0], pick) + 0.0;
         self.extents =
             extents.iter().map(|&[low, high]| [reduce(low, f32::min), reduce(high, f32::max)]).collect();
-        leading.truncate(cell.len());
+        leading.truncate(patch.len());
         leading
     }
 
     #[inline(always)]
-    pub(super) fn axes_of(&self, cell: Matrix, inherited: Option<&Axes>) -> Axes {
-        axes::principal(self.covariance(cell), self.turned(), inherited)
+    pub(super) fn axes_of(&self, patch: Matrix, inherited: Option<&Axes>) -> Axes {
+        axes::principal(self.covariance(patch), self.turned(), inherited)
     }
 
     /// Of a sample's turned coordinates. Zero for a single leaf, which has no use for good axes.
     #[inline(always)]
-    fn covariance(&self, cell: Matrix) -> Vec<f64> {
+    fn covariance(&self, patch: Matrix) -> Vec<f64> {
         let turned = self.turned();
         let mut sums = vec![0.0f32; turned * turned];
         let mut vector = vec![0.0; turned];
-        for row in sample(cell.len(), if cell.len() > LEAF { SAMPLE } else { 0 }) {
-            vector.copy_from_slice(&cell.row(row)[..turned]);
+        for row in sample(patch.len(), if patch.len() > LEAF { SAMPLE } else { 0 }) {
+            vector.copy_from_slice(&patch.row(row)[..turned]);
             self.centre_vector(&mut vector);
             for (sums, &factor) in sums.chunks_exact_mut(turned).zip(&vector) {
                 sums.iter_mut().zip(&vector).for_each(|(sum, value)| *sum += factor * value);
@@ -241,11 +242,11 @@ impl Frame {
 }
 
 #[inline(always)]
-fn farthest<S: Simd>(simd: S, cell: Matrix, centre: &[f32]) -> f64 {
+fn farthest<S: Simd>(simd: S, patch: Matrix, centre: &[f32]) -> f64 {
     let mut greatest = [0.0; 8];
-    for first in (0..cell.len()).step_by(8) {
-        let rows: [u32; 8] = std::array::from_fn(|offset| (first + offset).min(cell.len() - 1) as u32);
-        for (greatest, squared) in greatest.iter_mut().zip(cell.squared_distances(simd, centre, &rows)) {
+    for first in (0..patch.len()).step_by(8) {
+        let rows: [u32; 8] = std::array::from_fn(|offset| (first + offset).min(patch.len() - 1) as u32);
+        for (greatest, squared) in greatest.iter_mut().zip(patch.squared_distances(simd, centre, &rows)) {
             *greatest = if squared > *greatest { squared } else { *greatest };
         }
     }

@@ -1,17 +1,17 @@
-//! The order within a cell: a k-d tree whose cuts fall between groups, then leaves, then tiles.
+//! The order within a patch: a k-d tree whose cuts fall between groups, then leaves, then tiles.
 //!
 //! Cuts across the axes make leaves that boxes fit. But where a group spreads in many dimensions, boxes rule out
-//! little however they are cut. Such a cell is *oblique*: it is cut across its nodes' own widest directions, and a
+//! little however they are cut. Such a patch is *oblique*: it is cut across its nodes' own widest directions, and a
 //! search rules its groups and leaves out by planes. The more compact they are, the more planes rule out, so in a
-//! large cell they then trade rows with their neighbours.
+//! large patch they then trade rows with their neighbours.
 
-use super::{CELL_MAX, GROUP, LEAF};
+use super::{GROUP, LEAF, PATCH_MAX};
 use crate::simd::{LANES, Lanes, Simd};
 
 const SAMPLE: usize = 32;
-/// A cell is oblique if its groups spread in this many dimensions on average.
+/// A patch is oblique if its groups spread in this many dimensions on average.
 const OBLIQUE_DIMENSIONS_MIN: f32 = 9.0;
-/// Rows are traded only in a cell of more than this many. A smaller one may be many separate clouds, which are
+/// Rows are traded only in a patch of more than this many. A smaller one may be many separate clouds, which are
 /// searched too quickly to repay it.
 const TRADING_ROWS_MIN: usize = super::partition::WHOLE_MAX;
 /// Each group trades with this many neighbours, and each leaf, in this many passes. Twice as many spare a search
@@ -27,7 +27,7 @@ const DIRECTION_BITS: u32 = 14;
 /// A vector's leading coordinates, in steps.
 type Leading = [i16; LANES];
 
-/// The rows of a cell in tree order, and whether the cell is oblique.
+/// The rows of a patch in tree order, and whether the patch is oblique.
 #[inline(always)]
 pub(super) fn order<S: Simd>(simd: S, leading: &[Leading]) -> (Vec<u32>, bool) {
     // Each entry is a row in its low half, under the coordinate being cut, so no two are equal.
@@ -85,11 +85,11 @@ fn cut<S: Simd>(simd: S, leading: &[Leading], entries: &mut [i32], unit: usize, 
     }
 }
 
-/// Makes a cell's whole parts of `unit` rows more compact, as k-means would if it kept their sizes. There must be
+/// Makes a patch's whole parts of `unit` rows more compact, as k-means would if it kept their sizes. There must be
 /// more of them than `neighbours`.
 #[inline(always)]
 fn compact<S: Simd>(simd: S, leading: &[Leading], entries: &mut [i32], unit: usize, neighbours: usize) {
-    const PARTS_MAX: usize = CELL_MAX / LEAF;
+    const PARTS_MAX: usize = PATCH_MAX / LEAF;
     let mut parts = Vec::new();
     for entries in entries.chunks_exact_mut(unit) {
         parts.push(Part::of(leading, entries));

@@ -1,8 +1,8 @@
 //! Putting vectors in order.
 //!
-//! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *cells* ([`partition`],
-//! [`planes`], [`knots`]).
-//! Each cell gets a [`Frame`] on its own principal axes, and in that frame a k-d tree sorts it into
+//! Exact repeats collapse ([`repeats`]). The distinct vectors are cut into *patches* ([`partition`],
+//! [`planes`], [`dense_cores`]).
+//! Each patch gets a [`Frame`] on its own principal axes, and in that frame a k-d tree sorts it into
 //! *groups* of 16 *leaves* of 4 *tiles* of 16 vectors ([`kd`]).
 //!
 //! The order must be the same everywhere, so this module uses only correctly rounded arithmetic, in
@@ -10,9 +10,9 @@
 
 mod axes;
 pub(crate) mod bytes;
+mod dense_cores;
 mod frame;
 mod kd;
-mod knots;
 mod partition;
 mod planes;
 mod repeats;
@@ -29,8 +29,8 @@ use repeats::Repeats;
 pub(crate) const LEAF_TILES: usize = 4;
 pub(crate) const LEAF: usize = LEAF_TILES * LANES;
 pub(crate) const GROUP: usize = LANES * LEAF;
-/// The most distinct vectors in a cell; [`kd`] numbers them in 16 bits.
-const CELL_MAX: usize = 65536;
+/// The most distinct vectors in a patch; [`kd`] numbers them in 16 bits.
+const PATCH_MAX: usize = 65536;
 
 /// The most parts into which rows are cut at once.
 const PARTS_MAX: usize = 16;
@@ -79,7 +79,7 @@ impl<'a> Matrix<'a> {
     }
 }
 
-/// One cell's frame, and its rows in their final order, repeats included.
+/// One patch's frame, and its rows in their final order, repeats included.
 pub(crate) struct Arranged {
     pub frame: Frame,
     pub rows: Vec<u32>,
@@ -87,7 +87,7 @@ pub(crate) struct Arranged {
     pub is_oblique: bool,
 }
 
-/// Orders all rows, cell by cell. Exact repeats are adjacent, in ascending order of `rank`.
+/// Orders all rows, patch by patch. Exact repeats are adjacent, in ascending order of `rank`.
 /// `None` if cancelled.
 pub(crate) fn arrange<S: Simd>(
     simd: S,
@@ -122,7 +122,7 @@ fn arrange_distinct<S: Simd>(
     } else if let Some(cut) = partition::cut(simd, matrix, &rows, descent) {
         cut
     } else {
-        match vectorised!(simd, arrange_cell(simd, matrix, &rows, descent.axes)) {
+        match vectorised!(simd, arrange_patch(simd, matrix, &rows, descent.axes)) {
             Ok((frame, distinct, is_oblique)) => {
                 let rows = repeats.expand(&distinct);
                 return Some(vec![Arranged {
@@ -138,17 +138,17 @@ fn arrange_distinct<S: Simd>(
     let count = rows.len();
     drop(rows);
     let arrange = |part: Vec<u32>| {
-        // What a gap or a knot sets apart from the bulk has no use for the bulk's axes.
+        // What a gap or a dense core sets apart from the bulk has no use for the bulk's axes.
         let axes = axes.as_ref().or(descent.axes.filter(|_| 2 * part.len() > count));
         arrange_distinct(simd, matrix, repeats, part, Descent { depth: descent.depth + 1, axes }, cancelled)
     };
-    let cells: Option<Vec<_>> = parts.into_par_iter().with_max_len(1).map(arrange).collect();
-    Some(cells?.into_iter().flatten().collect())
+    let patches: Option<Vec<_>> = parts.into_par_iter().with_max_len(1).map(arrange).collect();
+    Some(patches?.into_iter().flatten().collect())
 }
 
-/// The frame and order of a cell and whether it is oblique, or the parts into which it should be cut instead.
+/// The frame and order of a patch and whether it is oblique, or the parts into which it should be cut instead.
 #[inline(always)]
-fn arrange_cell<S: Simd>(
+fn arrange_patch<S: Simd>(
     simd: S,
     matrix: Matrix,
     rows: &[u32],
@@ -156,13 +156,13 @@ fn arrange_cell<S: Simd>(
 ) -> Result<(Frame, Vec<u32>, bool), Vec<Vec<u32>>> {
     let mut coords = vec![0.0; rows.len() * matrix.dim];
     matrix.copy_rows(simd, rows, &mut coords);
-    let cell = Matrix { dim: matrix.dim, coords: &coords };
+    let patch = Matrix { dim: matrix.dim, coords: &coords };
     let original = |local: &Vec<u32>| local.iter().map(|&row| rows[row as usize]).collect();
-    let mut frame = Frame::around(simd, cell);
-    if let Some(parts) = knots::cut_out(simd, cell, frame.radius) {
+    let mut frame = Frame::around(simd, patch);
+    if let Some(parts) = dense_cores::cut_out(simd, patch, frame.radius) {
         return Err(parts.iter().map(original).collect());
     }
-    let leading = frame.fit(simd, cell, axes);
+    let leading = frame.fit(simd, patch, axes);
     let (order, is_oblique) = kd::order(simd, &leading);
     Ok((frame, original(&order), is_oblique))
 }

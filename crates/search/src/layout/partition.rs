@@ -1,13 +1,13 @@
-//! Cutting distinct vectors into cells, judging by a sample.
+//! Cutting distinct vectors into patches, judging by a sample.
 //!
 //! A cloud is searched fastest whole, on its own axes. So cuts follow gaps where k-means finds any, and
-//! [`Planes`] go through a cloud only if it is too large for a cell.
+//! [`Planes`] go through a cloud only if it is too large for a patch.
 
 use rayon::prelude::*;
 
 use super::axes::Axes;
 use super::planes::Planes;
-use super::{CELL_MAX, Descent, Frame, Matrix, PARTS_MAX, sample, scramble};
+use super::{Descent, Frame, Matrix, PARTS_MAX, PATCH_MAX, sample, scramble};
 use crate::simd::{
     Floats, LANES, Simd, TUNED_DIM, gather_tile, prefetch_row, set_bits, specialised, vectorised,
 };
@@ -15,15 +15,15 @@ use crate::squared_distance;
 
 /// Below this many vectors, cutting along gaps costs more than it saves.
 pub(super) const WHOLE_MAX: usize = 16_384;
-/// The mean size of the cells cut from one cloud, which leaves room for them to be uneven.
-const CELL_TARGET: usize = 52_000;
+/// The mean size of the patches cut from one cloud, which leaves room for them to be uneven.
+const PATCH_TARGET: usize = 52_000;
 /// How close to the plane between two centres counts as on their border.
 const BORDER_DEPTH: f32 = 0.3;
 const ITERATIONS: usize = 3;
 /// Data of very many scales sheds only its largest at each level; below this depth, cut in halves.
 const DEPTH_MAX: usize = 48;
 
-/// Cuts rows into at least two parts, none empty, unless they are best left as one cell.
+/// Cuts rows into at least two parts, none empty, unless they are best left as one patch.
 /// If it cuts by planes, it also gives their axes.
 pub(super) fn cut<S: Simd>(
     simd: S,
@@ -36,11 +36,11 @@ pub(super) fn cut<S: Simd>(
         let centres = vectorised!(simd, sample.centres(simd, PARTS_MAX));
         let (rule, axes) = match vectorised!(simd, sample.clouds(simd, &centres)) {
             Some(clouds) => (Rule::Nearest(centres, clouds), None),
-            None if rows.len() <= CELL_MAX => return None,
+            None if rows.len() <= PATCH_MAX => return None,
             None => vectorised!(simd, {
                 let axes =
                     sample.frame.axes_of(Matrix { dim: matrix.dim, coords: &sample.original }, descent.axes);
-                let parts = rows.len().div_ceil(CELL_TARGET).min(PARTS_MAX);
+                let parts = rows.len().div_ceil(PATCH_TARGET).min(PARTS_MAX);
                 let planes =
                     Planes::through(Matrix { dim: matrix.dim, coords: &sample.coords }, &axes, parts);
                 (Rule::Planes(planes), Some(axes))
@@ -51,7 +51,7 @@ pub(super) fn cut<S: Simd>(
             return Some((parts, axes));
         }
     }
-    (rows.len() > CELL_MAX).then(|| {
+    (rows.len() > PATCH_MAX).then(|| {
         let mut sorted = rows.to_vec();
         sorted.par_sort_unstable_by(|&a, &b| {
             matrix.row(a).partial_cmp(matrix.row(b)).expect("vectors are finite")

@@ -1,4 +1,4 @@
-//! Finding exact repeats, so that a pile of copies is arranged and searched as one vector.
+//! Finding exact repeats, so that a duplicate group is arranged and searched as one vector.
 
 use rayon::prelude::*;
 
@@ -9,40 +9,40 @@ const BUCKETS: usize = 128;
 
 /// The rows whose vectors are equal (`-0.0 == 0.0`) to another row's.
 pub(super) struct Repeats {
-    /// For each row, 0 unless it is the first of a pile: then one more than the pile's number.
-    pile_of: Vec<u32>,
-    piles: Vec<Vec<u32>>,
+    /// For each row, 0 unless it is the first of a duplicate group: then one more than the group's number.
+    group_of: Vec<u32>,
+    groups: Vec<Vec<u32>>,
 }
 
 impl Repeats {
-    /// One row for each distinct vector, ascending, and the piles, each in ascending order of `rank`.
+    /// One row for each distinct vector, ascending, and the duplicate groups, each in ascending order of `rank`.
     pub fn find(matrix: Matrix, rank: impl Fn(u32) -> u64 + Sync) -> (Vec<u32>, Self) {
         const COPY: u32 = u32::MAX;
         let pieces = deal(matrix);
-        let piles_in = |bucket: usize| {
+        let groups_in = |bucket: usize| {
             let mut keys = pieces.iter().map(|piece| &piece[bucket][..]).collect::<Vec<_>>().concat();
             keys.sort_unstable();
             let runs = keys.chunk_by(|a, b| a >> 32 == b >> 32).filter(|run| run.len() > 1);
-            runs.flat_map(|run| piles_among(matrix, run, &rank)).collect::<Vec<_>>()
+            runs.flat_map(|run| groups_among(matrix, run, &rank)).collect::<Vec<_>>()
         };
-        let piles: Vec<_> = (0..BUCKETS).into_par_iter().flat_map_iter(piles_in).collect();
+        let groups: Vec<_> = (0..BUCKETS).into_par_iter().flat_map_iter(groups_in).collect();
         drop(pieces);
-        let mut pile_of = vec![0; matrix.len()];
-        for (number, pile) in piles.iter().enumerate() {
-            pile.iter().for_each(|&row| pile_of[row as usize] = COPY);
-            pile_of[pile[0] as usize] = number as u32 + 1;
+        let mut group_of = vec![0; matrix.len()];
+        for (number, group) in groups.iter().enumerate() {
+            group.iter().for_each(|&row| group_of[row as usize] = COPY);
+            group_of[group[0] as usize] = number as u32 + 1;
         }
         let rows = (0..matrix.len() as u32).into_par_iter().with_min_len(4096);
-        (rows.filter(|&row| pile_of[row as usize] != COPY).collect(), Self { pile_of, piles })
+        (rows.filter(|&row| group_of[row as usize] != COPY).collect(), Self { group_of, groups })
     }
 
     /// The given distinct rows, each followed by its copies.
     pub fn expand(&self, distinct: &[u32]) -> Vec<u32> {
         let mut rows = Vec::with_capacity(distinct.len());
         for &row in distinct {
-            match self.pile_of[row as usize] {
+            match self.group_of[row as usize] {
                 0 => rows.push(row),
-                pile => rows.extend_from_slice(&self.piles[pile as usize - 1]),
+                group => rows.extend_from_slice(&self.groups[group as usize - 1]),
             }
         }
         rows
@@ -74,11 +74,11 @@ fn hash(vector: &[f32]) -> u64 {
     scramble(pairs.iter().fold(start, |state, &[a, b]| mix(state, bits(a) << 32 | bits(b))))
 }
 
-/// The piles among rows with one hash, which is nearly always one pile or none.
-fn piles_among(matrix: Matrix, keys: &[u64], rank: impl Fn(u32) -> u64 + Sync) -> Vec<Vec<u32>> {
+/// The duplicate groups among rows with one hash, which is nearly always one group or none.
+fn groups_among(matrix: Matrix, keys: &[u64], rank: impl Fn(u32) -> u64 + Sync) -> Vec<Vec<u32>> {
     let vector = |entry: &(u64, u32)| matrix.row(entry.1);
     let mut ranked: Vec<_> = keys.iter().map(|&key| (rank(key as u32), key as u32)).collect();
-    let rows = |pile: &[(u64, u32)]| pile.iter().map(|entry| entry.1).collect();
+    let rows = |group: &[(u64, u32)]| group.iter().map(|entry| entry.1).collect();
     if ranked.iter().all(|entry| vector(entry) == vector(&ranked[0])) {
         ranked.par_sort_unstable();
         return vec![rows(&ranked)];
@@ -86,5 +86,5 @@ fn piles_among(matrix: Matrix, keys: &[u64], rank: impl Fn(u32) -> u64 + Sync) -
     ranked.par_sort_unstable_by(|a, b| {
         vector(a).partial_cmp(vector(b)).expect("vectors are finite").then(a.cmp(b))
     });
-    ranked.chunk_by(|a, b| vector(a) == vector(b)).filter(|pile| pile.len() > 1).map(rows).collect()
+    ranked.chunk_by(|a, b| vector(a) == vector(b)).filter(|group| group.len() > 1).map(rows).collect()
 }

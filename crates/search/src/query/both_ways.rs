@@ -18,9 +18,9 @@ use super::scan::{QUERIES_AT_ONCE, sieve_width, squared_steps, squared_steps_of_
 use super::shortlist::bounds;
 use super::sieve::Sieve;
 use crate::Lists;
-use crate::cell::{Cell, REPEATED, Tiles, copies};
 use crate::layout::{GROUP, LEAF_TILES};
 use crate::lists::{RowWriter, Stripe};
+use crate::patch::{Patch, REPEATED, Tiles, copies};
 use crate::simd::{Floats, Ints, LANES, Simd, first_lanes, set_bits, vectorised};
 use crate::squared_distance;
 
@@ -55,13 +55,13 @@ pub(super) fn complete<'a, S: Simd>(simd: S, search: Search<'a>, lists: &'a mut 
         (0..lists.lengths.len()).into_par_iter().map(|row| AtomicU32::new(reach(row).to_bits())).collect();
     let rows = Rows { search, k: lists.k, stripes: lists.stripes(), reaches };
     let batches = search.partners.pairs.iter().flat_map(|&[from, to]| {
-        let entries = search.cells[from].tiles(simd, search.points).entries();
-        entries.chunks(GROUP).map(move |entries| (entries, &search.cells[to]))
+        let entries = search.patches[from].tiles(simd, search.points).entries();
+        entries.chunks(GROUP).map(move |entries| (entries, &search.patches[to]))
     });
     // A bridge hands batches out in order.
     batches.par_bridge().try_for_each_init(
         || Worker::new(&rows),
-        |worker, (entries, cell)| (!(search.cancelled)()).then(|| worker.compare(simd, entries, cell)),
+        |worker, (entries, patch)| (!(search.cancelled)()).then(|| worker.compare(simd, entries, patch)),
     )
 }
 
@@ -116,16 +116,16 @@ impl<'a> Worker<'a> {
         })
     }
 
-    /// Compares some entries with all those of another cell.
-    fn compare<S: Simd>(&mut self, simd: S, entries: &[u32], cell: &Cell) {
+    /// Compares some entries with all those of another patch.
+    fn compare<S: Simd>(&mut self, simd: S, entries: &[u32], patch: &Patch) {
         let points = self.rows.search.points;
-        let (tiles, positions) = (cell.tiles(simd, points), entries.iter().map(|entry| entry & !REPEATED));
+        let (tiles, positions) = (patch.tiles(simd, points), entries.iter().map(|entry| entry & !REPEATED));
         let endless = vec![simd.splat(f32::INFINITY); entries.len().div_ceil(LANES)];
         vectorised!(simd, {
             self.queries.load(simd, points, &positions.collect::<Vec<_>>());
             self.queries.fit_hulls(0..endless.len(), &endless);
         });
-        self.probes.aim(simd, &cell.frame, &self.queries, &endless);
+        self.probes.aim(simd, &patch.frame, &self.queries, &endless);
         assert!(
             self.probes.far.is_empty() && self.probes.near.len() == endless.len(),
             "partners are near each other"
@@ -154,7 +154,7 @@ impl<'a> Worker<'a> {
         self.sieve.load::<S, true>(
             simd,
             frame,
-            &probes.words[..width],
+            (&probes.words[..width], 0),
             &probes.reaches,
             reverse,
             entries.len(),

@@ -6,36 +6,19 @@ use bytemuck::Zeroable;
 
 use super::column::Column;
 use super::probes::Probes;
-use crate::cell::{BoxRow, Level, Tiles, box_around, empty_box, widened};
 use crate::layout::GROUP;
-use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, each_half, first_lanes, set_bits, specialised};
+use crate::patch::{BoxRow, Level, Tiles, box_around, empty_box, widened};
+use crate::simd::{Ints, LANES, Simd, TUNED_DIM, each_half, first_lanes, set_bits, specialised};
 
 /// Boxes tested side by side, so that no sum waits for its own last term.
 const TOGETHER: usize = 4;
-
-/// Names a query: its number among the [`Visitors`] in the low half, and its number in its batch in the high half.
-#[derive(Clone, Copy)]
-pub(super) struct Tag(pub i32);
-
-impl Tag {
-    #[inline(always)]
-    pub fn query(self) -> usize {
-        self.0 as u32 as usize >> 16
-    }
-
-    /// For [`Column::get`], which ignores the higher bits.
-    #[inline(always)]
-    pub fn visitor(self) -> usize {
-        self.0 as usize
-    }
-}
 
 /// Gives the limits of a tile of probes for the group in hand. It must be `#[inline(always)]`.
 pub(super) trait Limits: Fn(&Probes, usize) -> Ints + Copy {}
 impl<F: Fn(&Probes, usize) -> Ints + Copy> Limits for F {}
 
 /// The queries that may reach one group, packed together.
-pub(super) struct Visitors {
+pub(super) struct ActiveQueries {
     pub count: usize,
     /// The batch's tiles that they came from, and their lanes there.
     pub tiles: Vec<(usize, u16)>,
@@ -44,10 +27,11 @@ pub(super) struct Visitors {
     pub reaches: Column,
     pub errors: Column,
     pub words: Vec<Column>,
-    queries: Column,
+    /// Their numbers in the batch.
+    pub queries: Column,
 }
 
-impl Visitors {
+impl ActiveQueries {
     pub fn new(width: usize) -> Self {
         let (words, column) = (Column::zeros(width), Column::zeroed);
         Self {
@@ -59,15 +43,6 @@ impl Visitors {
             words,
             queries: column(),
         }
-    }
-
-    /// The [`Tag`]s of a tile of visitors.
-    #[inline(always)]
-    pub fn tags<S: Simd>(&self, simd: S, tile: usize) -> Ints {
-        simd.make_pairs(
-            simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32)),
-            self.queries.tile(tile),
-        )
     }
 
     /// Lists in `tiles` the near queries within their `limits` of box `lane`. Once `enough` of a run are, the rest
@@ -113,8 +88,7 @@ impl Visitors {
     ) {
         let mut count = 0;
         for &(tile, mask) in &self.tiles {
-            let queries = simd.add_ints(Ints::INDICES, simd.splat_int((tile * LANES) as i32));
-            self.queries.append(simd, count, mask, queries);
+            self.queries.append_numbers(simd, count, mask, tile);
             self.reaches.append(simd, count, mask, probes.reaches.tile(tile));
             if let Some(limits) = limits {
                 self.limits.append(simd, count, mask, limits(probes, tile));
@@ -130,20 +104,22 @@ impl Visitors {
         let all = self.words.len();
         specialised!(all in [TUNED_DIM / 2], for tile in 0..count.div_ceil(LANES) {
             for (line, columns) in self.words[..width].chunks_mut(LANES).enumerate() {
-                let mut rows = [Floats::default(); LANES];
+                let mut rows = [&probes.row(0, all)[0]; LANES];
                 for (row, &query) in rows.iter_mut().zip(&self.queries.values()[tile * LANES..][..LANES]) {
-                    *row = probes.row(query as usize, all)[line].as_floats();
+                    *row = &probes.row(query as usize, all)[line];
                 }
-                for (at, words) in simd.transpose(&rows).iter().enumerate().take(all) {
-                    if let Some(column) = columns.get_mut(at) {
-                        column.set_tile(tile, words.as_ints());
+                for (quarter, columns) in (0..4).zip(columns.chunks_mut(4)) {
+                    for (at, words) in simd.transpose_quarter(&rows, quarter).into_iter().enumerate() {
+                        if let Some(column) = columns.get_mut(at) {
+                            column.set_tile(tile, words);
+                        }
                     }
                 }
             }
         });
     }
 
-    /// Writes, for each of 16 leaves, a [`Tag`] for each visitor within its limit of the leaf's box.
+    /// Writes, for each of 16 leaves, a *tag*, which is its number, for each active query within its limit of the leaf's box.
     /// Returns how many each leaf has.
     #[inline(always)]
     pub fn deal<S: Simd>(&self, simd: S, boxes: &[BoxRow], tags: &mut [Column; LANES]) -> [usize; LANES] {
@@ -153,10 +129,9 @@ impl Visitors {
             for tile in 0..self.count.div_ceil(LANES) {
                 let gaps: [_; TOGETHER] = squared_gaps(simd, &self.words, tile, boxes, first);
                 let (limits, present) = (self.limits.tile(tile), first_lanes(self.count - tile * LANES));
-                let tag = self.tags(simd, tile);
                 for leaf in 0..TOGETHER {
                     let mask = present & simd.at_most(gaps[leaf], limits);
-                    tags[leaf].append(simd, lens[leaf], mask, tag);
+                    tags[leaf].append_numbers(simd, lens[leaf], mask, tile);
                     lens[leaf] += mask.count_ones() as usize;
                 }
             }

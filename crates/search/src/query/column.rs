@@ -46,6 +46,11 @@ impl Column {
     }
 
     #[inline(always)]
+    pub fn set(&mut self, index: usize, value: i32) {
+        bytemuck::cast_slice_mut(&mut self.0)[index % BATCH_MAX] = value;
+    }
+
+    #[inline(always)]
     pub fn values(&self) -> &[i32] {
         bytemuck::cast_slice(&self.0)
     }
@@ -54,6 +59,13 @@ impl Column {
     #[inline(always)]
     pub fn append<S: Simd>(&mut self, simd: S, len: usize, mask: u16, values: Ints) {
         simd.compress(mask, values, &mut bytemuck::cast_slice_mut(&mut self.0)[len.min(BATCH_MAX)..]);
+    }
+
+    /// The same for the numbers of a tile's lanes. `len` must be under [`BATCH_MAX`].
+    #[inline(always)]
+    pub fn append_numbers<S: Simd>(&mut self, simd: S, len: usize, mask: u16, tile: usize) {
+        let out = &mut bytemuck::cast_slice_mut(&mut self.0)[len % BATCH_MAX..];
+        simd.compress_numbers(mask, (tile * LANES) as i32, out);
     }
 }
 

@@ -1,6 +1,6 @@
-//! Queries that reach a cell from too far away for its frame: outliers, mostly.
+//! Queries that reach a patch from too far away for its frame: outliers, mostly.
 //!
-//! Such a query has no image, but its direction has. In steps from the cell's centre, let the query lie at
+//! Such a query has no image, but its direction has. In steps from the patch's centre, let the query lie at
 //! distance `D` in direction `u`. A point `p` is within a reach `r` of it only if its *lead*,
 //!
 //! ```text
@@ -14,8 +14,8 @@
 //! `D` and `r` stay in f64, with no more slack than their rounding needs: one f32 step of an outlier's distance
 //! can be wider than the whole index.
 
-use crate::cell::{BoxRow, Cell, Level, Tiles};
 use crate::layout::{AXES_BLOCK, Frame, GROUP, LEAF, LEAF_TILES, Matrix, RADIUS_STEPS};
+use crate::patch::{BoxRow, Level, Patch, Tiles};
 use crate::simd::{Floats, Ints, LANES, Simd, each_half, first_lanes, set_bits};
 use crate::squared_distance;
 
@@ -28,7 +28,7 @@ pub(super) trait Seeker {
     fn offer<S: Simd>(&mut self, simd: S, entries: &[u32]);
 }
 
-/// A query as a distant cell sees it.
+/// A query as a distant patch sees it.
 struct Bearing {
     /// The image of its direction, each word in every lane.
     words: Vec<Ints>,
@@ -39,15 +39,21 @@ struct Bearing {
     margin: f64,
 }
 
-/// Offers a query every vector of the cell that may be within its reach, likeliest groups first.
+/// Offers a query every vector of the patch that may be within its reach, likeliest groups first.
 #[inline(always)]
-pub(super) fn offer<S: Simd>(simd: S, points: Matrix, cell: &Cell, vector: &[f32], seeker: &mut impl Seeker) {
-    let frame = &cell.frame;
+pub(super) fn offer<S: Simd>(
+    simd: S,
+    points: Matrix,
+    patch: &Patch,
+    vector: &[f32],
+    seeker: &mut impl Seeker,
+) {
+    let frame = &patch.frame;
     let (distance, slack) = (squared_distance(vector, &frame.centre).sqrt(), slack(vector.len()));
     if distance / slack - frame.radius * slack > seeker.reach() * slack {
         return;
     }
-    let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), cell.tiles(simd, points));
+    let (bearing, tiles) = (Bearing::new(simd, frame, vector, distance), patch.tiles(simd, points));
     let mut groups = Vec::new();
     for set in 0..tiles.count.div_ceil(GROUP * LANES) {
         let (boxes, present) = tiles.boxes(Level::Group, set);

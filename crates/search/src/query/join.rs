@@ -1,7 +1,7 @@
 //! The range join: every point within a query's radius, and every point whose own radius holds the query.
 //!
-//! It takes the same way through the cells as a search for neighbours, but its reaches never shrink. A query's
-//! reach into a cell or a group comes from the longer of its own radius and the longest radius there; the planes
+//! It takes the same way through the patches as a search for neighbours, but its reaches never shrink. A query's
+//! reach into a patch or a group comes from the longer of its own radius and the longest radius there; the planes
 //! and the sieve then give each point its own. What passes is only a candidate: [`Ball::matches`] decides, on the
 //! contract's distance, so neither the kernel nor the order of the work can change a result.
 
@@ -15,9 +15,9 @@ use super::probes::{DISTANCE_MAX, ONE_WAY, Probes, limits_for};
 use super::queries::Queries;
 use super::scan::{Scanner, squared_steps};
 use super::{Search, batch_rows};
-use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{GROUP, Matrix};
 use crate::matches::BatchMatches;
+use crate::patch::{Patch, REPEATED, Tiles};
 use crate::simd::{Floats, LANES, Simd, TUNED_DIM, prefetch_row, specialised, vectorised};
 use crate::{Ball, Matches};
 
@@ -41,12 +41,12 @@ pub(crate) struct Join<'a> {
     matches_max: usize,
     /// A longer radius than this counts for no query.
     radius_max: f64,
-    /// For each cell, the longest radius that counts, and its vectors' radii once a query has reached it.
-    cell_radii: Vec<(f32, OnceLock<CellRadii>)>,
+    /// For each patch, the longest radius that counts, and its vectors' radii once a query has reached it.
+    patch_radii: Vec<(f32, OnceLock<PatchRadii>)>,
 }
 
-/// The radius of each vector of a cell, and the longest that counts in each of its groups.
-struct CellRadii {
+/// The radius of each vector of a patch, and the longest that counts in each of its groups.
+struct PatchRadii {
     tiles: Vec<Floats>,
     groups: Vec<f32>,
 }
@@ -85,10 +85,11 @@ impl<'a> Join<'a> {
     ) -> Self {
         let radius_max = balls.iter().map(|ball| ball.reverse_radius_max).fold(0.0, f64::max);
         let mut join =
-            Self { search, queries, balls, radii, matches_max, radius_max, cell_radii: Vec::new() };
-        let longest =
-            |cell: &Cell| (join.longest_radius(cell.positions.start, cell.positions.end), OnceLock::new());
-        join.cell_radii = search.cells.iter().map(longest).collect();
+            Self { search, queries, balls, radii, matches_max, radius_max, patch_radii: Vec::new() };
+        let longest = |patch: &Patch| {
+            (join.longest_radius(patch.positions.start, patch.positions.end), OnceLock::new())
+        };
+        join.patch_radii = search.patches.iter().map(longest).collect();
         join
     }
 
@@ -112,8 +113,8 @@ impl<'a> Join<'a> {
         f32::from_bits(self.radii[start as usize..end as usize].iter().map(bits).fold(0, i32::max) as u32)
     }
 
-    fn radii_of(&self, cell: usize, tiles: &Tiles) -> &CellRadii {
-        self.cell_radii[cell].1.get_or_init(|| {
+    fn radii_of(&self, patch: usize, tiles: &Tiles) -> &PatchRadii {
+        self.patch_radii[patch].1.get_or_init(|| {
             let mut by_tile = vec![Floats::default(); tiles.count.next_multiple_of(GROUP) / LANES];
             let radii: &mut [f32] = bytemuck::cast_slice_mut(&mut by_tile);
             for (radius, entry) in radii.iter_mut().zip(tiles.entries()) {
@@ -121,7 +122,7 @@ impl<'a> Join<'a> {
                 *radius = if f64::from(own) <= self.radius_max { own.max(0.0) } else { 0.0 };
             }
             let groups = radii.chunks(GROUP).map(|radii| radii.iter().copied().fold(0.0, f32::max)).collect();
-            CellRadii { tiles: by_tile, groups }
+            PatchRadii { tiles: by_tile, groups }
         })
     }
 
@@ -173,11 +174,11 @@ impl<'a> Worker<'a> {
     fn answer<S: Simd>(&mut self, simd: S, first: usize, count: usize) -> Option<BatchMatches> {
         let join = self.join;
         vectorised!(simd, self.load(simd, first, count));
-        for cell in vectorised!(simd, self.queries.nearby_cells(simd, join.search.cells)) {
+        for patch in vectorised!(simd, self.queries.nearby_patches(simd, join.search.patches)) {
             if (join.search.cancelled)() {
                 return None;
             }
-            self.visit(simd, cell);
+            self.visit(simd, patch);
         }
         // Few rows have been checked yet, so all share one list.
         let (mut matches, mut shared) = (BatchMatches::default(), Vec::new());
@@ -232,18 +233,18 @@ impl<'a> Worker<'a> {
 
     fn visit<S: Simd>(&mut self, simd: S, number: usize) {
         let (join, points) = (self.join, self.join.search.points);
-        let (cell, longest) = (&join.search.cells[number], join.cell_radii[number].0);
+        let (patch, longest) = (&join.search.patches[number], join.patch_radii[number].0);
         vectorised!(simd, self.reach_for(simd, longest));
-        self.probes.aim(simd, &cell.frame, &self.queries, &self.reaches);
+        self.probes.aim(simd, &patch.frame, &self.queries, &self.reaches);
         for &query in &self.probes.far {
             let (row, query) = (&mut self.rows[query as usize], self.first + query as usize);
             let mut seeker = FarQuery { join, query, reach: join.balls[query].reach(longest), row };
-            vectorised!(simd, far::offer(simd, points, cell, join.queries.row(query as u32), &mut seeker));
+            vectorised!(simd, far::offer(simd, points, patch, join.queries.row(query as u32), &mut seeker));
         }
         if self.probes.near.is_empty() {
             return;
         }
-        let tiles = cell.tiles(simd, points);
+        let tiles = patch.tiles(simd, points);
         let radii = join.radii_of(number, tiles);
         vectorised!(simd, {
             let Probes { near, ruler, reaches, errors, .. } = &mut self.probes;
@@ -263,7 +264,7 @@ impl<'a> Worker<'a> {
     }
 
     #[inline(always)]
-    fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &CellRadii, group: usize) {
+    fn scan_group<S: Simd>(&mut self, simd: S, tiles: &Tiles, radii: &PatchRadii, group: usize) {
         let Self { join, probes, scanner, rows, balls, found, .. } = self;
         let (balls, longest) = (&balls[..], radii.groups[group]);
         let limits = std::convert::identity(
@@ -338,7 +339,7 @@ fn reaches<S: Simd>(simd: S, [radius, error, reverse]: [Floats; 3], point_radii:
     simd.mul(simd.add(longer, error), simd.splat(1.0 + 2.0 * f32::EPSILON))
 }
 
-/// A query on its way through a cell that is too far off for its frame.
+/// A query on its way through a patch that is too far off for its frame.
 struct FarQuery<'a> {
     join: &'a Join<'a>,
     query: usize,

@@ -2,10 +2,10 @@
 //!
 //! Naively, each query would measure every point and keep the first `k`. Instead each has a *reach*,
 //! a proven upper bound on the distance to its `k`-th neighbour, which shrinks as the batch goes
-//! through the cells from nearest to farthest:
+//! through the patches from nearest to farthest:
 //!
-//! 1. [`probes`] puts the queries that may reach a cell into the cell's frame, as 16-bit integers.
-//! 2. [`scan`] narrows them down by the cell's groups and then by its leaves, with [`boxes`] or [`planes`],
+//! 1. [`probes`] puts the queries that may reach a patch into the patch's frame, as 16-bit integers.
+//! 2. [`scan`] narrows them down by the patch's groups and then by its leaves, with [`boxes`] or [`planes`],
 //!    and runs each leaf through a [`sieve`] with all the queries that remain for it, so it is fetched once for the batch.
 //! 3. [`shortlist`] keeps the points that come within reach, and tightens the reach, which for the
 //!    index's own points starts from a [`seed`]. Queries too [`far`] for the frame take another way here.
@@ -16,7 +16,7 @@
 //!
 //! The range [`join`] shares steps 1 and 2.
 //!
-//! Cells between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
+//! Patches between which boxes rule out next to nothing are [`partners`], and compared [`both_ways`] instead.
 
 mod both_ways;
 mod boxes;
@@ -39,9 +39,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rayon::prelude::*;
 
-use crate::cell::{Cell, REPEATED, copies};
 use crate::layout::Matrix;
 use crate::lists::{RowWriter, Stripe};
+use crate::patch::{Patch, REPEATED, copies};
 use crate::simd::{LANES, Simd, vectorised};
 use crate::{Cancelled, Lists};
 pub use column::thread_bytes;
@@ -57,7 +57,7 @@ const SLACK: f64 = 1.0 + 1e-9;
 
 /// Queries that lie near each other.
 pub(crate) enum Batch<'a> {
-    /// Distinct vectors of the index itself, all from cell `home`.
+    /// Distinct vectors of the index itself, all from patch `home`.
     Own {
         home: usize,
         entries: Vec<u32>,
@@ -105,7 +105,7 @@ pub(crate) struct Progress {
 pub(crate) struct Search<'a> {
     pub points: Matrix<'a>,
     pub ids: &'a [u64],
-    pub cells: &'a [Cell],
+    pub patches: &'a [Patch],
     pub partners: &'a Partners,
     pub cancelled: Cancelled<'a>,
     pub progress: &'a Progress,
@@ -118,7 +118,7 @@ struct Worker<'a> {
     probes: Probes,
     scanner: Scanner,
     shortlists: Shortlists<'a>,
-    /// Each cell that the last batch scanned, and how many of its leaves were sieved for a query.
+    /// Each patch that the last batch scanned, and how many of its leaves were sieved for a query.
     sieved: Vec<(usize, usize)>,
 }
 
@@ -127,7 +127,7 @@ impl<'a> Search<'a> {
     pub fn run<S: Simd>(self, simd: S, batches: &[Batch<'a>], lists: &mut Lists) -> Option<()> {
         let (k, stripes, idle) = (lists.k, lists.stripes(), Mutex::new(Vec::new()));
         self.progress.asked.fetch_add(batches.len(), Relaxed);
-        // Rayon starts threads far apart, so they seldom wait for each other to build a cell's tiles.
+        // Rayon starts threads far apart, so they seldom wait for each other to build a patch's tiles.
         batches.par_iter().with_max_len(1).try_for_each(|batch| {
             let reused = idle.lock().expect("only pushed to and popped").pop();
             let mut worker = reused.unwrap_or_else(|| Worker::new(self));
@@ -180,7 +180,7 @@ impl<'a> Worker<'a> {
                 vectorised!(simd, self.queries.load(simd, queries, rows));
                 let limit = |query: usize| limits_squared[rows[query] as usize];
                 vectorised!(simd, self.shortlists.reset(k, &self.queries.vectors, limit));
-                self.visit_cells(simd, None)?;
+                self.visit_patches(simd, None)?;
                 let mut writer = RowWriter::new(k, stripes);
                 vectorised!(simd, {
                     for (query, &row) in rows.iter().enumerate() {
@@ -192,32 +192,32 @@ impl<'a> Worker<'a> {
         Some(())
     }
 
-    /// Fills the shortlists of some entries of cell `home`.
+    /// Fills the shortlists of some entries of patch `home`.
     fn search_own<S: Simd>(&mut self, simd: S, home: usize, entries: &[u32], k: usize) -> Option<()> {
         let rows: Vec<u32> = entries.iter().map(|entry| entry & !REPEATED).collect();
         vectorised!(simd, self.queries.load(simd, self.search.points, &rows));
         // A point finds itself too.
         vectorised!(simd, self.shortlists.reset(k + 1, &self.queries.vectors, |_| f64::INFINITY));
-        vectorised!(simd, seed::from_home(simd, self, &self.search.cells[home], entries));
-        self.visit_cells(simd, Some(home))
+        vectorised!(simd, seed::from_home(simd, self, &self.search.patches[home], entries));
+        self.visit_patches(simd, Some(home))
     }
 
     /// Offers the shortlists every point that may be within reach: `home` first, then outwards, but
     /// for its partners.
-    fn visit_cells<S: Simd>(&mut self, simd: S, home: Option<usize>) -> Option<()> {
-        let Search { cells, partners, cancelled, .. } = self.search;
+    fn visit_patches<S: Simd>(&mut self, simd: S, home: Option<usize>) -> Option<()> {
+        let Search { patches, partners, cancelled, .. } = self.search;
         self.sieved.clear();
         let reaches = self.shortlists.reaches();
         vectorised!(simd, self.queries.fit_hulls(0..reaches.len(), reaches));
         if let Some(home) = home {
             self.visit(simd, home);
         }
-        for cell in vectorised!(simd, self.queries.nearby_cells(simd, cells)) {
+        for patch in vectorised!(simd, self.queries.nearby_patches(simd, patches)) {
             if cancelled() {
                 return None;
             }
-            if home.is_none_or(|home| cell != home && !partners.are(home, cell)) {
-                self.visit(simd, cell);
+            if home.is_none_or(|home| patch != home && !partners.are(home, patch)) {
+                self.visit(simd, patch);
             }
         }
         Some(())
@@ -225,24 +225,24 @@ impl<'a> Worker<'a> {
 
     fn visit<S: Simd>(&mut self, simd: S, number: usize) {
         let Self { search, queries, probes, scanner, shortlists, sieved } = self;
-        let cell = &search.cells[number];
-        probes.aim(simd, &cell.frame, queries, shortlists.reaches());
+        let patch = &search.patches[number];
+        probes.aim(simd, &patch.frame, queries, shortlists.reaches());
         for &query in &probes.far {
             let mut seeker = FarQuery { shortlists, query: query as usize };
             vectorised!(
                 simd,
-                far::offer(simd, search.points, cell, queries.vectors[query as usize], &mut seeker)
+                far::offer(simd, search.points, patch, queries.vectors[query as usize], &mut seeker)
             );
         }
         if !probes.near.is_empty() {
-            scanner.scan(simd, cell.tiles(simd, search.points), probes, shortlists);
+            scanner.scan(simd, patch.tiles(simd, search.points), probes, shortlists);
             sieved.push((number, scanner.leaves_sieved));
         }
-        let visitors = probes
+        let active = probes
             .near
             .iter()
             .map(|near| near.0)
             .chain(probes.far.iter().map(|&query| query as usize / LANES));
-        vectorised!(simd, queries.fit_hulls(visitors, shortlists.reaches()));
+        vectorised!(simd, queries.fit_hulls(active, shortlists.reaches()));
     }
 }

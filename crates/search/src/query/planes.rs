@@ -1,4 +1,4 @@
-//! Ruling a group or a leaf out by a plane between it and a query, for cells in which boxes are too loose.
+//! Ruling a group or a leaf out by a plane between it and a query, for patches in which boxes are too loose.
 //!
 //! In many dimensions a box's corners reach far beyond its points, and a few units of distance in each
 //! coordinate leave no gap in any. A plane across the line between a query and a leaf loses much less. For any
@@ -9,7 +9,7 @@
 //! ```
 //!
 //! Finding that least value costs as much as comparing one query with the whole leaf, so a *block* of 64
-//! visitors shares it: `u` runs from the block's mean to the leaf's. The points' own radii are taken off each
+//! active queries shares it: `u` runs from the block's mean to the leaf's. The points' own radii are taken off each
 //! `u · p` before the least is found, so one long radius does not widen the whole leaf.
 //!
 //! A whole group is tested in the same way first. Its front costs 16 times a leaf's, so a *run* of 512 queries of the
@@ -22,17 +22,18 @@
 
 use std::ops::Range;
 
-use super::boxes::Visitors;
+use super::boxes::ActiveQueries;
 use super::column::Column;
 use super::probes::{Probes, RUN_TILES};
-use crate::cell::Tiles;
 use crate::layout::LEAF_TILES;
 use crate::layout::bytes::{add_sums, bound, excess, greatest_sums, max_sums, query_bytes, words_in_row};
+use crate::patch::Tiles;
 use crate::simd::{
-    Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair, set_bits, specialised, vectorised,
+    Floats, Ints, LANES, Simd, each_half, first_lanes, mean_word, pair, set_bits, specialised, unrolled,
+    vectorised,
 };
 
-/// Tiles of visitors in a block.
+/// Tiles of active queries in a block.
 const BLOCK_TILES: usize = 4;
 
 /// Sixteen planes at a time, one in each lane: between each run and a group, or between a block and each leaf.
@@ -57,7 +58,7 @@ pub(super) struct Planes {
 }
 
 impl Planes {
-    /// Starts on a cell, where planes will read `width` words.
+    /// Starts on a patch, where planes will read `width` words.
     #[inline(always)]
     pub fn enter<S: Simd>(&mut self, simd: S, probes: &Probes, width: usize) {
         self.directions.resize(width, Ints::default());
@@ -132,10 +133,10 @@ impl Planes {
                 let run = tile / RUN_TILES % LANES;
                 if runs >> run & 1 == 1 {
                     let mut sums = [simd.splat_int(0); 2];
-                    for (directions, column) in directions.iter().zip(words) {
-                        let direction = simd.splat_int(directions.0[run]);
-                        sums = [sums[1], simd.dot_pairs(sums[0], column.tile(tile), direction)];
-                    }
+                    unrolled!(word in width, {
+                        let direction = simd.splat_int(directions[word].0[run]);
+                        sums = [sums[1], simd.dot_pairs(sums[0], words[word].tile(tile), direction)];
+                    });
                     let reaches = [probes.reaches.tile(tile).as_floats(), probes.errors.tile(tile).as_floats()];
                     lanes &= self.reaching::<S, BOTH_WAYS>(simd, run, simd.add_ints(sums[0], sums[1]), reaches);
                 }
@@ -146,31 +147,37 @@ impl Planes {
         reached.truncate(kept);
     }
 
-    /// As [`Visitors::deal`], by a plane between each block and each leaf.
+    /// As [`ActiveQueries::deal`], by a plane between each block and each leaf.
     #[inline(always)]
     pub fn deal<S: Simd, const BOTH_WAYS: bool>(
         &mut self,
         simd: S,
-        visitors: &Visitors,
+        active: &ActiveQueries,
         (tiles, group): (&Tiles, usize),
         tags: &mut [Column; LANES],
     ) -> [usize; LANES] {
         let (mut counts, leaves, width) = ([0; LANES], tiles.leaves_in(group), self.directions.len());
-        for first in (0..visitors.count.div_ceil(LANES)).step_by(BLOCK_TILES) {
-            let (mut present, mut block_tags) = ([0; BLOCK_TILES], [Ints::default(); BLOCK_TILES]);
+        for first in (0..active.count.div_ceil(LANES)).step_by(BLOCK_TILES) {
+            let (mut present, mut weights) = ([0; BLOCK_TILES], [Ints::default(); BLOCK_TILES]);
+            let weight = ((1 << 15) / (active.count - first * LANES).min(BLOCK_TILES * LANES) as i32)
+                .min(i16::MAX.into());
             let mut reaches = [[Floats::default(); 2]; BLOCK_TILES];
             for part in 0..BLOCK_TILES {
                 let tile = first + part;
-                present[part] = first_lanes(visitors.count.saturating_sub(tile * LANES));
-                block_tags[part] = visitors.tags(simd, tile);
-                reaches[part] =
-                    [visitors.reaches.tile(tile).as_floats(), visitors.errors.tile(tile).as_floats()];
+                present[part] = first_lanes(active.count.saturating_sub(tile * LANES));
+                let all = simd.splat_int(pair(weight, weight)).as_floats();
+                weights[part] = simd.select(present[part], all, simd.splat(0.0)).as_ints();
+                reaches[part] = [active.reaches.tile(tile).as_floats(), active.errors.tile(tile).as_floats()];
             }
             for ((direction, &means), column) in
-                self.directions.iter_mut().zip(tiles.means(group)).zip(&visitors.words)
+                self.directions.iter_mut().zip(tiles.means(group)).zip(&active.words)
             {
-                let block =
-                    mean_word(simd, (0..BLOCK_TILES).map(|part| (column.tile(first + part), present[part])));
+                let mut shares = simd.splat_int(0);
+                for (&words, &weights) in column.tiles::<BLOCK_TILES>(first).iter().zip(&weights) {
+                    shares = simd.add_pairs(shares, simd.scale_pairs(words, weights));
+                }
+                // Roundings and carries may move the mean by 48 steps, which leaves each difference within 16 bits.
+                let block = shares.0.into_iter().fold(0, |sum: i32, word| sum.wrapping_add(word));
                 *direction = each_half(means, simd.splat_int(block), i16::wrapping_sub);
             }
             vectorised!(simd, self.shorten(simd));
@@ -179,29 +186,23 @@ impl Planes {
                 self.find_fronts::<S, BOTH_WAYS>(simd, tiles, group, first_lanes(leaves), |leaf| leaf..leaf
                     + 1)
             );
-            let mut masks = [[0; BLOCK_TILES]; LANES];
             specialised!(width in [8, 9, 10, 11, 12], {
-                let (directions, words) = (&self.directions[..width], &visitors.words[..width]);
-                for (leaf, masks) in masks.iter_mut().enumerate().take(leaves) {
+                let (directions, words) = (&self.directions[..width], &active.words[..width]);
+                for (leaf, (tags, count)) in tags.iter_mut().zip(&mut counts).enumerate().take(leaves) {
                     let mut sums = [simd.splat_int(0); BLOCK_TILES];
-                    for (directions, column) in directions.iter().zip(words) {
-                        let direction = simd.splat_int(directions.0[leaf]);
-                        for (sum, &words) in sums.iter_mut().zip(column.tiles::<BLOCK_TILES>(first)) {
+                    unrolled!(word in width, {
+                        let direction = simd.splat_int(directions[word].0[leaf]);
+                        for (sum, &words) in sums.iter_mut().zip(words[word].tiles::<BLOCK_TILES>(first)) {
                             *sum = simd.dot_pairs(*sum, words, direction);
                         }
-                    }
+                    });
                     for part in 0..BLOCK_TILES {
-                        masks[part] = self.reaching::<S, BOTH_WAYS>(simd, leaf, sums[part], reaches[part]);
+                        let mask = present[part] & self.reaching::<S, BOTH_WAYS>(simd, leaf, sums[part], reaches[part]);
+                        tags.append_numbers(simd, *count, mask, first + part);
+                        *count += mask.count_ones() as usize;
                     }
                 }
             });
-            for ((tags, count), masks) in tags.iter_mut().zip(&mut counts).zip(&masks) {
-                for part in 0..BLOCK_TILES {
-                    let mask = masks[part] & present[part];
-                    tags.append(simd, *count, mask, block_tags[part]);
-                    *count += mask.count_ones() as usize;
-                }
-            }
         }
         counts
     }
@@ -231,25 +232,19 @@ impl Planes {
         for &direction in &self.directions {
             norms = simd.dot_pairs(norms, direction, direction);
         }
-        // No coordinate then exceeds the bound, and no product with a point exceeds 2¹⁵ on a narrow kernel.
-        let scale = simd.div(
-            simd.splat(bound::<S>().into()),
-            simd.root(simd.max(simd.to_floats(norms), simd.splat(1.0))),
-        );
-        let mut norms = simd.splat_int(0);
+        // One that is shorter already stays so. No coordinate then exceeds the bound, and no product with a point exceeds 2¹⁵ on a narrow kernel.
+        let lengths = simd.root(simd.max(simd.to_floats(norms), simd.splat(1.0)));
+        let factors = simd.div(simd.splat(32768.0 * f32::from(bound::<S>())), lengths);
+        let factors = simd.truncate(simd.min(factors, simd.splat(i16::MAX.into())));
+        let (factors, mut norms) = (simd.make_pairs(factors, factors), simd.splat_int(0));
         for direction in &mut self.directions {
-            let mut halves = [simd.splat_int(pair(1, 0)), simd.splat_int(pair(0, 1))];
-            for half in &mut halves {
-                let values = simd.to_floats(simd.dot_pairs(simd.splat_int(0), *direction, *half));
-                *half = simd.round(simd.mul(values, scale));
-            }
-            *direction = simd.make_pairs(halves[0], halves[1]);
+            *direction = simd.scale_pairs(*direction, factors);
             norms = simd.dot_pairs(norms, *direction, *direction);
         }
         self.lengths = simd.root(simd.to_floats(norms));
         self.backwards = simd.sub(simd.splat(0.0), self.lengths);
         for (bytes, words) in self.bytes.iter_mut().zip(self.directions.chunks(words_in_row::<S>())) {
-            *bytes = query_bytes(simd, [words[0], words.get(1).copied().unwrap_or_default()]);
+            *bytes = query_bytes::<S>([words[0], words.get(1).copied().unwrap_or_default()]);
         }
     }
 
@@ -271,12 +266,13 @@ impl Planes {
             for leaf in leaves(plane) {
                 let bytes = &tiles.bytes::<S>(group * LANES + leaf, self.directions.len())[..rows * vectors];
                 let mut sums = self.starts[leaf % LANES];
-                for (row, directions) in bytes.chunks_exact(vectors).zip(&self.bytes[..rows]) {
-                    let direction = simd.splat_int(directions.0[plane % LANES]);
-                    for (sum, &points) in sums.iter_mut().zip(row) {
+                let directions = &self.bytes[..rows];
+                unrolled!(row in rows, {
+                    let direction = simd.splat_int(directions[row].0[plane % LANES]);
+                    for (sum, &points) in sums.iter_mut().zip(&bytes[row * vectors..][..vectors]) {
                         *sum = simd.dot_bytes(*sum, direction, points);
                     }
-                }
+                });
                 for (&sum, &radii) in sums[..vectors].iter().zip(&self.radii[leaf % LANES]) {
                     most[0] = max_sums(simd, most[0], sum);
                     if BOTH_WAYS {

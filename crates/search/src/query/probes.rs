@@ -1,4 +1,4 @@
-//! A batch's queries as one cell sees them.
+//! A batch's queries as one patch sees them.
 
 use bytemuck::Zeroable;
 
@@ -81,7 +81,7 @@ pub(super) fn limits_for<S: Simd>(simd: S, steps: Floats) -> Ints {
 }
 
 pub(super) struct Probes {
-    /// The tiles with queries that may reach the cell, and their lanes. Only these have probes.
+    /// The tiles with queries that may reach the patch, and their lanes. Only these have probes.
     pub near: Vec<(usize, u16)>,
     /// Where each run ends in `near`.
     pub run_ends: Vec<usize>,
@@ -123,7 +123,7 @@ impl Probes {
         }
     }
 
-    /// Sorts out the queries that may reach a cell.
+    /// Sorts out the queries that may reach a patch.
     pub fn aim<S: Simd>(&mut self, simd: S, frame: &Frame, queries: &Queries, reaches: &[Floats]) {
         let (hulls, balls) = (queries.hulls(), queries.balls(reaches));
         self.ruler = Ruler::of(frame);
@@ -174,7 +174,7 @@ impl Probes {
         self.limits.set_tile(tile, limits_for(simd, steps));
     }
 
-    /// The near and the far balls of a tile that may meet the cell: its ball, and then its box.
+    /// The near and the far balls of a tile that may meet the patch: its ball, and then its box.
     /// If any is near, the tile is left centred and turned.
     fn test<S: Simd>(&mut self, simd: S, frame: &Frame, balls: Balls, tile: usize) -> [u16; 2] {
         let dim = self.centred.len();
@@ -222,7 +222,7 @@ impl Probes {
         &bytemuck::cast_slice(self.row(query, width))[..width]
     }
 
-    /// Keeps a query out of the rest of this cell.
+    /// Keeps a query out of the rest of this patch.
     pub fn abandon(&mut self, query: usize) {
         for (_, lanes) in self.near.iter_mut().filter(|near| near.0 == query / LANES) {
             *lanes &= !(1 << (query % LANES));

@@ -1,8 +1,8 @@
-//! The vectors of the batch in hand, and balls around them that rule out cells wholesale.
+//! The vectors of the batch in hand, and balls around them that rule out patches wholesale.
 
 use super::SLACK;
-use crate::cell::Cell;
 use crate::layout::Matrix;
+use crate::patch::Patch;
 use crate::simd::{Floats, LANES, Simd, first_lanes, gather_tile, prefetch_row};
 
 /// Vectors as tiles, with a reach for each.
@@ -15,7 +15,7 @@ pub(super) struct Balls<'a> {
 }
 
 /// Each tile of queries has a *hull*: a ball that holds everything within reach of any of them.
-/// Hulls are tested against a cell just as queries are, 16 at a time.
+/// Hulls are tested against a patch just as queries are, 16 at a time.
 #[derive(Default)]
 pub(super) struct Queries<'a> {
     pub vectors: Vec<&'a [f32]>,
@@ -70,7 +70,7 @@ impl<'a> Queries<'a> {
         }
     }
 
-    /// Keeps a query out of all further cells.
+    /// Keeps a query out of all further patches.
     pub fn abandon(&mut self, query: usize) {
         self.present[0][query / LANES] &= !(1 << (query % LANES));
     }
@@ -98,28 +98,29 @@ impl<'a> Queries<'a> {
         Balls { present: &self.present[1], tiles: &self.hull_tiles, reaches: &self.hull_reaches }
     }
 
-    /// The cells whose balls meet one around all the hulls, nearest centre first.
+    /// The patches whose balls meet one around all the hulls, nearest centre first.
     #[inline(always)]
-    pub fn nearby_cells<S: Simd>(&self, simd: S, cells: &[Cell]) -> Vec<usize> {
+    pub fn nearby_patches<S: Simd>(&self, simd: S, patches: &[Patch]) -> Vec<usize> {
         let reaches = self.hull_reaches.iter().flat_map(|reaches| reaches.0).take(self.offsets.len());
         let span = reaches
             .zip(&self.hull_offsets)
             .map(|(reach, offset)| f64::from(reach) + offset)
             .fold(0.0, f64::max);
         let mut nearby = Vec::new();
-        for (chunk, cells) in cells.chunks(8).enumerate() {
-            let centres = std::array::from_fn(|index| &cells[index.min(cells.len() - 1)].frame.centre[..]);
-            for (index, (cell, squared)) in
-                cells.iter().zip(simd.squared_distances(&self.centre, centres)).enumerate()
+        for (chunk, patches) in patches.chunks(8).enumerate() {
+            let centres =
+                std::array::from_fn(|index| &patches[index.min(patches.len() - 1)].frame.centre[..]);
+            for (index, (patch, squared)) in
+                patches.iter().zip(simd.squared_distances(&self.centre, centres)).enumerate()
             {
-                let touching = (span + cell.frame.radius) * SLACK;
+                let touching = (span + patch.frame.radius) * SLACK;
                 if squared <= touching * touching {
                     nearby.push((squared.to_bits(), 8 * chunk + index));
                 }
             }
         }
         nearby.sort_unstable();
-        nearby.into_iter().map(|(_, cell)| cell).collect()
+        nearby.into_iter().map(|(_, patch)| patch).collect()
     }
 }
 

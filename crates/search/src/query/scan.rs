@@ -1,30 +1,33 @@
-//! Running a batch's probes through one cell. This is where the time goes.
+//! Running a batch's probes through one patch. This is where the time goes.
 //!
-//! All arithmetic here is exact, on images in the cell's frame: `|q − p|² = |q|² + |p|² − 2q·p`, two
+//! All arithmetic here is exact, on images in the patch's frame: `|q − p|² = |q|² + |p|² − 2q·p`, two
 //! coordinates to an instruction. A group's leaves are first *sieved*; only the tiles with a point that
 //! passes are *measured* in full. Each stage writes masks or lists for the next, so that no branch depends
 //! on a single comparison, and what the next will read can be fetched meanwhile.
 
 use std::ops::Range;
 
-use super::boxes::{Limits, Tag, Visitors, nearest_groups};
+use super::boxes::{ActiveQueries, Limits, nearest_groups};
 use super::column::{BATCH_MAX, Column};
 use super::planes::Planes;
 use super::probes::{Probes, WIDE_WORDS};
 use super::shortlist::Shortlists;
 use super::sieve::Sieve;
-use crate::cell::{Level, Tile, Tiles};
 use crate::layout::LEAF_TILES;
 use crate::layout::bytes::words_in_row;
+use crate::patch::{Level, Tile, Tiles};
 use crate::simd::{Floats, Ints, LANES, Simd, TUNED_DIM, first_lanes, set_bits, specialised, vectorised};
 
 /// Box tests skip trailing words in which leaves lie apart by less than this share of a squared reach.
 const BOX_TAIL: f32 = 0.06;
 /// The sieve skips trailing words whose mean squared norm is under this share of a squared reach.
 const SIEVE_TAIL: f32 = 0.04;
-/// In an oblique cell, a run is tested by a plane once this many of its queries have reached a group's box.
+/// The screen reads fewer words while it passes under the first share of its queries in vain, and more while over
+/// the second. A word less saves about a twelfth of a sieve, and about doubles that share.
+const SCREEN_WASTE: [f32; 2] = [0.04, 0.12];
+/// In an oblique patch, a run is tested by a plane once this many of its queries have reached a group's box.
 const QUERIES_WORTH_A_PLANE: u32 = 16;
-/// Until one of them has this many finds, a tile of queries keeps its limits to the end of the cell.
+/// Until one of them has this many finds, a tile of queries keeps its limits to the end of the patch.
 const FINDS_WORTH_ABSORBING: usize = 8;
 
 /// A wide tile does not stay in the first cache, so it is measured for this many queries at once. They fill AVX2's registers.
@@ -32,12 +35,12 @@ pub(super) const QUERIES_AT_ONCE: usize = 6;
 
 /// Scratch space for scanning.
 pub(super) struct Scanner {
-    visitors: Visitors,
+    active: ActiveQueries,
     planes: Planes,
     /// The runs that a plane will test against the group in hand.
     runs: u16,
     sieve: Sieve,
-    /// For each leaf of the group in hand, the visitors that may reach it.
+    /// For each leaf of the group in hand, the active queries that may reach it.
     tags: Box<[Column; LANES]>,
     /// For each tag of the leaf in hand and each tile, the lanes that passed the sieve.
     sieved: Vec<[u16; LANES]>,
@@ -48,9 +51,11 @@ pub(super) struct Scanner {
     /// Scratch for reordering them.
     parts: [Vec<i32>; LEAF_TILES],
     widths: Widths,
-    /// The groups that are still to come in the cell, nearest last.
+    /// How many of the sieve's words its screen leaves out. Any number gives the same answers.
+    unscreened: usize,
+    /// The groups that are still to come in the patch, nearest last.
     groups: Vec<usize>,
-    /// Pairs of a query and a leaf, in the last cell scanned.
+    /// Pairs of a query and a leaf, in the last patch scanned.
     pub leaves_sieved: usize,
 }
 
@@ -64,7 +69,7 @@ struct Widths {
 impl Scanner {
     pub fn new(width: usize) -> Self {
         Self {
-            visitors: Visitors::new(width),
+            active: ActiveQueries::new(width),
             planes: Planes::default(),
             runs: 0,
             sieve: Sieve::new(width),
@@ -74,12 +79,13 @@ impl Scanner {
             hit_count: 0,
             parts: Default::default(),
             widths: Widths::default(),
+            unscreened: 0,
             groups: Vec::new(),
             leaves_sieved: 0,
         }
     }
 
-    /// Starts on a cell, by listing the groups that the probes may reach.
+    /// Starts on a patch, by listing the groups that the probes may reach.
     pub fn enter<S: Simd>(&mut self, simd: S, tiles: &Tiles, probes: &Probes) {
         let sieve = sieve_width::<S>(tiles, probes);
         let boxes = tiles.box_width_leaving(BOX_TAIL * probes.typical_limit() as f32).min(sieve);
@@ -106,8 +112,8 @@ impl Scanner {
     ) -> bool {
         let boxes = &tiles.boxes(Level::Group, group / LANES).0[..self.widths.boxes];
         let enough = if tiles.is_oblique { QUERIES_WORTH_A_PLANE } else { u32::MAX };
-        self.runs = vectorised!(simd, self.visitors.choose(simd, probes, (boxes, group % LANES), enough));
-        !self.visitors.tiles.is_empty()
+        self.runs = vectorised!(simd, self.active.choose(simd, probes, (boxes, group % LANES), enough));
+        !self.active.tiles.is_empty()
     }
 
     /// The query of a hit, and the number of its tile in the group.
@@ -115,11 +121,11 @@ impl Scanner {
     pub fn hit(&self, number: usize) -> (usize, usize) {
         let hit = self.hits[number] as u32 as usize;
         let (place, part) = (hit / LEAF_TILES, hit % LEAF_TILES);
-        let tag = Tag(self.tags[place / BATCH_MAX % LANES].get(place));
-        (tag.query(), place / BATCH_MAX % LANES * LEAF_TILES + part)
+        let tag = self.tags[place / BATCH_MAX % LANES].get(place);
+        (self.active.queries.get(tag as usize) as usize, place / BATCH_MAX % LANES * LEAF_TILES + part)
     }
 
-    /// Offers the shortlists every point of a cell that may be within reach.
+    /// Offers the shortlists every point of a patch that may be within reach.
     pub fn scan<S: Simd>(
         &mut self,
         simd: S,
@@ -147,7 +153,7 @@ impl Scanner {
                 tighten(simd, probes, shortlists, full / LANES, 1);
             }
             vectorised!(simd, {
-                for &(tile, _) in &self.visitors.tiles {
+                for &(tile, _) in &self.active.tiles {
                     tighten(simd, probes, shortlists, tile, FINDS_WORTH_ABSORBING);
                 }
             });
@@ -171,23 +177,23 @@ impl Scanner {
         (radii, longest): (&[Floats], f32),
     ) {
         let ((boxes, present), widths, mut hits) = (tiles.boxes(Level::Leaf, group), self.widths, 0);
-        let Self { visitors, planes, tags, runs, .. } = self;
+        let Self { active, planes, tags, runs, .. } = self;
         let by_planes = *runs != 0;
         if by_planes {
             vectorised!(simd, planes.load::<S, BOTH_WAYS>(simd, tiles, group, (radii, longest)));
             vectorised!(
                 simd,
-                planes.thin::<S, BOTH_WAYS>(simd, (tiles, group), probes, *runs, &mut visitors.tiles)
+                planes.thin::<S, BOTH_WAYS>(simd, (tiles, group), probes, *runs, &mut active.tiles)
             );
         }
         vectorised!(
             simd,
-            visitors.gather::<S, BOTH_WAYS>(simd, probes, Some(limits).filter(|_| !by_planes), widths.sieve)
+            active.gather::<S, BOTH_WAYS>(simd, probes, Some(limits).filter(|_| !by_planes), widths.sieve)
         );
         let counts = if by_planes {
-            vectorised!(simd, planes.deal::<S, BOTH_WAYS>(simd, visitors, (tiles, group), tags))
+            vectorised!(simd, planes.deal::<S, BOTH_WAYS>(simd, active, (tiles, group), tags))
         } else {
-            vectorised!(simd, visitors.deal(simd, &boxes[..widths.boxes], tags))
+            vectorised!(simd, active.deal(simd, &boxes[..widths.boxes], tags))
         };
         self.hit_count = 0;
         let reached = (0..LANES).fold(0, |mask, leaf| mask | u16::from(counts[leaf] > 0) << leaf) & present;
@@ -202,30 +208,43 @@ impl Scanner {
         };
         let bytes_ahead = |leaf: usize| tiles.bytes::<S>(next * LANES + leaf, widths.sieve);
         prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
-        let (Visitors { words, reaches, errors, count, .. }, frame) =
-            (&self.visitors, tiles.byte_frame(group));
+        let (ActiveQueries { words, reaches, errors, count, .. }, frame) =
+            (&self.active, tiles.byte_frame(group));
+        // A screen that leaves out one word saves less than it costs.
+        let screens = S::NARROW_SUMS && by_planes;
+        let screen =
+            if screens && self.unscreened > 1 { widths.sieve.saturating_sub(self.unscreened) } else { 0 };
         vectorised!(
             simd,
             self.sieve.load::<S, BOTH_WAYS>(
                 simd,
                 frame,
-                &words[..widths.sieve],
+                (&words[..widths.sieve], screen),
                 reaches,
                 (errors, longest),
                 *count
             )
         );
 
-        self.leaves_sieved += counts.iter().take(present.count_ones() as usize).sum::<usize>();
+        let (sieved, mut kept) = (counts.iter().take(present.count_ones() as usize).sum::<usize>(), 0);
+        self.leaves_sieved += sieved;
         for leaf in set_bits(reached) {
             prefetch(simd, ahead.next().map_or(&[], bytes_ahead));
-            // Whatever follows the tags will do as padding: its masks are ignored.
-            let tags = &self.tags[leaf].values()[..counts[leaf].next_multiple_of(S::QUERIES)];
             let own_limits = if BOTH_WAYS {
                 frame.limits_of_points(simd, &radii[leaf * LEAF_TILES..])
             } else {
                 Default::default()
             };
+            let (tags, mut count) = (&mut self.tags[leaf], counts[leaf]);
+            if S::NARROW_SUMS && screen > 0 {
+                count = self.sieve.screen::<S, BOTH_WAYS>(simd, bytes(leaf), &own_limits, tags, count);
+                kept += count;
+            }
+            if count == 0 {
+                continue;
+            }
+            // Whatever follows the tags will do as padding: its masks are ignored.
+            let tags = &tags.values()[..count.next_multiple_of(S::QUERIES)];
             self.sieve.run::<S, BOTH_WAYS>(
                 simd,
                 bytes(leaf),
@@ -233,11 +252,24 @@ impl Scanner {
                 tags,
                 bytemuck::cast_slice_mut(&mut self.sieved),
             );
-            for part in set_bits(self.list_hits(simd, leaf, counts[leaf] * LEAF_TILES, &mut hits)) {
+            for part in set_bits(self.list_hits(simd, leaf, count * LEAF_TILES, &mut hits)) {
                 prefetch(simd, tiles.tile((group * LANES + leaf) * LEAF_TILES + part).lines());
             }
         }
         self.hit_count = hits;
+        if screens {
+            self.adjust_screen(kept.saturating_sub(hits) as f32 / sieved as f32);
+        }
+    }
+
+    /// Sets the width of the next group's screen, given the share of queries that this one's passed in vain.
+    fn adjust_screen(&mut self, waste: f32) {
+        let step = self.widths.sieve.div_ceil(TUNED_DIM / 2);
+        if waste < SCREEN_WASTE[0] {
+            self.unscreened = (self.unscreened + step).min(self.widths.sieve - 1);
+        } else if waste > SCREEN_WASTE[1] {
+            self.unscreened = self.unscreened.saturating_sub(step);
+        }
     }
 
     /// Puts the hits of each tile together. They are listed leaf by leaf, so it is enough to deal them by their part of a leaf.
@@ -253,13 +285,12 @@ impl Scanner {
         if self.hits.len() < *len + count + LANES {
             self.hits.resize(*len + count + LANES, 0);
         }
-        let first = simd.splat_int((leaf * BATCH_MAX * LEAF_TILES) as i32);
-        let (hits, mut numbers, mut any) = (&mut self.hits[..], simd.add_ints(Ints::INDICES, first), 0);
+        let (hits, first, mut any) = (&mut self.hits[..], leaf * BATCH_MAX * LEAF_TILES, 0);
         for (chunk, masks) in self.sieved[..count.div_ceil(LANES)].iter().enumerate() {
             let hit = simd.having(masks, u16::MAX) & first_lanes(count - chunk * LANES);
-            simd.compress(hit, numbers, &mut hits[*len..]);
+            simd.compress_numbers(hit, (first + chunk * LANES) as i32, &mut hits[*len..]);
             *len += hit.count_ones() as usize;
-            (numbers, any) = (simd.add_ints(numbers, simd.splat_int(LANES as i32)), any | hit);
+            any |= hit;
         }
         (any | any >> 4 | any >> 8 | any >> 12) as u8 % 16
     }

@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use super::Worker;
 use super::probes::Probes;
-use crate::cell::{Cell, REPEATED, Tiles};
 use crate::layout::{LEAF, LEAF_TILES};
+use crate::patch::{Patch, REPEATED, Tiles};
 use crate::simd::{Floats, Ints, LANES, Simd, merge_into};
 
 /// Leaves around a query; there is a bucket for each of their 64 lanes.
@@ -20,7 +20,7 @@ const TOGETHER: usize = 8;
 const KEEP_MAX: usize = 40;
 
 #[inline(always)]
-pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Cell, entries: &[u32]) {
+pub(super) fn from_home<S: Simd>(simd: S, worker: &mut Worker, home: &Patch, entries: &[u32]) {
     let Worker { search, queries, probes, shortlists, .. } = worker;
     let (tiles, keep) = (home.tiles(simd, search.points), shortlists.keep());
     // With 64 points or more, every bucket has a real one.

@@ -1,8 +1,8 @@
 //! The last word: ranking a query's few candidates by the contract's squared distance, then by id.
 
-use crate::cell::{REPEATED, copies};
 use crate::layout::Matrix;
 use crate::lists::RowWriter;
+use crate::patch::{REPEATED, copies};
 use crate::simd::{Ints, LANES, Simd};
 
 /// The most candidates that are ranked in registers.

@@ -3,17 +3,17 @@
 //! A found vector is known only by a lower and an upper bound on its distance. The reach is the
 //! `keep`-th smallest upper bound, as `keep` different points lie within it. A vector whose lower bound
 //! is *above* the reach therefore comes after `keep` others, whatever the ids; all others stay.
-//! A pile of repeats counts once here, which can only leave the reach too long. Where f32 bounds cannot tell
+//! A duplicate group counts once here, which can only leave the reach too long. Where f32 bounds cannot tell
 //! the candidates apart, they are ranked exactly, and the `keep`-th becomes the query's *limit*.
 //!
-//! Finding is cheap and ranking is not, so finds are only appended, in the steps of the cell in hand,
-//! and later *absorbed* for a tile of queries at once. All must be absorbed before the next cell.
+//! Finding is cheap and ranking is not, so finds are only appended, in the steps of the patch in hand,
+//! and later *absorbed* for a tile of queries at once. All must be absorbed before the next patch.
 
 use super::far::Seeker;
 use super::probes::Ruler;
 use super::settle::Ranking;
-use crate::cell::REPEATED;
 use crate::layout::Matrix;
+use crate::patch::REPEATED;
 use crate::simd::{
     Eight, Floats, Ints, LANES, Lanes, Simd, first_lanes, merge_into, prefetch_row, set_bits, vectorised,
 };
@@ -227,7 +227,7 @@ impl<'a> Shortlists<'a> {
         count
     }
 
-    /// Offers vectors by their exact distances, for a query that is too far from their cell for its frame.
+    /// Offers vectors by their exact distances, for a query that is too far from their patch for its frame.
     #[inline(always)]
     fn offer_exactly<S: Simd>(&mut self, simd: S, query: usize, entries: &[u32]) {
         let vector = self.queries[query].0;
@@ -256,7 +256,7 @@ impl<'a> Shortlists<'a> {
         }
     }
 
-    /// The query's answer, once every cell has been visited. Queries are settled in order, so that the
+    /// The query's answer, once every patch has been visited. Queries are settled in order, so that the
     /// next one's candidates can be fetched meanwhile.
     #[inline(always)]
     pub fn settle<S: Simd>(&mut self, simd: S, query: usize) -> &mut Ranking<'a> {
@@ -275,7 +275,7 @@ impl<'a> Shortlists<'a> {
     }
 }
 
-/// A query on its way through a cell that is too far off for its frame.
+/// A query on its way through a patch that is too far off for its frame.
 pub(super) struct FarQuery<'a, 'b> {
     pub shortlists: &'b mut Shortlists<'a>,
     pub query: usize,

@@ -20,11 +20,11 @@ fn enter<T>(work: impl FnOnce() -> T) -> T {
     work()
 }
 
-/// Costs nothing, but stops LLVM from regrouping a sum's terms, for which it runs out of registers.
+/// Costs nothing, but stops LLVM from regrouping or reordering the terms of sums, for which it runs out of registers.
 #[target_feature(enable = "avx2")]
 #[inline]
 fn opaque(mut sums: __m256i) -> __m256i {
-    unsafe { asm!("/* {0} */", inout(ymm_reg) sums, options(pure, nomem, nostack, preserves_flags)) };
+    unsafe { asm!("/* {0} */", inout(ymm_reg) sums, options(nomem, nostack, preserves_flags)) };
     sums
 }
 
@@ -102,6 +102,10 @@ impl Simd for Avx2 {
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = opaque(_mm256_add_epi32(sums, _mm256_madd_epi16(a, b)));
         dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints =
             opaque(_mm256_add_epi16(sums, _mm256_maddubs_epi16(unsigned, signed)));
+        scale_pairs(a: Ints, factors: Ints) -> Ints = _mm256_mulhrs_epi16(a, factors);
+        add_pairs(a: Ints, b: Ints) -> Ints = _mm256_add_epi16(a, b);
+        min_pairs(a: Ints, b: Ints) -> Ints = _mm256_min_epi16(a, b);
+        max_pairs(a: Ints, b: Ints) -> Ints = _mm256_max_epi16(a, b);
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm256_sub_epi16(a, _mm256_min_epi16(_mm256_max_epi16(a, low), high));
     }
@@ -136,21 +140,6 @@ impl Simd for Avx2 {
             let [a, b]: [[__m256i; 2]; 2] = transmute([a, b]);
             let (low, high) = (_mm256_cmpgt_epi32(a[0], b[0]), _mm256_cmpgt_epi32(a[1], b[1]));
             !self.signs(_mm256_castsi256_ps(low), _mm256_castsi256_ps(high))
-        }
-    }
-
-    #[inline(always)]
-    fn coarsen_pairs(self, a: Ints, factor: i16, bound: i16) -> Ints {
-        unsafe {
-            let mut halves: [__m256i; 2] = transmute(a);
-            for half in &mut halves {
-                let scaled = _mm256_mulhrs_epi16(*half, _mm256_set1_epi16(factor));
-                *half = _mm256_min_epi16(
-                    _mm256_max_epi16(scaled, _mm256_set1_epi16(-bound)),
-                    _mm256_set1_epi16(bound),
-                );
-            }
-            transmute(halves)
         }
     }
 
@@ -217,6 +206,44 @@ impl Simd for Avx2 {
                     _mm256_cvtepu8_epi32(_mm_loadl_epi64(SET_BITS[usize::from(mask)].as_ptr().cast()));
                 _mm256_storeu_si256(out.add(offset).cast(), _mm256_permutevar8x32_epi32(half, order));
             }
+        }
+    }
+
+    /// Needs no permutation across lanes, which is slow on AMD.
+    #[inline(always)]
+    fn compress_numbers(self, mask: u16, first: i32, out: &mut [i32]) {
+        let (out, [low, high]) = (out[..LANES].as_mut_ptr(), mask.to_le_bytes());
+        unsafe {
+            for (first, mask, offset) in [(first, low, 0), (first + 8, high, low.count_ones() as usize)] {
+                let lanes =
+                    _mm256_cvtepu8_epi32(_mm_loadl_epi64(SET_BITS[usize::from(mask)].as_ptr().cast()));
+                _mm256_storeu_si256(
+                    out.add(offset).cast(),
+                    _mm256_add_epi32(lanes, _mm256_set1_epi32(first)),
+                );
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
+        unsafe {
+            let mut columns = [[_mm256_setzero_si256(); 2]; 4];
+            for half in 0..2 {
+                let mut block = [_mm256_setzero_si256(); 4];
+                for (index, both) in block.iter_mut().enumerate() {
+                    let four = |row: usize| rows[8 * half + row].0[4 * quarter..][..4].as_ptr().cast();
+                    *both = _mm256_loadu2_m128i(four(index + 4), four(index));
+                }
+                let [a, b, c, d] = block;
+                let low = [_mm256_unpacklo_epi32(a, b), _mm256_unpacklo_epi32(c, d)];
+                let high = [_mm256_unpackhi_epi32(a, b), _mm256_unpackhi_epi32(c, d)];
+                for (column, [first, second]) in [(0, low), (2, high)] {
+                    columns[column][half] = _mm256_unpacklo_epi64(first, second);
+                    columns[column + 1][half] = _mm256_unpackhi_epi64(first, second);
+                }
+            }
+            transmute(columns)
         }
     }
 

@@ -91,10 +91,7 @@ impl Simd for Avx512 {
         // The saturating form, because LLVM splits the plain one into a multiply and an add.
         dot_pairs(sums: Ints, a: Ints, b: Ints) -> Ints = _mm512_dpwssds_epi32(sums, a, b);
         dot_bytes(sums: Ints, unsigned: Ints, signed: Ints) -> Ints = _mm512_dpbusd_epi32(sums, unsigned, signed);
-        coarsen_pairs(a: Ints, factor: i16, bound: i16) -> Ints = {
-            let scaled = _mm512_mulhrs_epi16(a, _mm512_set1_epi16(factor));
-            _mm512_min_epi16(_mm512_max_epi16(scaled, _mm512_set1_epi16(i16::wrapping_neg(bound))), _mm512_set1_epi16(bound))
-        };
+        scale_pairs(a: Ints, factors: Ints) -> Ints = _mm512_mulhrs_epi16(a, factors);
         gap_pairs(a: Ints, low: Ints, high: Ints) -> Ints =
             _mm512_sub_epi16(a, _mm512_min_epi16(_mm512_max_epi16(a, low), high));
     }
@@ -153,6 +150,27 @@ impl Simd for Avx512 {
         unsafe {
             let a: __m512i = transmute(a);
             _mm512_storeu_epi32(out[..LANES].as_mut_ptr(), _mm512_mask_compress_epi32(a, mask, a));
+        }
+    }
+
+    #[inline(always)]
+    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
+        unsafe {
+            let mut block = [_mm512_setzero_si512(); 4];
+            for (index, all) in block.iter_mut().enumerate() {
+                let four = |row: usize| rows[index + row].0[4 * quarter..][..4].as_ptr().cast();
+                let low = _mm512_castsi256_si512(_mm256_loadu2_m128i(four(4), four(0)));
+                *all = _mm512_inserti64x4::<1>(low, _mm256_loadu2_m128i(four(12), four(8)));
+            }
+            let [a, b, c, d] = block;
+            let [e, f] = [_mm512_unpacklo_epi32(a, b), _mm512_unpacklo_epi32(c, d)];
+            let [g, h] = [_mm512_unpackhi_epi32(a, b), _mm512_unpackhi_epi32(c, d)];
+            transmute([
+                _mm512_unpacklo_epi64(e, f),
+                _mm512_unpackhi_epi64(e, f),
+                _mm512_unpacklo_epi64(g, h),
+                _mm512_unpackhi_epi64(g, h),
+            ])
         }
     }
 

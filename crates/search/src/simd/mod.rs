@@ -20,13 +20,14 @@ mod tests;
 
 use std::array::from_fn;
 
-pub(crate) use kernel::specialised;
 pub use kernel::{Choice, Kernel, widely};
+pub(crate) use kernel::{specialised, unrolled};
 pub(crate) use sort::{Eight, merge_into};
 
 use crate::squared_distance;
 pub use crate::{vectorised, with_simd};
 
+/// The values in a vector, whatever the width of the processor's registers.
 pub const LANES: usize = 16;
 /// The dimension for which hot loops are compiled a second time.
 pub(crate) const TUNED_DIM: usize = 24;
@@ -45,6 +46,7 @@ const _: () = {
     unsafe impl bytemuck::Pod for Ints {}
 };
 
+/// Sixteen floats.
 pub type Floats = Lanes<f32>;
 /// Integers; to the operations named `*_pairs`, each lane is a *word* of two `i16`.
 pub type Ints = Lanes<i32>;
@@ -134,6 +136,7 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn prefetch<T>(self, _address: *const T) {}
 
+    /// `value` in every lane.
     #[inline(always)]
     fn splat(self, value: f32) -> Floats {
         Lanes([value; LANES])
@@ -145,16 +148,19 @@ pub trait Simd: Copy + Send + Sync {
         Lanes(from_fn(|lane| values.get(lane).copied().unwrap_or(0.0)))
     }
 
+    /// `a + b` in each lane.
     #[inline(always)]
     fn add(self, a: Floats, b: Floats) -> Floats {
         zip(a, b, |a, b| a + b)
     }
 
+    /// `a - b` in each lane.
     #[inline(always)]
     fn sub(self, a: Floats, b: Floats) -> Floats {
         zip(a, b, |a, b| a - b)
     }
 
+    /// `a * b` in each lane.
     #[inline(always)]
     fn mul(self, a: Floats, b: Floats) -> Floats {
         zip(a, b, |a, b| a * b)
@@ -172,6 +178,7 @@ pub trait Simd: Copy + Send + Sync {
         Lanes(from_fn(|lane| a.0[lane].mul_add(b.0[lane], c.0[lane])))
     }
 
+    /// `a / b` in each lane.
     #[inline(always)]
     fn div(self, a: Floats, b: Floats) -> Floats {
         zip(a, b, |a, b| a / b)
@@ -195,6 +202,7 @@ pub trait Simd: Copy + Send + Sync {
         zip(a, b, |a, b| if a > b { a } else { b })
     }
 
+    /// The square root of each lane.
     #[inline(always)]
     fn root(self, a: Floats) -> Floats {
         Lanes(from_fn(|lane| a.0[lane].sqrt()))
@@ -216,6 +224,12 @@ pub trait Simd: Copy + Send + Sync {
     #[inline(always)]
     fn transpose(self, rows: &[Floats; LANES]) -> [Floats; LANES] {
         from_fn(|column| Lanes(from_fn(|row| rows[row].0[column])))
+    }
+
+    /// Four of the columns that transposing would give: those from `4 * quarter` on.
+    #[inline(always)]
+    fn transpose_quarter(self, rows: &[&Ints; LANES], quarter: usize) -> [Ints; 4] {
+        from_fn(|column| Lanes(from_fn(|row| rows[row].0[4 * quarter + column])))
     }
 
     /// The first 8 values of each.
@@ -244,31 +258,37 @@ pub trait Simd: Copy + Send + Sync {
         Lanes(from_fn(|lane| a.0[lane] as i32))
     }
 
+    /// The nearest float to each lane's integer.
     #[inline(always)]
     fn to_floats(self, a: Ints) -> Floats {
         Lanes(from_fn(|lane| a.0[lane] as f32))
     }
 
+    /// `value` in every lane.
     #[inline(always)]
     fn splat_int(self, value: i32) -> Ints {
         Lanes([value; LANES])
     }
 
+    /// `a + b` in each lane, wrapping.
     #[inline(always)]
     fn add_ints(self, a: Ints, b: Ints) -> Ints {
         zip(a, b, i32::wrapping_add)
     }
 
+    /// `a - b` in each lane, wrapping.
     #[inline(always)]
     fn sub_ints(self, a: Ints, b: Ints) -> Ints {
         zip(a, b, i32::wrapping_sub)
     }
 
+    /// The lesser of each lane.
     #[inline(always)]
     fn min_ints(self, a: Ints, b: Ints) -> Ints {
         zip(a, b, i32::min)
     }
 
+    /// The greater of each lane.
     #[inline(always)]
     fn max_ints(self, a: Ints, b: Ints) -> Ints {
         zip(a, b, i32::max)
@@ -280,6 +300,7 @@ pub trait Simd: Copy + Send + Sync {
         Lanes(from_fn(|lane| a.0[lane] >> 1))
     }
 
+    /// The lanes where `a <= b`.
     #[inline(always)]
     fn at_most(self, a: Ints, b: Ints) -> u16 {
         mask_of(zip(a, b, |a, b| a <= b))
@@ -314,6 +335,12 @@ pub trait Simd: Copy + Send + Sync {
         }
     }
 
+    /// The same for the numbers from `first` on.
+    #[inline(always)]
+    fn compress_numbers(self, mask: u16, first: i32, out: &mut [i32]) {
+        self.compress(mask, self.add_ints(Ints::INDICES, self.splat_int(first)), out);
+    }
+
     /// Words of the low halves of `low` and `high`.
     #[inline(always)]
     fn make_pairs(self, low: Ints, high: Ints) -> Ints {
@@ -339,12 +366,28 @@ pub trait Simd: Copy + Send + Sync {
         each_half(sums, products, i16::wrapping_add)
     }
 
-    /// Each half times `factor / 2¹⁵`, rounded to the nearest and clamped to `±bound`. `factor` is positive.
+    /// Each half times its factor over 2¹⁵, rounded to the nearest. No factor is negative.
     #[inline(always)]
-    fn coarsen_pairs(self, a: Ints, factor: i16, bound: i16) -> Ints {
-        each_half(a, a, |a, _| {
-            ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15).clamp((-bound).into(), bound.into()) as i16
-        })
+    fn scale_pairs(self, a: Ints, factors: Ints) -> Ints {
+        each_half(a, factors, |a, factor| ((i32::from(a) * i32::from(factor) + (1 << 14)) >> 15) as i16)
+    }
+
+    /// Each half wraps.
+    #[inline(always)]
+    fn add_pairs(self, a: Ints, b: Ints) -> Ints {
+        each_half(a, b, i16::wrapping_add)
+    }
+
+    /// The lesser of each half.
+    #[inline(always)]
+    fn min_pairs(self, a: Ints, b: Ints) -> Ints {
+        each_half(a, b, i16::min)
+    }
+
+    /// The greater of each half.
+    #[inline(always)]
+    fn max_pairs(self, a: Ints, b: Ints) -> Ints {
+        each_half(a, b, i16::max)
     }
 
     /// How far each half of `a` lies beyond the interval from `low` to `high`, with its sign.
@@ -373,6 +416,7 @@ impl Ints {
     /// `0, 1, 2, ...`
     pub const INDICES: Self = Lanes([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15]);
 
+    /// The same bits as floats, for the operations that only move them.
     #[inline(always)]
     pub fn as_floats(self) -> Floats {
         Lanes(bytemuck::cast(self.0))
@@ -380,6 +424,7 @@ impl Ints {
 }
 
 impl Floats {
+    /// The same bits as integers.
     #[inline(always)]
     pub fn as_ints(self) -> Ints {
         Lanes(bytemuck::cast(self.0))

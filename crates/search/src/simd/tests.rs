@@ -11,6 +11,8 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     let count = usize::from(mask) % (LANES + 1);
     let mut compressed = [0; LANES];
     simd.compress(mask, x, &mut compressed);
+    let mut numbers = [0; LANES];
+    simd.compress_numbers(mask, x.0[0], &mut numbers);
     let words = simd.make_pairs(x, y);
     let signed = Lanes(y.0.map(|y| i32::from_le_bytes(y.to_le_bytes().map(|byte| (byte as i8 % 64) as u8))));
     let bytes = simd.dot_bytes(simd.splat_int(0), words, signed);
@@ -21,6 +23,8 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
     };
     let halves = (
         simd.halves_at_most(words, x),
+        [simd.add_pairs(words, x), simd.min_pairs(words, x), simd.max_pairs(words, x)],
+        simd.transpose_quarter(&floats.map(Floats::as_ints).each_ref(), count % 4),
         simd.transpose_halves(from_fn(|row| simd.join(&floats[row].0, &floats[8 + row].0[5..]))),
     );
     let for_plans = [simd.fused(a, b, a), simd.div(a, b), simd.if_above(a, b, floats[2], floats[3])];
@@ -48,12 +52,12 @@ fn every_operation<S: Simd>(simd: S, floats: &[Floats; LANES], ints: [Ints; 3], 
             simd.max_ints(x, y),
             simd.count_below(z, x, y),
             bytes,
-            simd.coarsen_pairs(words, (mask >> 6) as i16, 99),
+            simd.scale_pairs(words, simd.splat_int(pair((mask >> 1).into(), (mask >> 6).into()))),
         ],
     ];
     let masks = [simd.above(a, b), simd.at_most(x, y), simd.having(&x.0.map(|x| x as u16), mask & 0x111)];
     let distances = simd.squared_distances(&a.0[..count], from_fn(|row| &floats[row].0[..count]));
-    let compressed = &compressed[..mask.count_ones() as usize];
+    let compressed = [&compressed, &numbers].map(|lanes| &lanes[..mask.count_ones() as usize]);
     format!(
         "{:?}",
         (halves, of_floats, for_plans, of_ints, masks, distances, compressed, simd.transpose(floats))

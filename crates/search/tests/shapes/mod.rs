@@ -39,7 +39,7 @@ pub enum Shape {
     MixedScales,
     /// Each coordinate has its own scale.
     MixedColumns,
-    /// A cloud with piles of repeats, jitter at several scales, and rare outliers.
+    /// A cloud with duplicate groups, jitter at several scales, and rare outliers.
     Knots,
 }
 

@@ -23,6 +23,8 @@ use crate::{
 
 /// Outlasts two lost SYNs.
 const SILENCE_DEFAULT: Duration = Duration::from_secs(4);
+/// An old connection is not replaced for less silence than this, since a new one needs several round trips.
+const PROBATION_MIN: Duration = Duration::from_secs(1);
 /// For this long, a peer that did not answer is tried after the other holders of a file.
 const SUSPICION: Duration = Duration::from_secs(10);
 /// For this long, calls to a peer that has been given up on fail: enough to catch those about to begin.
@@ -37,11 +39,13 @@ pub type Stop<'a> = &'a AtomicBool;
 /// A file, and the node in whose folder it is.
 #[derive(Clone, Debug)]
 pub struct Held {
+    /// The holder, which may be a neighbour of the peer that is asked.
     pub node: String,
+    /// The file's name in the holder's folder.
     pub name: Name,
 }
 
-/// Cheap to clone. Clones share one connection to each peer, and a thread or two.
+/// Calls other nodes' stores. Cheap to clone. Clones share one connection to each peer, and a thread or two.
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
@@ -62,6 +66,7 @@ struct Pool {
 }
 
 impl Client {
+    /// Starts the client's threads. Each peer is dialled at the first call to it.
     pub fn new(credentials: Credentials) -> Result<Self> {
         let (connections, last_failures, given_up) = Default::default();
         let runtime = Background::start("store-client", 2)?;
@@ -109,6 +114,7 @@ impl Client {
         self.pool.last_failures.lock().unwrap().get(peer).is_some_and(|when| when.elapsed() < SUSPICION)
     }
 
+    /// Stores a blob on `peer`. Sending the same bytes again is a success.
     pub fn put_blob(
         &self,
         peer: &Peer,
@@ -255,6 +261,7 @@ impl Client {
         self.command(peer, Command::ReadIds { file, runs }, stop)
     }
 
+    /// See [`Folder::space`].
     pub fn space(&self, peer: &Peer, stop: Stop) -> Result<Space> {
         self.command(peer, Command::Space, stop)
     }
@@ -306,8 +313,9 @@ impl Client {
         Err(StoreError::of_all(&errors))
     }
 
-    /// Every request is idempotent, so one that breaks an old connection is tried again on a new
-    /// one: the peer may have restarted since.
+    /// Every request is idempotent, so one that breaks an old connection is tried again on a new one: the peer may
+    /// have restarted since. If its machine was replaced, the old connection may merely stay silent. So that gets only a
+    /// quarter of the limit on silence to show life, its *probation*, and a new one gets the rest.
     async fn call<T, F>(&self, peer: &Peer, request: impl Fn(Connection) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -315,9 +323,11 @@ impl Client {
         let mut may_retry = true;
         let [silence, timeout] = [self.silence, self.timeout.unwrap_or(Duration::MAX)]
             .map(|limit| limit.saturating_mul(self.slack));
+        let mut unspent = silence;
         loop {
             let connection = self.pool.connection(peer).map_err(|error| blame(peer, error))?;
-            let was_open = connection.bytes_received() > 0;
+            may_retry &= connection.is_old(PROBATION_MIN);
+            let first_silence = if may_retry && silence / 4 >= PROBATION_MIN { silence / 4 } else { unspent };
             let overdue = tokio::time::sleep(timeout);
             let error = tokio::select! {
                 biased;
@@ -328,15 +338,17 @@ impl Client {
                         return answer.map_err(|error| blame(peer, error));
                     }
                 },
-                () = connection.silence(silence) => {
-                    may_retry = false;
+                has_spoken = connection.silence(first_silence, silence) => {
+                    unspent -= first_silence;
+                    may_retry &= !has_spoken && !unspent.is_zero();
                     ErrorKind::Unreachable.because(format_args!("silent for {silence:.1?}"))
                 }
                 () = self.given_up(peer) => return Err(blame(peer, ErrorKind::Unreachable.because("given up on"))),
                 () = overdue => return Err(blame(peer, ErrorKind::Unreachable.because("no answer in time"))),
             };
             self.pool.discard(peer, &connection);
-            if !(std::mem::take(&mut may_retry) && was_open) {
+            if !std::mem::take(&mut may_retry) {
+                self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
                 return Err(blame(peer, error));
             }
         }
@@ -354,7 +366,6 @@ impl Pool {
 
     /// After a partition, TCP may back off for minutes on the old socket, so the next call makes another.
     fn discard(&self, peer: &Peer, failed: &Connection) {
-        self.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
         let mut connections = self.connections.lock().unwrap();
         if connections.get(peer).is_some_and(|pooled| pooled.is_same(failed)) {
             connections.remove(peer);

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow_flight::flight_service_client::FlightServiceClient;
 use hyper_util::rt::TokioIo;
@@ -24,14 +24,18 @@ const PING_INTERVAL: Duration = Duration::from_millis(250);
 /// A node, and where it is believed to listen (`host:port`).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Peer {
+    /// Its name, which the server checks, since another node may have taken over the address.
     pub node: String,
+    /// `host:port`.
     pub address: String,
 }
 
-/// Not `Debug`, so that the token cannot reach a log.
+/// What a client needs to be let in, and to trust a server. Not `Debug`, so that the token cannot reach a log.
 #[derive(Clone)]
 pub struct Credentials {
+    /// The cluster's identity, which the server checks.
     pub cluster: String,
+    /// The secret that allows reading, or the one that allows writing too.
     pub token: String,
     /// The authority that signed the nodes' certificate.
     pub ca_pem: String,
@@ -50,6 +54,7 @@ pub struct Connection {
     channel: Channel,
     headers: MetadataMap,
     traffic: Arc<Traffic>,
+    made_at: Instant,
 }
 
 impl Connection {
@@ -81,7 +86,7 @@ impl Connection {
             let (address, traffic) = (address.clone(), Arc::clone(&counted));
             async move { Counted::new(TcpStream::connect(address).await?, traffic).map(TokioIo::new) }
         }));
-        Ok(Self { channel, headers, traffic })
+        Ok(Self { channel, headers, traffic, made_at: Instant::now() })
     }
 
     pub fn flight(&self) -> FlightServiceClient<Channel> {
@@ -96,22 +101,31 @@ impl Connection {
         self.traffic.received.load(Ordering::Relaxed)
     }
 
+    /// Whether it may date from before the peer's machine was replaced: it has been used, or was begun over `age` ago.
+    /// One that was begun while the machine was gone has received nothing, and TCP retries it ever more slowly.
+    pub fn is_old(&self, age: Duration) -> bool {
+        self.bytes_received() > 0 || self.made_at.elapsed() > age
+    }
+
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.traffic, &other.traffic)
     }
 
-    /// Completes once not one byte has arrived for `patience`. A busy peer still answers pings.
+    /// Completes once not one byte has arrived for `patience`, or for `first_patience` if none has since this began.
+    /// Returns whether any did. A busy peer still answers pings.
     ///
     /// It counts short sleeps instead of reading the clock: if this process was itself paused or
     /// starved, the peer must not take the blame.
-    pub async fn silence(&self, patience: Duration) {
+    pub async fn silence(&self, first_patience: Duration, patience: Duration) -> bool {
         const TICK: Duration = Duration::from_millis(100);
-        let (mut heard, mut silent) = (self.bytes_received(), Duration::ZERO);
-        while silent < patience {
+        let at_first = self.bytes_received();
+        let (mut heard, mut silent) = (at_first, Duration::ZERO);
+        while silent < if heard == at_first { first_patience } else { patience } {
             tokio::time::sleep(TICK).await;
             let before = std::mem::replace(&mut heard, self.bytes_received());
             silent = if heard == before { silent + TICK } else { Duration::ZERO };
         }
+        heard != at_first
     }
 }
 

@@ -18,18 +18,22 @@ use super::service::{Node, Service};
 use super::{Credentials, wire};
 use crate::{ErrorKind, Folder, Result};
 
-/// Not `Debug`, so that the secrets cannot reach a log.
+/// Who a [`Server`] is, and whom it lets in. Not `Debug`, so that the secrets cannot reach a log.
 #[derive(Clone)]
 pub struct ServerConfig {
     /// `host:port`. Port 0 picks a free one.
     pub listen: String,
+    /// The node's name. Requests that are meant for another are refused.
     pub node: String,
     /// Their token is the one that may write. The node also uses them to copy from its peers.
     pub credentials: Credentials,
+    /// The token that may only read.
     pub read_token: String,
     /// A certificate for the name `kestrel`, and its key.
     pub cert_pem: String,
+    /// The certificate's private key.
     pub key_pem: String,
+    /// The most threads that move bytes. Others wait for the disk.
     pub threads: usize,
     /// The folders of the host's other nodes, by name. Serving their sections too lets a reader do with
     /// one connection to each host.
@@ -81,6 +85,7 @@ impl Server {
         Ok(Self { port, node, traffic, _runtime: runtime })
     }
 
+    /// The port on which it listens, for when it picked one.
     pub fn port(&self) -> u16 {
         self.port
     }

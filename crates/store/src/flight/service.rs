@@ -142,7 +142,7 @@ impl Node {
     fn get(self: &Arc<Self>, ticket: &Ticket) -> Result<Answers<FlightData>> {
         self.expect_serving()?;
         let Get { files, key, holders } = wire::decode_request(&ticket.ticket)?;
-        // Only a job's mail: batches and results come from a node that has reconciled its own disk.
+        // Only a job's shuffle files: batches and results come from a node that has reconciled its own disk.
         if key.is_none() && !holders.is_empty() {
             return Err(wire::invalid("a neighbour's files are served only by section"));
         }

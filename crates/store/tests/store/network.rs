@@ -1,7 +1,9 @@
 //! Clients and servers, with peers that are down, silent or wrong.
 
-use std::net::TcpListener;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -17,6 +19,30 @@ fn silent_peer() -> (Peer, TcpListener) {
 
 fn dead_peer() -> Peer {
     Peer { node: "dead".into(), address: "127.0.0.1:1".into() }
+}
+
+/// A TCP proxy in front of `peer`, and the number of machines that have had its address. When that grows, the
+/// connections made so far stay open and deliver nothing, as if their machine had vanished. While it is zero,
+/// new ones do the same.
+fn replaceable(peer: &Peer) -> (Peer, Arc<AtomicU32>) {
+    let ((proxy, listener), machines) = (silent_peer(), Arc::new(AtomicU32::new(1)));
+    let (address, current) = (peer.address.clone(), Arc::clone(&machines));
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let (far, machine) = (TcpStream::connect(&address).unwrap(), current.load(Ordering::SeqCst));
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                let (current, mut buffer) = (Arc::clone(&current), [0; 4096]);
+                thread::spawn(move || {
+                    while let Ok(count @ 1..) = from.read(&mut buffer) {
+                        if current.load(Ordering::SeqCst) == machine && machine > 0 {
+                            let _ = to.write_all(&buffer[..count]);
+                        }
+                    }
+                });
+            }
+        }
+    });
+    (Peer { node: peer.node.clone(), ..proxy }, machines)
 }
 
 #[test]
@@ -151,6 +177,29 @@ fn a_restarted_node_is_reached_by_the_first_call() {
     drop(server);
     let _again = Node::start_at("a", &peer.address, disk).unwrap();
     assert_eq!(client.get_blob(&[peer], &name("f"), None, &GO).unwrap(), blob(9));
+}
+
+#[test]
+fn a_machine_that_was_replaced_without_a_word_is_reached_by_the_first_call() {
+    let (node, client) = (Node::start("a"), client());
+    let (peer, machines) = replaceable(&node.peer);
+    client.put_blob(&peer, &name("f"), &blob(9), Durability::Now, &GO).unwrap();
+    machines.fetch_add(1, Ordering::SeqCst);
+    assert_eq!(client.get_blob(std::slice::from_ref(&peer), &name("f"), None, &GO).unwrap(), blob(9));
+    machines.fetch_add(1, Ordering::SeqCst);
+    client.put_blob(&peer, &name("g"), &blob(3_000_000), Durability::Now, &GO).unwrap();
+    assert!(!client.suspects(&peer));
+}
+
+#[test]
+fn a_connection_that_was_begun_while_a_machine_was_gone_does_not_hide_its_replacement() {
+    let (node, client) = (Node::start("a"), client());
+    let (peer, machines) = replaceable(&node.peer);
+    machines.store(0, Ordering::SeqCst);
+    let hasty = client.impatient(Duration::from_secs(60), Some(Duration::from_millis(1500)));
+    assert!(hasty.put_blob(&peer, &name("f"), &blob(9), Durability::Now, &GO).is_err());
+    machines.store(1, Ordering::SeqCst);
+    client.put_blob(&peer, &name("f"), &blob(9), Durability::Now, &GO).unwrap();
 }
 
 #[test]

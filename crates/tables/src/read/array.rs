@@ -170,7 +170,7 @@ impl Array {
                         let (length, values) = bytes.split_first_chunk().expect("a row has a length");
                         match u32::from_le_bytes(*length) {
                             found if found as usize == dim => coordinates.append(values)?,
-                            found => return Err(Problem::Ragged { row, found: found.to_string(), dim }),
+                            found => return Err(Problem::Ragged { row, found: found as usize, dim }),
                         }
                     }
                 }

@@ -18,13 +18,14 @@ use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::pin::Pin;
 use super::table::{IdSource, Origin, Table};
 use super::values::normalise;
-use super::{Element, InputOptions, overlap};
+use super::{Element, InputOptions, overlapping};
 use crate::error::distrusting;
 use crate::{IdType, Problem, TableError};
 
 /// 512k rows of 24 dimensions.
 const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
 
+/// Files or an array, as one sequence of rows.
 /// Opening checks what headers and footers can show. Each read checks the rows that it returns, and that
 /// their file is still the one that was opened.
 pub struct Input {
@@ -101,7 +102,7 @@ impl Source {
         match self {
             Self::Table(table) => table.check_dim(dim),
             Self::Array(array) if array.dim == dim => Ok(()),
-            Self::Array(array) => Err(Problem::Ragged { row: 0, found: array.dim.to_string(), dim }),
+            Self::Array(array) => Err(Problem::Ragged { row: 0, found: array.dim, dim }),
         }
     }
 }
@@ -193,6 +194,7 @@ impl Input {
         self.parts.iter().map(|part| (&part.name[..], self.options.first_id.wrapping_add(part.rows.start)))
     }
 
+    /// The coordinates in every vector.
     pub fn dim(&self) -> usize {
         self.dim
     }
@@ -211,7 +213,7 @@ impl Input {
         types.reduce(IdType::common).expect("an input has rows")
     }
 
-    /// At least one.
+    /// The number of rows in all files. At least one.
     pub fn rows(&self) -> u64 {
         self.parts.last().map_or(0, |part| part.rows.end)
     }
@@ -228,14 +230,12 @@ impl Input {
         (0..count).map(|index| edge(index)..edge(index + 1)).collect()
     }
 
+    /// The points in `rows`, checked, and made unit vectors if the metric is cosine.
     pub fn read(&self, rows: Range<u64>) -> Result<Points, TableError> {
         assert!(rows.start <= rows.end && rows.end <= self.rows(), "rows {rows:?} of {}", self.rows());
         let mut points = Points::with_capacity(self.dim, (rows.end - rows.start) as usize);
         let InputOptions { round_float64, first_id, metric, .. } = self.options;
-        for part in
-            self.parts[self.part_of(rows.start)..].iter().take_while(|part| part.rows.start < rows.end)
-        {
-            let wanted = overlap(&rows, part.rows.start, part.source.rows());
+        for (part, wanted) in overlapping(&self.parts, |part| &part.rows, rows) {
             let (first, first_row) = (points.len(), wanted.start);
             let first_id = first_id.wrapping_add(part.rows.start);
             part.parse(|source| match source {
@@ -252,10 +252,7 @@ impl Input {
     /// The ids of some rows, without reading any vector.
     pub fn ids(&self, rows: Range<u64>) -> Result<Vec<u64>, TableError> {
         let mut ids = Vec::with_capacity((rows.end - rows.start) as usize);
-        for part in
-            self.parts[self.part_of(rows.start)..].iter().take_while(|part| part.rows.start < rows.end)
-        {
-            let wanted = overlap(&rows, part.rows.start, part.source.rows());
+        for (part, wanted) in overlapping(&self.parts, |part| &part.rows, rows) {
             let first_id = self.options.first_id.wrapping_add(part.rows.start);
             match &part.source {
                 Source::Table(table) => part.parse(|_| table.ids(wanted, first_id, &mut ids))?,
@@ -263,10 +260,6 @@ impl Input {
             }
         }
         Ok(ids)
-    }
-
-    fn part_of(&self, row: u64) -> usize {
-        self.parts.partition_point(|part| part.rows.end <= row)
     }
 
     /// Reads every row and looks for a repeated id, which takes 8 bytes for each: of memory up to a
@@ -307,7 +300,7 @@ impl Input {
                 Err(error) => return error,
             };
             for (row, _) in rows.clone().zip(ids).filter(|&(_, other)| other == id).take(2) {
-                let part = &self.parts[self.part_of(row)];
+                let part = &self.parts[self.parts.partition_point(|part| part.rows.end <= row)];
                 places.push((&part.name, row - part.rows.start));
             }
             if let [(first_file, first_row), (file, row), ..] = places[..] {

@@ -4,10 +4,11 @@ mod array;
 mod column;
 mod id_set;
 mod input;
-mod levels;
 mod pin;
 mod table;
 mod values;
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use kestrel_search::Points;
@@ -24,8 +25,10 @@ use table::{Origin, Table};
 /// The margins of every bound are proved up to this many dimensions.
 pub const DIM_MAX: usize = 4096;
 
+/// How an [`Input`] is to be read.
 #[derive(Clone, Debug)]
 pub struct InputOptions {
+    /// The name of a table's column of ids.
     pub id_column: String,
     /// A column of lists, or else the names of a column for each coordinate, with commas between them.
     pub vector_column: String,
@@ -57,12 +60,7 @@ impl Default for InputOptions {
     }
 }
 
-/// The inverse of [`crate::encode_shard`].
-pub fn decode_shard(bytes: Bytes) -> Result<Points, TableError> {
-    decode_shard_head(bytes, u64::MAX)
-}
-
-/// A shard's first `rows` rows, or all if it has fewer.
+/// The inverse of [`crate::encode_shard`], for a shard's first `rows` rows, or all if it has fewer.
 pub fn decode_shard_head(bytes: Bytes, rows: u64) -> Result<Points, TableError> {
     distrusting(|| {
         // A shard is not compressed, so its size bounds what a damaged footer can make us allocate.
@@ -82,7 +80,20 @@ pub fn decode_shard_head(bytes: Bytes, rows: u64) -> Result<Points, TableError> 
 }
 
 /// The part of `wanted` that falls among `count` rows starting at `first`, counted from `first`.
-fn overlap(wanted: &std::ops::Range<u64>, first: u64, count: u64) -> std::ops::Range<u64> {
+fn overlap(wanted: &Range<u64>, first: u64, count: u64) -> Range<u64> {
     let within = |row: u64| row.saturating_sub(first).min(count);
     within(wanted.start)..within(wanted.end)
+}
+
+/// Those of some consecutive pieces that hold any of `wanted`, each with its own rows among them, counted from its first.
+fn overlapping<T>(
+    pieces: &[T],
+    rows_of: fn(&T) -> &Range<u64>,
+    wanted: Range<u64>,
+) -> impl Iterator<Item = (&T, Range<u64>)> {
+    let skipped = pieces.partition_point(|piece| rows_of(piece).end <= wanted.start);
+    pieces[skipped..].iter().map_while(move |piece| {
+        let &Range { start, end } = rows_of(piece);
+        (start < wanted.end).then(|| (piece, overlap(&wanted, start, end - start)))
+    })
 }

@@ -17,7 +17,7 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::column::Column;
 use super::values::{Coordinates, Element};
-use super::{DIM_MAX, InputOptions, overlap};
+use super::{DIM_MAX, InputOptions, overlapping};
 use crate::{IdType, Problem};
 
 /// A file is opened anew for each read, since an input may have more files than a process may hold.
@@ -148,7 +148,7 @@ impl Table {
     /// Must pass before [`Self::read`]. It catches nearly every ragged file from the footer alone.
     pub fn check_dim(&self, dim: usize) -> Result<(), Problem> {
         if !self.has_lists && self.elements.len() != dim {
-            return Err(Problem::Ragged { row: 0, found: self.elements.len().to_string(), dim });
+            return Err(Problem::Ragged { row: 0, found: self.elements.len(), dim });
         }
         self.groups.iter().try_for_each(|group| {
             group.ids.iter().try_for_each(|ids| self.column(group, ids, 1).check_size())?;
@@ -169,9 +169,7 @@ impl Table {
         may_round: bool,
         points: &mut Points,
     ) -> Result<(), Problem> {
-        let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
-        for group in self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end) {
-            let wanted = overlap(&rows, group.rows.start, group.rows.end - group.rows.start);
+        for (group, wanted) in overlapping(&self.groups, |group| &group.rows, rows) {
             let (first, first_row, dim) = (points.len(), group.rows.start + wanted.start, points.dim);
             self.read_ids(group, wanted.clone(), first_id, &mut points.ids)?;
             let read = |at: usize, points: &mut Points| {
@@ -200,15 +198,8 @@ impl Table {
 
     /// Appends the ids of some rows.
     pub fn ids(&self, rows: Range<u64>, first_id: u64, ids: &mut Vec<u64>) -> Result<(), Problem> {
-        let skipped = self.groups.partition_point(|group| group.rows.end <= rows.start);
-        self.groups[skipped..].iter().take_while(|group| group.rows.start < rows.end).try_for_each(|group| {
-            self.read_ids(
-                group,
-                overlap(&rows, group.rows.start, group.rows.end - group.rows.start),
-                first_id,
-                ids,
-            )
-        })
+        overlapping(&self.groups, |group| &group.rows, rows)
+            .try_for_each(|(group, wanted)| self.read_ids(group, wanted, first_id, ids))
     }
 
     fn read_ids(

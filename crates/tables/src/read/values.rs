@@ -8,12 +8,19 @@ use crate::Problem;
 /// The type of the numbers in an input.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Element {
+    /// `int8`.
     I8,
+    /// `uint8`.
     U8,
+    /// `int32`, which is also how Parquet stores narrower integers.
     I32,
+    /// `int64`.
     I64,
+    /// IEEE half precision.
     F16,
+    /// `float32`, the engine's own type.
     F32,
+    /// `float64`.
     F64,
 }
 

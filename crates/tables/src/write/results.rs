@@ -30,8 +30,9 @@ pub(super) fn result_schema(id_type: IdType) -> SchemaDescriptor {
 /// The lists of some points, which should lie near each other.
 #[derive(Clone, Copy, Debug)]
 pub struct Rows<'a> {
-    /// May be 0.
+    /// The length of every list. May be 0.
     pub k: usize,
+    /// The point whose list each row is.
     pub ids: &'a [u64],
     /// `k` for each id. A neighbour's id is `dictionary[slot]`.
     pub slots: &'a [u32],
@@ -51,8 +52,10 @@ impl Rows<'_> {
     }
 }
 
+/// What a result file holds, in a form that adds up over files in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Written {
+    /// The number of rows.
     pub rows: u64,
     /// The wrapping sum, lane by lane, of each row's hash: the 128-bit XXH3, seeded with the id, of
     /// the neighbours and then the distances, little-endian. The high half comes first.
@@ -93,7 +96,7 @@ pub struct EncodedGroup {
     written: Written,
 }
 
-/// The same rows always give the same bytes.
+/// Encodes rows as one row group, so that many threads can encode for one file. The same rows always give the same bytes.
 pub fn encode_group(rows: Rows) -> EncodedGroup {
     assert_eq!([rows.slots.len(), rows.distances.len()], [rows.ids.len() * rows.k; 2]);
     let compressor = &mut Compressor::new();
@@ -173,6 +176,7 @@ impl<W: Write + Send> ResultWriter<W> {
         Ok(Self { file: FileWriter::new(sink, schema)?, leaves_room, written: Written::default() })
     }
 
+    /// Writes a row group after the others. An empty one is left out.
     pub fn append(&mut self, group: EncodedGroup) -> io::Result<()> {
         if group.written.rows == 0 {
             return Ok(());

@@ -12,13 +12,16 @@ use parquet::column::page::Page;
 use parquet::errors::{ParquetError, Result};
 use parquet::file::reader::{ChunkReader, FileReader, Length, SerializedFileReader};
 
+/// A result file, read a column of one row group at a time. Threads may share it.
 pub struct StoredRows(Box<dyn FileReader>);
 
 impl StoredRows {
+    /// Parses the footer of a file that is in memory.
     pub fn in_memory(file: Bytes) -> Result<Self> {
         Ok(Self(Box::new(SerializedFileReader::new(file)?)))
     }
 
+    /// Parses the footer of a file whose pages are then read as they are needed.
     pub fn on_disk(file: File) -> Result<Self> {
         Ok(Self(Box::new(SerializedFileReader::new(Cursor { file: Arc::new(file), at: 0 })?)))
     }
@@ -28,6 +31,7 @@ impl StoredRows {
         self.0.metadata().row_groups().iter().map(|group| group.num_rows() as usize).collect()
     }
 
+    /// The id of each of the group's rows.
     pub fn ids(&self, group: usize) -> Result<Vec<u64>> {
         let mut ids = Vec::new();
         self.each_page(group, 0, |page| {

@@ -1,5 +1,0 @@
-//! Running tasks: one on a cluster's node, or a whole job in one process.
-
-mod cache;
-pub mod local;
-pub mod worker;

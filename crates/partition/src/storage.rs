@@ -1,0 +1,66 @@
+//! The plan as a message, and back.
+
+use kestrel_task::messages::{PLAN, PlanBlock, Split};
+use kestrel_task::{Files, Layout, Result};
+
+use crate::diagram::Diagram;
+use crate::frame::Frame;
+use crate::lanes::flat;
+use crate::plan::{Node, Plan, Splitter};
+use crate::sphere::Sphere;
+
+/// How the plan divides the work, without its tree.
+pub fn read_layout(files: &dyn Files) -> Result<Layout> {
+    match PLAN.read_one(files, PlanBlock::LAYOUT)? {
+        Some(PlanBlock::Layout(layout)) => Ok(layout),
+        _ => Err(PLAN.malformed()),
+    }
+}
+
+impl Plan {
+    /// Stores the plan and the layout that was chosen for it, as the file that every later task reads.
+    pub fn write(&self, layout: Layout, files: &dyn Files) -> Result<()> {
+        let nodes = self.nodes.iter().map(|node| (split_of(&node.splitter), node.children.clone())).collect();
+        let (cell_regions, cuts) = (self.cell_regions.clone(), self.cuts.clone());
+        let tree = PlanBlock::Tree { nodes, cell_regions, regions: self.regions, cuts };
+        PLAN.write(files, [(PlanBlock::TREE, tree), (PlanBlock::LAYOUT, PlanBlock::Layout(layout))])
+    }
+
+    /// Reads the job's plan. Costs about as much as copying its pivots.
+    pub fn read(files: &dyn Files) -> Result<Plan> {
+        let Some(PlanBlock::Tree { nodes, cell_regions, regions, cuts }) =
+            PLAN.read_one(files, PlanBlock::TREE)?
+        else {
+            return Err(PLAN.malformed());
+        };
+        let nodes =
+            nodes.into_iter().map(|(split, children)| Node { splitter: splitter_of(split), children });
+        Ok(Plan { nodes: nodes.collect(), cell_regions, regions, cuts })
+    }
+}
+
+fn split_of(splitter: &Splitter) -> Split {
+    match splitter {
+        Splitter::Whole => Split::Whole,
+        Splitter::Sphere(Sphere { centre, radius }) => {
+            Split::Sphere { centre: centre.clone(), radius: *radius }
+        }
+        Splitter::Diagram(diagram) => Split::Diagram {
+            centre: diagram.frame.centre.clone(),
+            scale: diagram.frame.scale,
+            pivots: diagram.pivots.iter().map(|value| (value.to_bits() >> 16) as u16).collect(),
+            biases: flat(&diagram.biases)[..diagram.len()].to_vec(),
+        },
+    }
+}
+
+fn splitter_of(split: Split) -> Splitter {
+    match split {
+        Split::Whole => Splitter::Whole,
+        Split::Sphere { centre, radius } => Splitter::Sphere(Sphere { centre, radius }),
+        Split::Diagram { centre, scale, pivots, biases } => {
+            let pivots = Vec::from_iter(pivots.iter().map(|&bits| f32::from_bits(u32::from(bits) << 16)));
+            Splitter::Diagram(Diagram::new(Frame { centre, scale }, &pivots, &biases))
+        }
+    }
+}

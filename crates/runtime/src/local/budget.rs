@@ -1,0 +1,88 @@
+//! How `--memory` is divided.
+
+use kestrel_tables::Input;
+use kestrel_task::{Exchange, PlanSummary, Width};
+
+use super::Options;
+
+/// A shard's task holds its points, their packed copy, and tables for cells, repeats and ids.
+const SHARD_COPIES: u64 = 4;
+/// A thread's shortlists, its row group, and what the allocator keeps for it.
+const THREAD_BYTES: u64 = 16 << 20;
+/// The planner's sample, while it is searched, is as large as so many vectors.
+const SURVEY_VECTORS: u64 = 4096;
+/// The interpreter and the libraries. A limit under eight times this is too small to pay for all of them.
+const PROCESS_BYTES: u64 = 64 << 20;
+const ID_BUCKET_BYTES: u64 = 64 << 20;
+/// Enough shards to keep many threads busy, if each can have enough rows to be worth a task.
+const SHARDS_WANTED: u64 = 32;
+const SHARD_ROWS_MIN: u64 = 32 << 10;
+
+pub(super) struct MemoryBudget {
+    /// For the files between tasks. What does not fit goes to disk.
+    pub shelf_bytes: u64,
+    /// For all the tasks that run at once.
+    pub task_bytes: u64,
+    pub shards: u64,
+    /// Fewer than were asked for, if memory is too short for them all.
+    pub threads: u64,
+    shard_task_bytes: u64,
+}
+
+fn thread_bytes(input: &Input) -> u64 {
+    THREAD_BYTES + kestrel_search::thread_bytes(input.dim()) as u64
+}
+
+/// The least `--memory` with which a job can be planned. One thread and the planner's survey
+/// must fit in the three quarters that the process and the files leave.
+pub(super) fn memory_bytes_min(input: &Input) -> u64 {
+    let survey_bytes = THREAD_BYTES + SURVEY_VECTORS.min(input.rows()) * 4 * input.dim() as u64;
+    (thread_bytes(input) + survey_bytes) * 4 / 3
+}
+
+impl MemoryBudget {
+    pub fn new(input: &Input, options: &Options) -> Self {
+        let (rows, memory_bytes) = (input.rows(), options.memory_bytes);
+        let thread_bytes = thread_bytes(input);
+        let threads = (memory_bytes / 4 / thread_bytes).clamp(1, options.threads as u64);
+        // Files that do not fit go to the page cache, which costs little, so tasks have the first claim.
+        let shelf_bytes = (memory_bytes / 8).max((memory_bytes / 4).saturating_sub(256 << 20));
+        let fixed_bytes = shelf_bytes + threads * thread_bytes + PROCESS_BYTES.min(memory_bytes / 8);
+        let task_bytes = memory_bytes.saturating_sub(fixed_bytes);
+        let row_bytes = SHARD_COPIES * (8 + 4 * input.dim().max(24) as u64);
+        let shards = match options.shard_rows {
+            Some(shard_rows) => rows.div_ceil(shard_rows),
+            None => {
+                let shard_rows = (task_bytes / 2 / row_bytes).clamp(1, input.shard_rows_max());
+                rows.div_ceil(shard_rows).max((rows / SHARD_ROWS_MIN).min(SHARDS_WANTED))
+            }
+        };
+        let shard_task_bytes = rows.div_ceil(shards) * row_bytes;
+        Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads }
+    }
+
+    /// Allows for the shards of a second input, and returns their number.
+    pub fn add_input(&mut self, input: &Input, options: &Options) -> u64 {
+        let other = Self::new(input, options);
+        self.shard_task_bytes = self.shard_task_bytes.max(other.shard_task_bytes);
+        other.shards
+    }
+
+    /// Whether to keep every region's index between stages. They must fit with as much again for the running tasks'
+    /// buffers. The direct exchange has too few stages to pay for the fresh pages.
+    pub fn keeps_all_indexes(&self, plan: &PlanSummary) -> bool {
+        let bytes = u64::from(plan.chosen.layout.regions) * plan.chosen.task_memory_bytes;
+        plan.chosen.layout.exchange == Exchange::Sketch && bytes <= self.task_bytes / 2
+    }
+
+    /// At least one. A task can use every thread, so fewer tasks than threads is no great loss.
+    pub fn tasks_at_once(&self, width: Width, plan: Option<&PlanSummary>) -> usize {
+        let bytes = match (width, plan) {
+            (Width::Shards, _) => self.shard_task_bytes,
+            (Width::IdBuckets, _) => ID_BUCKET_BYTES,
+            (Width::Regions | Width::Segments | Width::Parts, Some(plan)) => plan.chosen.task_memory_bytes,
+            (Width::Fixed(_), _) | (Width::Regions | Width::Segments | Width::Parts, None) => self.task_bytes,
+        };
+        (self.task_bytes / bytes.max(1)).clamp(1, self.threads) as usize
+    }
+}

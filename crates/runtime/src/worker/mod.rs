@@ -1,0 +1,385 @@
+//! Running one attempt at one task on a node, against its own disk and its peers' stores.
+//!
+//! No attempt waits for `fsync`. Durable outputs are written here and on a node of another host, both
+//! start syncing in the background, and the coordinator confirms them before it commits.
+
+mod attempts;
+mod inputs;
+mod outputs;
+mod turn;
+
+use std::io::Write;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use arrow_array::RecordBatch;
+use bytes::Bytes;
+use cpu_time::ThreadTime;
+use kestrel_search::Points;
+use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
+use kestrel_task::{
+    Cached, Class, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId, TaskOutput,
+};
+
+use self::attempts::Attempts;
+use self::inputs::{PlanCache, Reads};
+use self::outputs::Outputs;
+use self::turn::{Core, Loan, Turn};
+use crate::cache::Cache;
+use kestrel_scheduler::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
+
+/// Short, because another mirror will do as well.
+const MIRROR_SILENCE: Duration = Duration::from_secs(1);
+const MIRROR_TIMEOUT: Duration = Duration::from_secs(5);
+
+const TASK_NICENESS: i32 = 10;
+
+/// What the tasks do: `kestrel_rounds::run`, outside this crate's tests.
+pub type Program = fn(TaskId, &JobSpec, &dyn Files) -> Result<TaskOutput>;
+
+/// Reads the shard of this number from an object store, and encodes it as a cluster would store it.
+pub type ShardLoader = Box<dyn Fn(u32) -> Result<Bytes> + Send + Sync>;
+
+/// Call [`Self::run`] from two threads or so: one task then computes while another moves its files.
+pub struct Worker {
+    node: String,
+    folder: Folder,
+    client: Client,
+    threads: usize,
+    /// The processors that borrowed threads may run on, if the process is pinned to fewer.
+    host_cores: Vec<usize>,
+    program: Program,
+    shard_loader: Option<ShardLoader>,
+    attempts: Attempts,
+    plans: PlanCache,
+    cache: Cache,
+    core: Core,
+    /// How many calls to other nodes are being waited for.
+    peer_waits: AtomicU32,
+}
+
+impl Worker {
+    /// A worker for the node of this name, which keeps its outputs in `folder` and reads its peers' through `client`.
+    pub fn new(node: String, folder: Folder, client: Client, threads: usize, program: Program) -> Self {
+        let (attempts, plans, threads) = (Attempts::default(), PlanCache::default(), threads.max(1));
+        Self {
+            node,
+            folder,
+            client,
+            threads,
+            host_cores: Vec::new(),
+            program,
+            shard_loader: None,
+            attempts,
+            plans,
+            cache: Cache::default(),
+            core: Core::new(threads),
+            peer_waits: AtomicU32::new(0),
+        }
+    }
+
+    /// A worker that gets shards from `loader`, not from other nodes, and caches them on its own disk.
+    pub fn with_shard_loader(self, loader: Option<ShardLoader>) -> Self {
+        Self { shard_loader: loader, ..self }
+    }
+
+    /// For a worker that is pinned to its node's processors: those of its whole host, which borrowed threads may use.
+    pub fn with_host_cores(self, host_cores: Vec<usize>) -> Self {
+        Self { host_cores, ..self }
+    }
+
+    /// From `time` on, by the clock of the job in `folder`, tasks may use this many threads beyond the worker's own.
+    pub fn lend(&self, folder: &str, threads: u32, time: f64) {
+        self.core.lend(Loan { threads, folder: folder.to_owned(), time });
+    }
+
+    /// Every failure, a panic included, comes back in the receipt.
+    pub fn run(&self, assignment: &Assignment) -> Receipt {
+        let (started, own_cpu) = (Instant::now(), ThreadTime::now());
+        let running = self.attempts.begin(&assignment.folder, assignment.attempt);
+        self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
+        let (reads, outputs, waits) = Default::default();
+        let turn = Turn::new(&self.core);
+        let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs, waits };
+        let mut cpu_seconds = 0.0;
+        let mut written = Vec::new();
+        let outcome = attempt.perform(&mut cpu_seconds, &mut written);
+        let Reads { by_kind, unreachable, missing } = std::mem::take(&mut *attempt.reads());
+        let receipt = Receipt {
+            task: assignment.task,
+            attempt: assignment.attempt,
+            wanted: assignment.wanted.clone(),
+            start: assignment.start,
+            node: self.node.clone(),
+            outcome,
+            written,
+            read: by_kind.into_values().collect(),
+            unreachable: unreachable.into_iter().collect(),
+            missing: missing.into_iter().collect(),
+            seconds: started.elapsed().as_secs_f64(),
+            cpu_seconds: cpu_seconds + own_cpu.elapsed().as_secs_f64(),
+            waits: *attempt.waits.lock().unwrap(),
+            disk_free_bytes: self.folder.space().ok().map(|space| space.free_bytes),
+        };
+        // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
+        let _ = attempt.keep(&receipt);
+        receipt
+    }
+
+    /// For how long, in all, a task has wanted the processor and not been waiting for a peer.
+    pub fn computing_seconds(&self) -> f64 {
+        self.core.held().as_secs_f64()
+    }
+
+    /// Whether a task is waiting for another node, and so may be using no CPU without being hung.
+    pub fn is_waiting(&self) -> bool {
+        self.peer_waits.load(Ordering::Relaxed) > 0
+    }
+
+    /// Drops what is cached for the job in `folder`; or, with `None`, all that is cached, unless a task is running.
+    pub fn release(&self, folder: Option<&str>) {
+        let is_idle = self.attempts.is_idle();
+        self.cache.retain(|(cached, _)| folder.map_or(!is_idle, |folder| folder != cached));
+    }
+
+    /// See [`Client::give_up_on`].
+    pub fn give_up_on(&self, peer: Peer, is_down: bool) {
+        self.client.give_up_on(peer, is_down);
+    }
+
+    /// Stops one attempt, even if it has yet to begin; or, with `None`, all that are running in `folder`.
+    pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
+        self.attempts.cancel(folder, attempt);
+    }
+}
+
+/// The [`Files`] of one assignment.
+struct Attempt<'a> {
+    worker: &'a Worker,
+    assignment: &'a Assignment,
+    stop: &'a AtomicBool,
+    turn: Turn<'a>,
+    reads: Mutex<Reads>,
+    outputs: Mutex<Outputs>,
+    waits: Mutex<Waits>,
+}
+
+impl Attempt<'_> {
+    fn perform(&self, cpu_seconds: &mut f64, written: &mut Vec<Written>) -> Result<TaskOutput> {
+        if self.peer(self.assignment.node)?.node != self.worker.node {
+            return Err(TaskError::Storage(format!("node {} was given another's task", self.worker.node)));
+        }
+        self.failpoint("start")?;
+        // The plan's figure for a task's memory covers its own region's files, and no others.
+        if self.assignment.stage.is_regional() {
+            let is_its = |file: FileId| self.only_file(file.kind) == Some(file);
+            self.worker.cache.retain(|(folder, file)| *folder == self.assignment.folder && is_its(*file));
+        }
+        let output = self.compute_in_pool(cpu_seconds)?;
+        // If an output failed, that is the cause of whatever the task made of it.
+        let output = self
+            .waiting(|waits| &mut waits.outputs, || self.finish_outputs(output.is_ok(), written))
+            .and(output)?;
+        self.failpoint("end").map(|()| output)
+    }
+
+    /// Threads of its own let the task's CPU time be told from its neighbour's.
+    fn compute_in_pool(&self, cpu_seconds: &mut f64) -> Result<Result<TaskOutput>> {
+        let (own, borrowed) = (self.worker.threads, self.assignment.borrowed_threads_max as usize);
+        // The plan leaves a tenth of the memory for the threads' buffers, which grow with the dimension.
+        let JobSpec { worker_memory_bytes, dim, .. } = self.assignment.spec;
+        let affordable = worker_memory_bytes as usize / 10 / kestrel_search::thread_bytes(dim);
+        let threads = affordable.clamp(1, own + borrowed);
+        let run_thread = |thread: rayon::ThreadBuilder| {
+            yield_to_services();
+            if let Some(number) = thread.index().checked_sub(own) {
+                self.turn.admit(number as u32);
+                allow_cores(&self.worker.host_cores);
+            }
+            thread.run();
+        };
+        thread::scope(|scope| {
+            let spawn = |thread| {
+                thread::Builder::new()
+                    .name("task".into())
+                    .spawn_scoped(scope, || run_thread(thread))
+                    .map(drop)
+            };
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).spawn_handler(spawn).build();
+            let outcome = pool.map(|pool| (pool.install(|| self.compute()), pool));
+            self.turn.end();
+            let (output, pool) =
+                outcome.map_err(|error| TaskError::Storage(format!("cannot start threads: {error}")))?;
+            *cpu_seconds =
+                pool.broadcast(|_| ThreadTime::now().as_duration().as_secs_f64()).into_iter().sum();
+            Ok(output)
+        })
+    }
+
+    fn compute(&self) -> Result<TaskOutput> {
+        if self.cancelled() {
+            return Err(TaskError::Cancelled);
+        }
+        let Assignment { task, spec, .. } = self.assignment;
+        catch_unwind(AssertUnwindSafe(|| (self.worker.program)(*task, spec, self))).unwrap_or_else(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+            Err(TaskError::Malformed(format!(
+                "state: task {task} panicked: {}",
+                text.unwrap_or("no message")
+            )))
+        })
+    }
+
+    /// The one file of `kind` that the task reads or writes, if there is just one.
+    fn only_file(&self, kind: Kind) -> Option<FileId> {
+        let Assignment { task, stage, inputs, .. } = self.assignment;
+        match inputs.get(&kind).map(Vec::as_slice) {
+            _ if stage.outputs.contains(&kind) => Some(FileId { kind, index: task.index }),
+            Some([Source(index, _)]) => Some(FileId { kind, index: *index }),
+            _ => None,
+        }
+    }
+
+    /// Adds the time that `wait` takes to one of the receipt's accounts.
+    fn waiting<T>(&self, account: fn(&mut Waits) -> &mut f32, wait: impl FnOnce() -> T) -> T {
+        let (started, outcome) = (Instant::now(), wait());
+        *account(&mut self.waits.lock().unwrap()) += started.elapsed().as_secs_f32();
+        outcome
+    }
+
+    fn take_turn(&self) -> Result<()> {
+        self.waiting(|waits| &mut waits.core, || self.turn.take(self.stop))
+    }
+
+    /// Lets another task have the core while `fetch` waits for peers. A look at the plan is too brief for
+    /// that: the other task would keep the core for seconds, with this one half done.
+    fn fetching<T>(&self, kind: Kind, fetch: impl FnOnce() -> T) -> T {
+        if kind.class() != Class::Control {
+            self.turn.give();
+        }
+        self.waiting(|waits| &mut waits.inputs, || self.calling_peers(fetch))
+    }
+
+    /// See [`Worker::is_waiting`].
+    fn calling_peers<T>(&self, call: impl FnOnce() -> T) -> T {
+        self.worker.peer_waits.fetch_add(1, Ordering::Relaxed);
+        let outcome = call();
+        self.worker.peer_waits.fetch_sub(1, Ordering::Relaxed);
+        outcome
+    }
+
+    fn failpoint(&self, moment: &str) -> Result<()> {
+        let task = self.assignment.task.to_string();
+        let stage = task.rsplit_once('-').map_or("", |(stage, _)| stage);
+        failpoint::hit(&format!("task.{stage}.{moment}")).map_err(|error| self.cannot_store(error.into()))
+    }
+
+    /// Leaves the receipt here and on a mirror, where a later coordinator will look for it.
+    fn keep(&self, receipt: &Receipt) -> kestrel_store::Result<()> {
+        let name = Name::new(&protocol::receipt_path(&self.assignment.folder, receipt.attempt))?;
+        let json = Bytes::from(serde_json::to_vec(receipt).expect("a receipt is plain data"));
+        if let Some(mirror) = self.mirrors().into_iter().next() {
+            let client = self.worker.client.impatient(MIRROR_SILENCE, Some(MIRROR_TIMEOUT));
+            let (name, json) = (name.clone(), json.clone());
+            thread::Builder::new().spawn(move || {
+                client.put_blob(&mirror, &name, &json, Durability::Scratch, &AtomicBool::new(false))
+            })?;
+        }
+        self.worker.folder.write_blob(&name, &json, Durability::Scratch).map(drop)
+    }
+
+    /// Those that have just failed to answer come last.
+    fn mirrors(&self) -> Vec<Peer> {
+        let others = self.assignment.mirrors.iter().filter(|&&node| node != self.assignment.node);
+        let mut mirrors: Vec<_> = others.filter_map(|&node| self.peer(node).ok()).collect();
+        mirrors.sort_by_cached_key(|peer| self.worker.client.suspects(peer));
+        mirrors
+    }
+
+    fn peer(&self, node: NodeId) -> Result<Peer> {
+        let (node, address) =
+            self.assignment.peers.get(&node).cloned().ok_or_else(|| {
+                TaskError::Malformed(format!("assignment: node number {node} has no address"))
+            })?;
+        Ok(Peer { node, address })
+    }
+
+    fn name(&self, file: FileId) -> Result<Name> {
+        Name::new(&protocol::path(&self.assignment.folder, file)).map_err(malformed_assignment)
+    }
+
+    fn cannot_store(&self, error: StoreError) -> TaskError {
+        match error.kind {
+            ErrorKind::Cancelled => TaskError::Cancelled,
+            _ => TaskError::Storage(format!("node {} cannot store its work: {error}", self.worker.node)),
+        }
+    }
+}
+
+impl Files for Attempt<'_> {
+    fn shard(&self) -> Result<Points> {
+        self.read_shard(false)
+    }
+
+    fn presample(&self) -> Result<Points> {
+        self.read_shard(true)
+    }
+
+    fn read(&self, kind: Kind, key: u32) -> Result<Vec<Section>> {
+        self.read_sections(kind, key)
+    }
+
+    fn cached(&self, kind: Kind, load: &mut dyn FnMut() -> Result<Cached>) -> Result<Cached> {
+        let Some(file) = self.only_file(kind) else { return load() };
+        let entry = self.worker.cache.entry((self.assignment.folder.clone(), file));
+        // The task that is loading the value needs the core to do so.
+        let value = entry.get_or_load(load, || self.turn.give())?;
+        self.take_turn().map(|()| value)
+    }
+
+    fn read_rows(&self, kind: Kind) -> Result<Option<RowsFile>> {
+        Ok(self.read_result(kind)?.map(RowsFile::InMemory))
+    }
+
+    fn wants(&self, kind: Kind) -> bool {
+        self.assignment.wanted.contains(&kind)
+    }
+
+    fn write(&self, kind: Kind, sections: Vec<(u32, RecordBatch)>) -> Result<()> {
+        if sections.is_empty() || !self.wants(kind) { Ok(()) } else { self.write_sections(kind, &sections) }
+    }
+
+    fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {
+        Ok(if self.wants(kind) { Box::new(self.create_rows(kind)?) } else { Box::new(std::io::sink()) })
+    }
+
+    fn cancelled(&self) -> bool {
+        self.stop.load(Ordering::Relaxed)
+    }
+}
+
+/// Lowers the calling thread's priority. Stores, etcd and the coordinator share hosts with many tasks, need
+/// little CPU, and are taken for dead if they have to queue for it.
+fn yield_to_services() {
+    // On Linux this affects one thread. If it is refused, the task merely competes as an equal.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(TASK_NICENESS);
+    }
+}
+
+/// Lets the calling thread run on these processors, if any are given. If that is refused, it stays on its node's.
+fn allow_cores(cores: &[usize]) {
+    #[cfg(target_os = "linux")]
+    if !cores.is_empty() {
+        let mut set = rustix::thread::CpuSet::new();
+        cores.iter().for_each(|core| set.set(*core));
+        let _ = rustix::thread::sched_setaffinity(None, &set);
+    }
+}
+
+fn malformed_assignment(error: StoreError) -> TaskError {
+    TaskError::Malformed(format!("assignment: {error}"))
+}

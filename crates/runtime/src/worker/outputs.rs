@@ -1,0 +1,135 @@
+//! Storing a task's outputs. They get their names only once it has succeeded: a result file that a
+//! failing task dropped half-written would otherwise take the name from the whole one.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use arrow_array::RecordBatch;
+use kestrel_store::{BlobWriter, Durability, ErrorKind, Name, Sealed, failpoint};
+use kestrel_task::{FileId, Kind, Result, TaskError};
+
+use super::{Attempt, MIRROR_SILENCE, MIRROR_TIMEOUT};
+use kestrel_scheduler::protocol::Written;
+
+/// A mirror with a failing disk still answers pings, and would slow every task that chose it.
+const MIRROR_BYTES_PER_SECOND_MIN: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Outputs {
+    /// Each with the bytes under each of its keys, if it is shuffled.
+    sealed: Vec<(Kind, Sealed, BTreeMap<u32, u64>)>,
+    /// `Write` and `Drop` cannot report a [`TaskError`], so it waits here.
+    failure: Option<TaskError>,
+}
+
+/// A result file that the task is filling.
+pub struct Rows<'a> {
+    attempt: &'a Attempt<'a>,
+    kind: Kind,
+    /// `None` once it has failed.
+    writer: Option<BlobWriter>,
+}
+
+fn durability(kind: Kind) -> Durability {
+    if kind.is_durable() { Durability::Soon } else { Durability::Scratch }
+}
+
+impl Attempt<'_> {
+    pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
+        let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
+        let sealed = sealed.map_err(|error| self.cannot_store(error))?;
+        let mut keys = BTreeMap::new();
+        for (key, batch) in sections.iter().filter(|_| self.assignment.shuffled.contains(&kind)) {
+            let bytes =
+                batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
+            *keys.entry(*key).or_default() += bytes.sum::<usize>() as u64;
+        }
+        self.outputs.lock().unwrap().sealed.push((kind, sealed, keys));
+        Ok(())
+    }
+
+    pub(super) fn create_rows(&self, kind: Kind) -> Result<Rows<'_>> {
+        let writer = self.worker.folder.create_blob(&self.output_name(kind)?);
+        Ok(Rows { attempt: self, kind, writer: Some(writer.map_err(|error| self.cannot_store(error))?) })
+    }
+
+    /// Publishes and mirrors the outputs, or discards them. `written` gets all that were published.
+    pub(super) fn finish_outputs(&self, succeeded: bool, written: &mut Vec<Written>) -> Result<()> {
+        let Outputs { sealed, failure } = std::mem::take(&mut *self.outputs.lock().unwrap());
+        if failure.is_some() || !succeeded {
+            return failure.map_or(Ok(()), Err);
+        }
+        for (kind, sealed, keys) in sealed {
+            let stat = sealed.publish(durability(kind)).map_err(|error| self.cannot_store(error))?;
+            written.push(Written {
+                kind,
+                bytes: stat.bytes,
+                checksum: stat.checksum.into(),
+                keys: keys.keys().copied().collect(),
+                key_bytes: keys.into_values().collect(),
+                mirror: None,
+            });
+        }
+        let spare_bytes_max = self.assignment.spare_bytes_max;
+        for file in written.iter_mut().filter(|file| file.kind.is_durable() || file.bytes <= spare_bytes_max)
+        {
+            failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
+            file.mirror = self.calling_peers(|| self.mirror(file.kind, file.bytes))?;
+        }
+        Ok(())
+    }
+
+    /// The first of the mirrors to take a copy, if any does.
+    fn mirror(&self, kind: Kind, bytes: u64) -> Result<Option<String>> {
+        let name = self.output_name(kind)?;
+        let timeout = MIRROR_TIMEOUT + Duration::from_secs(bytes / MIRROR_BYTES_PER_SECOND_MIN);
+        let client = self.worker.client.impatient(MIRROR_SILENCE, Some(timeout)).with_choice();
+        for peer in self.mirrors() {
+            match client.put_file(&peer, &self.worker.folder, &name, durability(kind), self.stop) {
+                Ok(_) => return Ok(Some(peer.node)),
+                Err(error) if error.kind == ErrorKind::Cancelled => return Err(TaskError::Cancelled),
+                Err(error) if error.kind == ErrorKind::Unreachable => {
+                    self.reads().unreachable.insert(peer.node);
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn output_name(&self, kind: Kind) -> Result<Name> {
+        self.name(FileId { kind, index: self.assignment.task.index })
+    }
+
+    fn fail_output(&self, error: kestrel_store::StoreError) {
+        self.outputs.lock().unwrap().failure.get_or_insert(self.cannot_store(error));
+    }
+}
+
+impl Write for Rows<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let writer = self.writer.as_mut().ok_or_else(|| io::Error::other("an earlier write failed"))?;
+        writer.append(bytes).map(|()| bytes.len()).map_err(|error| {
+            self.writer = None;
+            self.attempt.fail_output(error.clone());
+            io::Error::other(error)
+        })
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for Rows<'_> {
+    fn drop(&mut self) {
+        match self.writer.take().map(BlobWriter::seal) {
+            Some(Ok(sealed)) => {
+                self.attempt.outputs.lock().unwrap().sealed.push((self.kind, sealed, BTreeMap::new()))
+            }
+            Some(Err(error)) => self.attempt.fail_output(error),
+            None => {}
+        }
+    }
+}

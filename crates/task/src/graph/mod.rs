@@ -1,0 +1,202 @@
+//! The stages of a job and the files between them, as data. Schedulers know nothing else of the method.
+//!
+//! `kind` and `stage` name the files and the tasks, and `table` lists those that a job has, given its options and its
+//! plan. A [`Graph`] holds that list, and answers a scheduler's questions about it.
+
+mod kind;
+mod stage;
+mod table;
+
+use std::ops::Range;
+
+pub use kind::{Class, Dependencies, FileId, Kind};
+pub use stage::{Input, Stage, StageSpec, TaskId, Width};
+
+use crate::{JobSpec, Layout, PlanSummary};
+
+/// The stages that one job has, and how many tasks each has.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Graph {
+    stages: Vec<StageSpec>,
+    shards: u32,
+    id_buckets: u32,
+    layout: Layout,
+}
+
+impl Graph {
+    /// Without a plan, the graph has only the stages that make one. The whole graph begins with the same stages.
+    pub fn new(spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
+        Graph::of(table::stages(spec, plan.map(|plan| plan.chosen.layout)), spec, plan)
+    }
+
+    /// A graph of any stages, less their inputs that none of them writes.
+    ///
+    /// # Panics
+    /// If the stages are out of order, or their inputs and outputs do not fit together.
+    pub fn of(mut stages: Vec<StageSpec>, spec: &JobSpec, plan: Option<&PlanSummary>) -> Graph {
+        let written: Vec<Kind> = stages.iter().flat_map(|stage| stage.outputs.clone()).collect();
+        for stage in &mut stages {
+            stage.inputs.retain(|input| input.kind() == Kind::Shard || written.contains(&input.kind()));
+        }
+        let layout = plan.map_or(Layout::UNPLANNED, |plan| plan.chosen.layout);
+        let graph = Graph { stages, shards: spec.shards, id_buckets: spec.id_buckets(), layout };
+        assert!(graph.stages.is_sorted_by(|a, b| a.stage < b.stage), "the stages are out of order");
+        graph.stages.iter().for_each(|stage| graph.check(stage));
+        graph
+    }
+
+    fn check(&self, spec: &StageSpec) {
+        let stage = spec.stage;
+        assert!(spec.idle_without.is_none_or(|kind| spec.input(kind).is_some()), "{stage:?} is always idle");
+        for &kind in &spec.outputs {
+            assert_eq!(
+                self.producer(kind).map(|first| first.stage),
+                Some(stage),
+                "two stages write {kind:?}"
+            );
+        }
+        for &input in &spec.inputs {
+            let Some(producer) = self.producer(input.kind()) else { continue };
+            let (readers, writers) = (self.tasks(stage), self.tasks(producer.stage));
+            let fits = producer.stage < stage
+                && match input {
+                    Input::Own(_) => readers == writers,
+                    Input::Region(_) => spec.is_regional() && producer.is_regional(),
+                    Input::Parts(_) => spec.is_undivided() && writers == readers * self.parts(),
+                    Input::Every(_) | Input::Shuffle(_) => true,
+                    Input::Earlier(_) => false,
+                };
+            let is_its_own = matches!(input, Input::Earlier(_)) && producer.stage == stage;
+            assert!(fits || is_its_own, "{stage:?} cannot read {input:?} from {:?}", producer.stage);
+        }
+    }
+
+    /// In an order in which they can run.
+    pub fn stages(&self) -> &[StageSpec] {
+        &self.stages
+    }
+
+    /// `None` if this job has no such stage.
+    pub fn get(&self, stage: Stage) -> Option<&StageSpec> {
+        self.stages.iter().find(|spec| spec.stage == stage)
+    }
+
+    /// # Panics
+    /// If this job has no such stage.
+    pub fn spec(&self, stage: Stage) -> &StageSpec {
+        self.get(stage).unwrap_or_else(|| panic!("this job has no stage {stage:?}"))
+    }
+
+    /// How many tasks the stage has, idle ones included.
+    pub fn tasks(&self, stage: Stage) -> u32 {
+        match self.spec(stage).width {
+            Width::Fixed(count) => count,
+            Width::Shards => self.shards,
+            Width::IdBuckets => self.id_buckets,
+            Width::Regions | Width::Segments | Width::Parts => self.regions() * self.tasks_per_region(stage),
+        }
+    }
+
+    /// How many tasks each region has in a stage that works on regions.
+    pub fn tasks_per_region(&self, stage: Stage) -> u32 {
+        match self.spec(stage).width {
+            Width::Parts => self.layout.segments * self.layout.parts,
+            Width::Segments => self.layout.segments,
+            _ => 1,
+        }
+    }
+
+    /// The indexes of one region's tasks in a stage that works on regions.
+    pub fn tasks_of(&self, stage: Stage, region: u32) -> Range<u32> {
+        region * self.tasks_per_region(stage)..(region + 1) * self.tasks_per_region(stage)
+    }
+
+    /// How the plan divides the work. There are no regions until there is a plan.
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// Zero until there is a plan.
+    pub fn regions(&self) -> u32 {
+        self.layout.regions
+    }
+
+    /// How many tasks each segment has in a stage of [`Width::Parts`].
+    pub fn parts(&self) -> u32 {
+        self.layout.parts
+    }
+
+    /// The region that the task works on, if it works on one.
+    pub fn region(&self, task: TaskId) -> Option<u32> {
+        self.spec(task.stage).is_regional().then(|| task.index / self.tasks_per_region(task.stage))
+    }
+
+    /// The job's input, and then every kind that a stage writes, in the order of the stages.
+    pub fn kinds(&self) -> impl DoubleEndedIterator<Item = Kind> {
+        std::iter::once(Kind::Shard).chain(self.stages.iter().flat_map(|spec| spec.outputs.iter().copied()))
+    }
+
+    /// `None` for the job's input, and for a kind that this job does not write.
+    pub fn producer(&self, kind: Kind) -> Option<&StageSpec> {
+        self.stages.iter().find(|spec| spec.outputs.contains(&kind))
+    }
+
+    /// The stages that list `kind` as an input.
+    pub fn readers(&self, kind: Kind) -> impl Iterator<Item = &StageSpec> {
+        self.stages.iter().filter(move |spec| spec.input(kind).is_some())
+    }
+
+    /// Whether no task that leads to a result ever waits for this stage.
+    pub fn is_leaf(&self, stage: Stage) -> bool {
+        let mut readers = self.spec(stage).outputs.iter().flat_map(|kind| self.readers(*kind));
+        readers.all(|reader| reader.stage > stage && self.is_check(reader.stage))
+    }
+
+    /// Whether no result depends on this stage, which can only fail the job.
+    pub fn is_check(&self, stage: Stage) -> bool {
+        self.spec(stage).outputs.iter().all(|kind| kind.class() == Class::Exchange) && self.is_leaf(stage)
+    }
+
+    /// The indexes of the files that the task may read for this input. Of a shuffle, it reads only those that hold its key.
+    pub fn sources(&self, TaskId { stage, index }: TaskId, input: Input) -> Range<u32> {
+        let producer = || self.producer(input.kind()).map(|spec| spec.stage);
+        match input {
+            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Region(_) => producer()
+                .map_or(0..0, |producer| self.tasks_of(producer, index / self.tasks_per_region(stage))),
+            Input::Parts(_) => index * self.parts()..(index + 1) * self.parts(),
+            Input::Every(_) | Input::Shuffle(_) => {
+                0..producer().map_or(self.shards, |stage| self.tasks(stage))
+            }
+        }
+    }
+
+    /// The inverse of [`Self::sources`]: the tasks of `stage` that may read file `index` for this input.
+    pub fn consumers(&self, stage: Stage, input: Input, index: u32) -> Range<u32> {
+        match input {
+            Input::Own(_) | Input::Earlier(_) => index..index + 1,
+            Input::Region(kind) => self
+                .producer(kind)
+                .map_or(0..0, |producer| self.tasks_of(stage, index / self.tasks_per_region(producer.stage))),
+            Input::Parts(_) => index / self.parts()..index / self.parts() + 1,
+            Input::Every(_) | Input::Shuffle(_) => 0..self.tasks(stage),
+        }
+    }
+
+    /// Whether a scheduler must know which keys a file of `kind` holds.
+    pub fn is_shuffled(&self, kind: Kind) -> bool {
+        let is_first = |other| self.dependencies(other).is_some_and(|those| those.first() == kind);
+        self.readers(kind).any(|spec| spec.input(kind) == Some(Input::Shuffle(kind)))
+            || self.kinds().any(is_first)
+    }
+
+    /// Which tasks can write shuffle blocks of `kind` to a reader, where that is fewer than all. It is known only
+    /// if both shuffles pass between whole regions.
+    pub fn dependencies(&self, kind: Kind) -> Option<Dependencies> {
+        let is_between_regions = |kind| {
+            let is_whole = |spec: &StageSpec| spec.is_regional() && self.tasks_per_region(spec.stage) == 1;
+            self.producer(kind).is_some_and(is_whole) && self.readers(kind).all(is_whole)
+        };
+        kind.dependencies().filter(|those| is_between_regions(kind) && is_between_regions(those.first()))
+    }
+}

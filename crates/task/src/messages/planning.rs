@@ -1,0 +1,152 @@
+//! Round 0: the sample, the probes and the plan.
+
+use serde::{Deserialize, Serialize};
+
+use crate::channel::{Channel, raw};
+use crate::{Kind, Layout};
+
+/// From `sample` to `survey`, under key 0: a shard's share of the sample.
+pub const SAMPLE: Channel<Vectors> = Channel::new(Kind::Sample);
+
+/// From `sample` to the same shard's `probe`, under key 0: a share about thirty times larger, with none of those rows.
+pub const PROBE_SAMPLE: Channel<Vectors> = Channel::new(Kind::ProbeSample);
+
+/// Vectors without their ids, row by row.
+#[derive(Serialize, Deserialize)]
+pub struct Vectors(#[serde(with = "raw")] pub Vec<f32>);
+
+/// From `survey` to `plan`, under key 0.
+pub const SURVEY: Channel<JoinedSample> = Channel::new(Kind::Survey);
+
+/// The whole sample, in random order. Its first rows are the *probes*, whose neighbourhoods stand for everyone's.
+#[derive(Serialize, Deserialize)]
+pub struct JoinedSample {
+    /// The sampled vectors.
+    pub sample: Vectors,
+    /// For each probe in turn, the same number of its nearest rows among the others, nearest first.
+    #[serde(with = "raw")]
+    pub neighbours: Vec<u32>,
+}
+
+/// From `survey` to `probe`, `limit` and `scan`, under key 0. A job that is sure to have one region has none.
+pub const PROBES: Channel<Probes> = Channel::new(Kind::Probes);
+
+/// The probes, in the coordinates `(x − centre) × scale`.
+#[derive(Serialize, Deserialize)]
+pub struct Probes {
+    /// The origin of those coordinates.
+    #[serde(with = "raw")]
+    pub centre: Vec<f32>,
+    /// Their scale.
+    pub scale: f64,
+    /// The probes' vectors.
+    pub vectors: Vectors,
+    /// For each probe, the squared distance within which, by the sample, the dataset has enough points.
+    #[serde(with = "raw")]
+    pub limits: Vec<f32>,
+}
+
+/// From `probe` to `limit`, under key 0.
+pub const HITS: Channel<Hits> = Channel::new(Kind::Hits);
+/// From `scan` to `plan`, under key 0.
+pub const NEARBY: Channel<Hits> = Channel::new(Kind::Nearby);
+
+/// The points of one shard, or of its share of the probe sample, that lie within a probe's limit.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Hits {
+    /// For each such point, the number of its probe.
+    #[serde(with = "raw")]
+    pub probes: Vec<u32>,
+    /// And its squared distance from that probe, in the probes' coordinates.
+    #[serde(with = "raw")]
+    pub squares: Vec<f32>,
+    /// From `scan` only: its direction from that probe, row by row, at any scale.
+    #[serde(with = "raw")]
+    pub directions: Vec<i8>,
+    /// From `scan` only: the shard's least and greatest id, which tell how many bytes an id will take.
+    pub id_range: [u64; 2],
+}
+
+/// From `limit` to `scan` and `plan`, under key 0.
+pub const LIMITS: Channel<Limits> = Channel::new(Kind::Limits);
+
+/// The same as [`Probes::limits`], shortened by what `probe` found.
+#[derive(Serialize, Deserialize)]
+pub struct Limits(#[serde(with = "raw")] pub Vec<f32>);
+
+/// From `plan` to every later task, under the key [`PlanBlock::TREE`] or [`PlanBlock::LAYOUT`].
+pub const PLAN: Channel<PlanBlock> = Channel::new(Kind::Plan);
+
+/// One of the plan's two blocks. A task that needs only the second need not fetch the first.
+#[derive(Serialize, Deserialize)]
+pub enum PlanBlock {
+    /// Where each point lives.
+    Tree {
+        /// The root comes first, and every node before its children.
+        nodes: Vec<(Split, Vec<Child>)>,
+        /// The region of each cell.
+        #[serde(with = "raw")]
+        cell_regions: Vec<u32>,
+        /// The number of regions, some of which may have no cell.
+        regions: u32,
+        /// For each region in turn, the planes that cut it into segments: one fewer than it has segments.
+        cuts: Vec<Cut>,
+    },
+    /// How the work is divided.
+    Layout(Layout),
+}
+
+impl PlanBlock {
+    /// The key of [`PlanBlock::Tree`].
+    pub const TREE: u32 = 0;
+    /// The key of [`PlanBlock::Layout`].
+    pub const LAYOUT: u32 = 1;
+}
+
+/// How a node of the plan's tree chooses a child for a vector `x`.
+#[derive(Serialize, Deserialize)]
+pub enum Split {
+    /// There is only one child.
+    Whole,
+    /// The first child is the inside of this sphere, and the second its outside.
+    Sphere {
+        /// The sphere's centre.
+        #[serde(with = "raw")]
+        centre: Vec<f32>,
+        /// Its radius.
+        radius: f64,
+    },
+    /// The child is the one with the highest `pivot · (x − centre) × scale + bias`.
+    Diagram {
+        /// The origin of the diagram's coordinates.
+        #[serde(with = "raw")]
+        centre: Vec<f32>,
+        /// Their scale.
+        scale: f64,
+        /// One pivot for each child, row by row, as the high halves of float32 values.
+        #[serde(with = "raw")]
+        pivots: Vec<u16>,
+        /// One bias for each child.
+        #[serde(with = "raw")]
+        biases: Vec<f32>,
+    },
+}
+
+/// A plane that parts some of a region's segments from the others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cut {
+    /// The plane's normal.
+    #[serde(with = "raw")]
+    pub direction: Vec<f32>,
+    /// A vector whose product with the normal is above this goes to the later segments.
+    pub threshold: f64,
+}
+
+/// A child in the plan's tree.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Child {
+    /// Another node, by its place in the list.
+    Node(u32),
+    /// A leaf, by its number.
+    Cell(u32),
+}

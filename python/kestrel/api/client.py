@@ -1,0 +1,109 @@
+"""`kestrel.connect`: a cluster, from Python."""
+
+import os
+import warnings
+
+from kestrel.cluster import etcd
+from kestrel.cluster.config import Config
+from kestrel.cluster.jobs import client as jobs
+from kestrel.cluster.jobs import records
+from kestrel.cluster.storage import datasets, ingest
+from kestrel.cluster.storage.manifest import Batch
+from kestrel.cluster.storage.results import JobResult
+from kestrel.core.options import JobOptions
+from kestrel.io import inputs
+
+
+def connect(cluster: str | os.PathLike | None = None) -> "Client":
+    """Opens the cluster that `cluster.toml` describes, or else the one that KESTREL_CLUSTER names.
+
+    Examples
+    --------
+    ::
+
+        cluster = kestrel.connect("cluster/cluster.toml")
+        cluster.ingest("cards", vectors, ids=card_ids, batch="monday")
+        result = cluster.run("cards", job="monday", k=20)
+        result.neighbors(card_ids[0])
+        for batch in result.batches():
+            ...
+    """
+    return Client(Config.load(cluster))
+
+
+class Client:
+    """Threads may share one. Every call that raises `UnavailableError` is safe to make again."""
+
+    def __init__(self, config: Config):
+        self._config, self._etcd = config, etcd.connect(config)
+
+    def __repr__(self) -> str:
+        return f"<Client of {self._config.path}>"
+
+    def ingest(
+        self,
+        dataset: str,
+        points,
+        *,
+        ids=None,
+        batch: str | None = None,
+        metric: str = "euclidean",
+        id_column: str = "id",
+        vector_column: str = "vector",
+        round_float64: bool = False,
+        keep=(),
+    ) -> Batch:
+        """Adds points, given as to `kestrel.knn`, and returns once they are stored on two hosts.
+
+        A batch is known by its contents, so the same points are never added twice. Ids must be
+        distinct across the whole dataset: give `ids` with every matrix but the first. All batches of a
+        dataset have one `metric`, which its jobs use, and `keep` the same columns.
+        """
+        options = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
+        with inputs.opened(points, ids, metric=metric, keep=keep, **options) as source:
+            return ingest.ingest(self._config, self._etcd, dataset, source, batch).batch
+
+    def datasets(self) -> list[datasets.Dataset]:
+        """Every dataset that has a batch, with its size, dimension and metric."""
+        return datasets.list_datasets(self._etcd)
+
+    def batches(self, dataset: str) -> list[Batch]:
+        """Oldest first."""
+        return datasets.list_batches(self._etcd, dataset)
+
+    def drop(self, dataset: str, *batches: str) -> None:
+        """Leaves these batches out of all jobs submitted from now on."""
+        datasets.drop(self._etcd, dataset, batches)
+
+    def run(self, dataset: str, job: str, k: int = 20, **options) -> JobResult:
+        """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
+
+        The job goes on if this process ends, and the same call follows it again. `options` are
+        `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
+        """
+        submitted = jobs.submit(self._etcd, job, dataset, JobOptions(k, **options))
+        jobs.follow(self._etcd, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
+        result = self.result(job)
+        if warning := result.report["plan"]["warning"]:
+            warnings.warn(warning, stacklevel=2)
+        return result
+
+    def result(self, job: str) -> JobResult:
+        """Raises `NotCommittedError` before the job's commit."""
+        return JobResult(self._config, self._etcd, job)
+
+    def jobs(self) -> list[dict]:
+        """What `kestrel jobs --json` prints."""
+        return records.overview(self._etcd)
+
+    def cancel(self, job: str) -> None:
+        """Stops a job that is queued or running, so that it commits nothing."""
+        jobs.cancel(self._etcd, job)
+
+    def delete(self, job: str) -> None:
+        """Removes a job and its result, and frees its id."""
+        jobs.delete(self._etcd, job)
+
+
+def _ignore(_: object) -> None:
+    pass

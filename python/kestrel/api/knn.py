@@ -1,0 +1,161 @@
+"""`kestrel.knn`: neighbours of points that Python already holds."""
+
+import contextlib
+import operator
+import tempfile
+import warnings
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from kestrel.core import units
+from kestrel.core.options import JobOptions
+from kestrel.errors import InputError
+from kestrel.io import inputs
+from kestrel.io.kept import types_of
+from kestrel.results.neighbors import Neighbors, gather
+from kestrel.runtime import local
+
+
+def knn(
+    points,
+    k: int = 20,
+    *,
+    queries=None,
+    metric: str = "euclidean",
+    include_self: bool = False,
+    ids=None,
+    query_ids=None,
+    id_column: str = "id",
+    vector_column: str | Sequence[str] = "vector",
+    round_float64: bool = False,
+    keep=(),
+    scores: bool | str = False,
+    regions: int | None = None,
+    threads: int | None = None,
+    memory: int | str | None = None,
+) -> Neighbors:
+    """Finds the exact `k` nearest neighbours of every point, or of every query.
+
+    Parameters
+    ----------
+    points : array of shape (n, dim), Arrow table, path, or list of paths
+        Of 1 to 4,096 dimensions, in any type of float or integer. A table is anything that offers an Arrow
+        stream, such as a pandas or Polars frame. It has a column of lists, or else a column for each feature,
+        and may have a column of ids. Paths name Parquet, .npy, .fvecs or .fbin files, or folders of them.
+    k : int
+        From 1 to 1,000.
+    queries : as `points`, optional
+        Each gets its `min(k, n)` nearest points. Nothing is left out, and their ids may overlap the points'.
+    metric : "euclidean" or "cosine"
+        The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
+    include_self : bool
+        Make each point its own first neighbour, at distance zero, as UMAP and scanpy expect. It counts
+        towards `k`, so the lists and any scores are those of `k - 1`.
+    ids, query_ids : array of shape (n,), optional
+        Distinct and not negative. A matrix's rows are numbered from 0 without them.
+    id_column, vector_column : str
+        The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
+    round_float64 : bool
+        Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
+    keep : list of str, or beside a matrix, a table or a dict of arrays
+        Columns to carry to `kept` and to the outliers: with queries, the queries' own. If a table's ids are strings or UUIDs, its rows are numbered
+        and that column is kept too: as "key", if its name is "id".
+    scores : bool, "combined", "k-distance" or "lof"
+        Also compute outlier scores, which docs/scores.md defines. True means "combined".
+    regions, threads : int, optional
+        These change the speed, and never the answer.
+    memory : int or str, optional
+        Bytes, or a size such as "4GiB", for the search itself. The rest goes to the temporary folder.
+
+    Raises
+    ------
+    kestrel.errors.InputError
+        If the points or the options are not valid, or an input's files change during the call. It is a `ValueError`.
+
+    Examples
+    --------
+    >>> import kestrel
+    >>> found = kestrel.knn([[0, 0], [3, 4], [3, 5], [9, 9]], k=2)
+    >>> found.neighbors[0], found.distances[1]
+    (array([1, 2], dtype=uint64), array([1., 5.], dtype=float32))
+    >>> kestrel.knn([[1, 0], [0, 2], [-3, 0]], k=2, queries=[[0, 5]], metric="cosine").distances
+    array([[0., 1.]], dtype=float32)
+    """
+    k, regions = operator.index(k), None if regions is None else operator.index(regions)
+    if include_self and queries is not None:
+        raise InputError(
+            "a query is not among the points, so there is no self to include; leave out include_self"
+        )
+    if query_ids is not None and queries is None:
+        raise InputError("there are query_ids, but no queries; give both or neither")
+    # The engine searches for at least one other point, even if none is wanted.
+    options = JobOptions(k - 1 if include_self and k > 1 else k, regions, scores=scores)
+    resources = {
+        "threads": threads,
+        "memory": units.parse_bytes(memory) if isinstance(memory, str) else memory,
+    }
+    reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
+    with contextlib.ExitStack() as stack:
+        source, kept, _ = stack.enter_context(
+            inputs.opened(points, ids, metric=metric, keep=keep if queries is None else (), **reading)
+        )
+        if queries is not None:
+            queries, kept, _ = stack.enter_context(
+                inputs.opened(queries, query_ids, metric=metric, keep=keep, **reading)
+            )
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        if options.scores:
+            # Scores are computed from the stored rows.
+            report = local.run_job(source, folder, options, queries=queries, **resources)
+            found = gather(_batches(folder), _typed(_ids(source), source.id_type), report)
+            if include_self:
+                room = lambda matrix: np.pad(matrix, [(0, 0), (1, 0)])
+                found = replace(found, neighbors=room(found.neighbors), distances=room(found.distances))
+        else:
+            found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
+        if kept:
+            columns = pa.concat_tables(kept.pieces()).drop_columns("id")
+            found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
+    if warning := found.report["plan"]["warning"]:
+        warnings.warn(warning, stacklevel=2)
+    if not include_self:
+        return found
+    found.neighbors[:, 0], found.distances[:, 0] = found.ids, 0
+    neighbors, distances = (
+        np.ascontiguousarray(matrix[:, :k]) for matrix in (found.neighbors, found.distances)
+    )
+    return replace(found, neighbors=neighbors, distances=distances, includes_self=True)
+
+
+def _search_into_arrays(
+    points, queries, folder: Path, options: JobOptions, spare_columns: int, resources: dict
+) -> Neighbors:
+    """Has the engine write each list straight to its row, after the columns that are left for the caller."""
+    ids = _ids(points if queries is None else queries)
+    shape = len(ids), spare_columns + min(options.k, points.rows - (queries is None))
+    neighbors, distances = np.empty(shape, np.uint64), np.empty(shape, np.float32)
+    arrays = ids, neighbors.reshape(-1), distances.reshape(-1)
+    report = local.run_job(points, folder, options, queries=queries, arrays=arrays, **resources)
+    point_ids = None if queries is None else _typed(_ids(points), report["id_type"])
+    ids, neighbors = _typed(ids, report["id_type"]), _typed(neighbors, report["id_type"])
+    return Neighbors(ids, neighbors, distances, report, point_ids=point_ids)
+
+
+def _ids(source) -> np.ndarray:
+    return np.frombuffer(source.ids(), np.uint64)
+
+
+def _typed(ids: np.ndarray, id_type: str) -> np.ndarray:
+    """Ids are never negative, so a type of the same size needs no copy."""
+    return ids.view(id_type) if np.dtype(id_type).itemsize == ids.itemsize else ids.astype(id_type)
+
+
+def _batches(folder: Path) -> Iterator[pa.RecordBatch]:
+    for path in folder.glob("*.parquet"):
+        with pq.ParquetFile(path) as file:
+            yield from file.iter_batches()

@@ -1,0 +1,93 @@
+"""`kestrel.knn_on_ray`: a job on a Ray cluster that the user has."""
+
+import operator
+import os
+import warnings
+from collections.abc import Sequence
+
+from kestrel.core import units
+from kestrel.core.options import JobOptions
+from kestrel.io.source import Reading
+from kestrel.ray.job import run_job
+from kestrel.ray.pool import Resources
+from kestrel.results.folder import FolderResult
+
+Paths = str | os.PathLike | Sequence[str | os.PathLike]
+
+
+def knn_on_ray(
+    points: Paths,
+    out: str | os.PathLike,
+    k: int = 20,
+    *,
+    address: str = "auto",
+    queries: Paths | None = None,
+    metric: str = "euclidean",
+    id_column: str = "id",
+    vector_column: str | Sequence[str] = "vector",
+    round_float64: bool = False,
+    keep: str | Sequence[str] = (),
+    scores: bool | str = False,
+    regions: int | None = None,
+    max_replication: float | None = JobOptions.max_replication,
+    workers: int | None = None,
+    threads: int | None = None,
+    memory: int | str | None = None,
+    wait_seconds: float = Resources.wait_seconds,
+    scratch: str | None = None,
+) -> FolderResult:
+    """Writes the exact `k` nearest neighbours of every point to `out`, as `kestrel knn --ray` does.
+
+    Calling it again with the same input and options, after a failure or a success, is safe.
+
+    Parameters
+    ----------
+    points : URL or path, or a list of them
+        Files, folders, globs, or Delta Lake or Iceberg tables, which every node can read.
+    out : URL or path
+        A new folder, which every node can write.
+    address : str
+        The head of the Ray cluster. It is ignored if this process has called `ray.init`.
+    queries : URL or path, or a list of them, optional
+        Find neighbours among the points for these rows instead.
+    metric, id_column, vector_column, round_float64, keep, scores, regions
+        As for `kestrel.knn`.
+    max_replication : float or None
+        The limit on the bytes that tasks exchange, over the input's size.
+    workers, threads, memory : optional
+        How many actors to ask for, and the CPUs and bytes (or a size such as "4GiB") that each reserves.
+        By default the job takes what is free.
+    wait_seconds : float
+        How long to wait for those workers, later for any worker at all, and at the end for the next upload.
+    scratch : str, optional
+        A folder on each node's own disk, in place of its temporary folder.
+
+    Returns
+    -------
+    FolderResult
+        It has `report`, `files`, `to_arrow()` and `outliers(top)`.
+    """
+    vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
+    report = run_job(
+        _listed(points),
+        out,
+        JobOptions(operator.index(k), regions, max_replication, scores=scores),
+        address=address,
+        resources=Resources(
+            workers,
+            threads,
+            units.parse_bytes(memory) if isinstance(memory, str) else memory,
+            wait_seconds,
+            scratch,
+        ),
+        reading=Reading(id_column, vector_column, round_float64, metric),
+        queries=_listed(queries or []),
+        keep=[keep] if isinstance(keep, str) else keep,
+    )
+    if warning := report["plan"]["warning"]:
+        warnings.warn(warning, stacklevel=2)
+    return FolderResult(out)
+
+
+def _listed(paths: Paths) -> Sequence[str | os.PathLike]:
+    return [paths] if isinstance(paths, str | os.PathLike) else paths

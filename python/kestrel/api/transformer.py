@@ -1,0 +1,170 @@
+"""Kestrel's search as a step of a scikit-learn pipeline."""
+
+from numbers import Integral
+from typing import Literal, Self
+
+import numpy as np
+
+try:
+    from scipy import sparse
+    from sklearn import get_config
+    from sklearn.base import BaseEstimator, ClassNamePrefixFeaturesOutMixin, TransformerMixin
+    from sklearn.utils.validation import check_is_fitted, validate_data
+except ModuleNotFoundError as error:
+    raise ImportError("KNeighborsTransformer needs scikit-learn: pip install scikit-learn") from error
+
+from kestrel import _native
+from kestrel.core.options import METRICS
+from kestrel.errors import InputError
+from kestrel.io import inputs
+
+Mode = Literal["distance", "connectivity"]
+
+
+class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, BaseEstimator):
+    """Turns points into the sparse graph of their exact nearest neighbours.
+
+    It can stand in for `sklearn.neighbors.KNeighborsTransformer`, ahead of any estimator with
+    `metric="precomputed"`. Unlike there, ties always go to the earlier fitted row. The fitted points
+    are held in memory; for more than fit, see `kestrel.knn`.
+
+    Parameters
+    ----------
+    mode : "distance" or "connectivity"
+        Whether the graph holds distances or ones.
+    n_neighbors : int
+        A fitted point is its own nearest neighbour. So, as in scikit-learn, `transform` stores one
+        more than this for each row in "distance" mode.
+    metric : "euclidean" or "cosine"
+        The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
+    round_float64 : bool
+        The search is exact for float32 points. Since scikit-learn's data is mostly float64, it is
+        rounded by default; if this is false, input that rounding would change is refused.
+    n_jobs : int, optional
+        Threads. None and -1 mean one for each core, -2 one fewer, and so on.
+
+    Attributes
+    ----------
+    effective_metric_ : str
+        The metric for which the points were indexed.
+    n_features_in_ : int
+    feature_names_in_ : ndarray of shape (`n_features_in_`,)
+        Only if the fitted data had column names.
+    n_samples_fit_ : int
+
+    Examples
+    --------
+    >>> from sklearn.cluster import DBSCAN
+    >>> from sklearn.pipeline import make_pipeline
+    >>> from kestrel import KNeighborsTransformer
+    >>> X = [[0, 0], [0, 1], [1, 0], [9, 9], [9, 8], [8, 9], [30, 0]]
+    >>> graph = KNeighborsTransformer(n_neighbors=3)
+    >>> make_pipeline(graph, DBSCAN(eps=2, min_samples=3, metric="precomputed")).fit_predict(X)
+    array([ 0,  0,  0,  1,  1,  1, -1])
+    >>> graph.kneighbors([[30, 4]], n_neighbors=1)
+    (array([[4.]]), array([[6]]))
+    """
+
+    def __init__(
+        self,
+        *,
+        mode: Mode = "distance",
+        n_neighbors: int = 5,
+        metric: Literal["euclidean", "cosine"] = "euclidean",
+        round_float64: bool = True,
+        n_jobs: int | None = None,
+    ):
+        self.mode = mode
+        self.n_neighbors = n_neighbors
+        self.metric = metric
+        self.round_float64 = round_float64
+        self.n_jobs = n_jobs
+
+    def fit(self, X, y=None) -> Self:
+        """Indexes `X`, of shape (n_samples, n_features). `y` is ignored."""
+        _check_mode(self.mode)
+        _check_count(self.n_neighbors)
+        if self.metric not in METRICS:
+            raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
+        self._fit_X = validate_data(self, X, dtype=[np.float64, np.float32], copy=True)
+        self.effective_metric_ = self.metric
+        self._build_index()
+        self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
+        return self
+
+    def transform(self, X):
+        """The CSR graph, of shape (len(X), `n_samples_fit_`), from each row of `X` to its neighbours."""
+        return self.kneighbors_graph(X, self.n_neighbors + (self.mode == "distance"), self.mode)
+
+    def kneighbors(self, X=None, n_neighbors: int | None = None, return_distance: bool = True):
+        """The distances to, and row numbers of, the fitted points nearest to each row of `X`.
+
+        Both have shape (len(X), n_neighbors), nearest first. Without `X`, the queries are the fitted
+        points, and none is its own neighbour.
+        """
+        check_is_fitted(self)
+        k = _check_count(self.n_neighbors if n_neighbors is None else n_neighbors)
+        is_own = X is None
+        queries = (
+            self._fit_X if is_own else validate_data(self, X, dtype=[np.float64, np.float32], reset=False)
+        )
+        if k + is_own > self.n_samples_fit_:
+            raise InputError(
+                f"{k + is_own} neighbours are needed, counting each point itself, but n_samples = "
+                f"{self.n_samples_fit_}; fit more points, or lower n_neighbors"
+            )
+        rows, distances = self._index.nearest(self._input(queries), k + is_own, self._threads())
+        rows = np.frombuffer(rows, np.int64).reshape(len(queries), -1)
+        distances = np.frombuffer(distances).reshape(rows.shape).astype(queries.dtype, copy=False)
+        if is_own:
+            is_other = rows != np.arange(len(rows))[:, None]
+            is_other[is_other.all(axis=1), -1] = False  # Earlier copies of these points crowded them out.
+            rows, distances = rows[is_other].reshape(-1, k), distances[is_other].reshape(-1, k)
+        return (distances, rows) if return_distance else rows
+
+    def kneighbors_graph(self, X=None, n_neighbors: int | None = None, mode: Mode = "connectivity"):
+        """`kneighbors` as a CSR graph. Each row is nearest first, and keeps its zeros."""
+        _check_mode(mode)
+        distances, rows = self.kneighbors(X, n_neighbors)
+        weights = distances if mode == "distance" else np.ones_like(distances)
+        graph = sparse.csr_array if get_config().get("sparse_interface") == "sparray" else sparse.csr_matrix
+        starts = np.arange(0, rows.size + 1, rows.shape[1])
+        return graph((weights.ravel(), rows.ravel(), starts), shape=(len(rows), self.n_samples_fit_))
+
+    def _build_index(self) -> None:
+        self._index = _native.Index(self._input(self._fit_X), self._threads())
+
+    def _input(self, points: np.ndarray) -> _native.Input:
+        return inputs.from_memory(
+            points, round_float64=bool(self.round_float64), metric=self.effective_metric_
+        )
+
+    def _threads(self) -> int:
+        jobs = -1 if self.n_jobs is None else self.n_jobs
+        if not isinstance(jobs, Integral) or jobs == 0:
+            raise InputError(f"n_jobs is {jobs!r}: choose a number of threads, or None for all")
+        return int(jobs if jobs > 0 else max(1, _native.usable_cores() + 1 + jobs))
+
+    def __getstate__(self):
+        return {name: value for name, value in super().__getstate__().items() if name != "_index"}
+
+    def __setstate__(self, state):
+        super().__setstate__(state)
+        if "_fit_X" in state:
+            self._build_index()
+
+    def __sklearn_tags__(self):
+        tags = super().__sklearn_tags__()
+        tags.transformer_tags.preserves_dtype = ["float64", "float32"]
+        return tags
+
+
+def _check_mode(mode) -> None:
+    if mode not in ("distance", "connectivity"):
+        raise InputError(f'mode is {mode!r}: choose "distance" or "connectivity"')
+
+
+def _check_count(n_neighbors) -> int:
+    if not isinstance(n_neighbors, Integral) or n_neighbors < 1:
+        raise InputError(f"n_neighbors is {n_neighbors!r}: choose a whole number, 1 or more")
+    return int(n_neighbors)

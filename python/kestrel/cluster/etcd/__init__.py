@@ -1,0 +1,45 @@
+"""etcd, the cluster's only truth: its client, whose names are gathered here, and the care of its members."""
+
+from kestrel.cluster.etcd.client import (
+    PATIENCE_SECONDS,
+    Absent,
+    Clause,
+    Created,
+    Delete,
+    Entry,
+    Etcd,
+    Exists,
+    Get,
+    Leadership,
+    Mirror,
+    Modified,
+    Outcome,
+    Put,
+    Session,
+    Unchanged,
+    campaign,
+)
+from kestrel.cluster.etcd.connection import connect, connect_to, request_bytes_max
+
+__all__ = [
+    "PATIENCE_SECONDS",
+    "Absent",
+    "Clause",
+    "Created",
+    "Delete",
+    "Entry",
+    "Etcd",
+    "Exists",
+    "Get",
+    "Leadership",
+    "Mirror",
+    "Modified",
+    "Outcome",
+    "Put",
+    "Session",
+    "Unchanged",
+    "campaign",
+    "connect",
+    "connect_to",
+    "request_bytes_max",
+]

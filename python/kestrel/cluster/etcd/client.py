@@ -1,0 +1,386 @@
+"""The client of etcd: transactions, watches, leases and elections.
+
+Keys are relative to the cluster's own prefix, and values are anything that JSON can hold.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import threading
+import time
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple, Self
+
+from kestrel import _native
+from kestrel.cluster.errors import Rejected, Unknown
+from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
+from kestrel.errors import AccessDeniedError, UnavailableError
+
+log = logging.getLogger(__name__)
+
+PATIENCE_SECONDS = 10.0
+
+
+class Entry(NamedTuple):
+    """A key and its value, as etcd holds them. `lease` is 0 if the key has none."""
+
+    key: str
+    value: Any
+    #: The revisions that created the key and that last wrote it.
+    created: int
+    modified: int
+    lease: int
+
+
+class Outcome(NamedTuple):
+    """What a transaction did: whether its comparisons held, and the revision that it left."""
+
+    succeeded: bool
+    revision: int
+    #: What each `Get` of the branch that ran has found, in order of key.
+    reads: list[list[Entry]]
+
+
+class Clause(NamedTuple):
+    """A comparison or an operation. The functions below make them."""
+
+    verb: str
+    key: str
+    prefix: bool = False
+    text: str = ""
+    number: int = 0
+
+
+def _encode(value: Any) -> str:
+    return json.dumps(value, separators=(",", ":"), sort_keys=True)
+
+
+def Absent(key: str, prefix: bool = False) -> Clause:
+    """The key does not exist; or with `prefix`, no key under it does."""
+    return Clause("created", key, prefix)
+
+
+def Exists(key: str) -> Clause:
+    """The key exists."""
+    return Clause("exists", key)
+
+
+def Created(key: str, revision: int) -> Clause:
+    """The key was created at `revision`, and not deleted since. 0 means absent."""
+    return Clause("created", key, number=revision)
+
+
+def Modified(key: str, revision: int) -> Clause:
+    """The key was last written at `revision`. 0 means absent."""
+    return Clause("modified", key, number=revision)
+
+
+def Unchanged(prefix: str, revision: int) -> Clause:
+    """No key now under `prefix` was written after `revision`. Deletions go unseen."""
+    return Clause("unchanged", prefix, True, number=revision)
+
+
+def Put(key: str, value: Any, lease: int = 0) -> Clause:
+    """Writes the value as JSON. With a `lease`, the key goes when that does."""
+    return Clause("put", key, text=_encode(value), number=lease)
+
+
+def Delete(key: str, prefix: bool = False) -> Clause:
+    """Deletes the key; or with `prefix`, every key under it."""
+    return Clause("delete", key, prefix)
+
+
+def Get(key: str, prefix: bool = False, *, keys_only: bool = False) -> Clause:
+    """With `keys_only`, values are None."""
+    return Clause("keys" if keys_only else "get", key, prefix)
+
+
+READ_VERBS = ("get", "keys")
+#: Old releases of etcd can answer a read from a paused leader's stale state. Deleting a key that never
+#: exists sends the transaction through the Raft log instead, and does not use up a revision.
+_THROUGH_THE_LOG = Delete("barrier")
+
+
+class Etcd:
+    """A client that threads may share. It retries for `patience` seconds, then raises `UnavailableError`.
+
+    With a `fence`, a catalog that is older than one already seen counts as unavailable.
+    """
+
+    def __init__(self, client: Any, cluster_id: str, patience: float, fence: Fence | None = None) -> None:
+        self.client = client
+        self._fence = fence
+        self.patience = patience
+        self._root = f"/kestrel/{cluster_id}/"
+
+    def txn(
+        self,
+        when: Sequence[Clause] = (),
+        then: Sequence[Clause] = (),
+        otherwise: Sequence[Clause] = (),
+        *,
+        idempotent: bool = False,
+        fast: bool = False,
+    ) -> Outcome:
+        """Runs `then` if all of `when` holds and else `otherwise`, which may only read, atomically.
+
+        A write that goes unanswered raises `Unknown`, or is sent again if `idempotent`. `fast` lets a
+        transaction that only reads skip the Raft log: use it where no promise rests on the answer.
+
+        `when` may have a comparison for each of 3,000 nodes. Beyond 127, do not rely on `otherwise`.
+        """
+        assert all(clause.verb in READ_VERBS for clause in otherwise), "a fenced catalog would run it"
+        if not (fence := self._fence):
+            return self._send(when, then, otherwise, idempotent, fast)
+        deadline, which = time.monotonic() + self.patience, Get(RESTORED, prefix=True)
+        while True:
+            seen = fence.seen()
+            guard = Exists(f"{RESTORED}{seen}") if seen else Absent(RESTORED, prefix=True)
+            outcome = self._send([guard, *when], then, [which, *otherwise], idempotent, fast)
+            if outcome.succeeded or not outcome.reads:  # No reads: a comparison after the guard failed.
+                return outcome
+            generation = max((entry.value for entry in outcome.reads[0]), default=0)
+            if generation == seen:
+                return outcome._replace(reads=outcome.reads[1:])
+            if admits(seen, generation):
+                fence.advance(generation)
+            elif time.monotonic() < deadline:
+                time.sleep(0.2)  # Its members stop as soon as they hear of the restore.
+            else:
+                raise UnavailableError(
+                    f"a restore has replaced the catalog that answers, as {fence.folders[0]}/restored-{seen} "
+                    "records: start the hosts of the restored one, and the old members will stop"
+                )
+
+    def _send(
+        self,
+        when: Sequence[Clause],
+        then: Sequence[Clause],
+        otherwise: Sequence[Clause],
+        idempotent: bool,
+        fast: bool,
+    ) -> Outcome:
+        reads_only = all(clause.verb in READ_VERBS for clause in (*then, *otherwise))
+        if reads_only and not fast:
+            otherwise = [*otherwise, _THROUGH_THE_LOG]
+        parts = [[(c[0], self._root + c[1], *c[2:]) for c in part] for part in (when, then, otherwise)]
+        succeeded, revision, reads = self.call(self.client.txn, *parts, idempotent=idempotent or reads_only)
+        return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
+
+    def get(self, key: str, *, fast: bool = False) -> Entry | None:
+        """The key's entry, or None. See `txn` for `fast`."""
+        return next(iter(self.txn(then=[Get(key)], fast=fast).reads[0]), None)
+
+    def list(self, prefix: str, *, fast: bool = False) -> list[Entry]:
+        """The entries under `prefix`, in order of key. See `txn` for `fast`."""
+        return self.txn(then=[Get(prefix, prefix=True)], fast=fast).reads[0]
+
+    def put(self, key: str, value: Any, lease: int = 0) -> int:
+        """Writes unconditionally, and returns the revision."""
+        return self.txn(then=[Put(key, value, lease)], idempotent=True).revision
+
+    def delete(self, key: str, prefix: bool = False) -> None:
+        """Deletes unconditionally: the key, or with `prefix` every key under it."""
+        self.txn(then=[Delete(key, prefix)], idempotent=True)
+
+    def revoke(self, lease: int) -> None:
+        """Ends a lease now, which deletes its keys. It may already have expired."""
+        with contextlib.suppress(Rejected):  # It has already expired.
+            self.call(self.client.revoke, lease, idempotent=True)
+
+    def alarms(self) -> list[str]:
+        """The names of etcd's alarms that are on, such as NOSPACE. Under any of them it refuses writes."""
+        return sorted(set(self.call(self.client.alarms, idempotent=True)))
+
+    def wait(self, prefix: str, after_revision: int, timeout: float) -> bool:
+        """Waits for a key under `prefix` to change. True may be a false alarm: read again."""
+        deadline = time.monotonic() + timeout
+        try:
+            watch = self.client.watch(self._root + prefix, after_revision)
+            while (left := deadline - time.monotonic()) > 0:
+                if watch.next(min(left, 0.4)):  # Short enough for Ctrl-C.
+                    return True
+        except _native.EtcdError:
+            time.sleep(min(timeout, 0.05))
+            return True
+        return False
+
+    def changes(self, prefix: str, after_revision: int):
+        """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
+
+        It ends if the changes have been compacted away, or etcd has been restored from a backup, which
+        sets its revisions back: read again.
+        """
+        cluster = self.client.cluster_id
+        while True:
+            try:
+                watch = self.client.watch(self._root + prefix, after_revision)
+                while True:
+                    if self.client.cluster_id != cluster:
+                        return
+                    changes = [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
+                    after_revision = changes[-1][1].modified if changes else after_revision
+                    yield changes
+            except _native.EtcdError as error:
+                if error.args[0] == "rejected":
+                    return
+            yield []
+            time.sleep(0.1)
+
+    def call(self, method: Callable, *arguments: Any, idempotent: bool = False) -> Any:
+        """Calls a method of `self.client`, again and again while that is safe and may help."""
+        deadline = time.monotonic() + self.patience
+        maybe_applied, pause = False, 0.02
+        while True:
+            try:
+                return method(*arguments)
+            except _native.EtcdError as error:
+                kind, reason = error.args
+            if kind == "denied":
+                raise AccessDeniedError(
+                    f"etcd refused the credential ({reason}): use this cluster's own secrets"
+                )
+            if kind == "rejected":
+                raise Rejected(f"etcd refused a request: {reason}")
+            maybe_applied |= kind == "unknown"
+            if time.monotonic() > deadline or (maybe_applied and not idempotent):
+                remedy = "check that the cluster is up, with most of its etcd members, and try again"
+                failure = Unknown if maybe_applied else UnavailableError
+                raise failure(f"no answer from etcd ({reason}): {remedy}")
+            time.sleep(pause)
+            pause = min(1.3 * pause, 0.3)
+
+    def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
+        return Entry(key[len(self._root) :], json.loads(text) if text else None, created, modified, lease)
+
+
+class Mirror:
+    """A copy of the keys under a prefix that follows etcd closely. No promise may rest on it.
+
+    `on_change` is called, on the mirror's thread, after the first load and after every change.
+    """
+
+    def __init__(self, etcd: Etcd, prefix: str, on_change: Callable[[], None] | None = None) -> None:
+        self._etcd, self._prefix, self._on_change = etcd, prefix, on_change
+        self._entries: dict[str, Entry] = {}
+        self._changed = threading.Condition()
+        self._closed = False
+        #: 0 until the first load.
+        self.revision = 0
+        threading.Thread(target=self._follow, name=f"mirror {prefix}", daemon=True).start()
+
+    def entries(self) -> dict[str, Entry]:
+        """By key. Empty until the first load. The dictionary is replaced at each change, never altered."""
+        return self._entries
+
+    def wait(self, ready: Callable[[dict[str, Entry]], Any] = lambda _: True, timeout: float | None = None):
+        """Returns what `ready(entries)` does, as soon as that is true or the time is up."""
+        with self._changed:
+            return self._changed.wait_for(lambda: self.revision and ready(self._entries), timeout)
+
+    def close(self) -> None:
+        """Stops following, within about a second."""
+        self._closed = True
+
+    def _follow(self) -> None:
+        while not self._closed:
+            try:
+                loaded = self._etcd.txn(then=[Get(self._prefix, prefix=True)], fast=True)
+            except (UnavailableError, AccessDeniedError, Rejected) as error:
+                log.debug("cannot load %s: %s", self._prefix, error)
+                time.sleep(0.2)
+                continue
+            self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
+            for changes in self._etcd.changes(self._prefix, loaded.revision):
+                if self._closed:
+                    return
+                if changes:
+                    self._apply(changes)
+            time.sleep(0.02)
+
+    def _apply(self, changes: list[tuple[bool, Entry]]) -> None:
+        entries = dict(self._entries)
+        for deleted, entry in changes:
+            if deleted:
+                entries.pop(entry.key, None)
+            else:
+                entries[entry.key] = entry
+        self._publish(entries, changes[-1][1].modified)
+
+    def _publish(self, entries: dict[str, Entry], revision: int) -> None:
+        with self._changed:
+            self._entries, self.revision = entries, revision
+            self._changed.notify_all()
+        if self._on_change:
+            self._on_change()
+
+
+class Session:
+    """A lease, renewed in the background until it is closed, or until etcd says that it has expired."""
+
+    def __init__(self, etcd: Etcd, ttl: int) -> None:
+        self.etcd = etcd
+        self._lease = etcd.call(etcd.client.lease, ttl, ttl / 4, idempotent=True)
+        self.id: int = self._lease.id
+
+    @property
+    def lost(self) -> bool:
+        """Whether etcd has said that the lease has expired. A paused process learns that late."""
+        return self._lease.lost
+
+    def close(self) -> None:
+        """Stops renewing, and revokes the lease if etcd answers."""
+        self._lease.abandon()
+        with contextlib.suppress(UnavailableError):  # It will expire by itself.
+            self.etcd.revoke(self.id)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Leadership(NamedTuple):
+    """An election won. A paused leader does not know that it has lost: put `guard` in every transaction."""
+
+    session: Session
+    key: str
+    revision: int
+
+    @property
+    def guard(self) -> Clause:
+        """Holds only while this election's key stands, so a deposed leader's transaction does nothing."""
+        return Created(self.key, self.revision)
+
+    @property
+    def lost(self) -> bool:
+        """Whether the leader's lease is known to have expired."""
+        return self.session.lost
+
+    def resign(self) -> None:
+        """Lets another candidate win. It leaves a successor's key alone."""
+        self.session.etcd.txn([self.guard], [Delete(self.key)], idempotent=True)
+
+
+def campaign(session: Session, key: str, value: Any, stop: threading.Event) -> Leadership | None:
+    """Waits to become the one holder of `key`. None if `stop` is set or the session is lost first."""
+    etcd = session.etcd
+    while not stop.is_set() and not session.lost:
+        try:
+            seen = etcd.txn(then=[Get(key)], fast=True)
+            if not seen.reads[0]:
+                claim = [Put(key, value, session.id), Get(key)]
+                seen = etcd.txn([Absent(key)], claim, [Get(key)], idempotent=True)
+        except (UnavailableError, Rejected):
+            stop.wait(0.1)
+            continue
+        (holder,) = seen.reads[0]
+        if holder.lease == session.id:
+            return Leadership(session, key, holder.created)
+        for changes in etcd.changes(key, seen.revision):
+            if stop.is_set() or session.lost or any(gone and entry.key == key for gone, entry in changes):
+                break
+    return None

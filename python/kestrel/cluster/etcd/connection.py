@@ -1,0 +1,51 @@
+"""Which servers a client of etcd talks to, and with what credential."""
+
+from __future__ import annotations
+
+import os
+from collections.abc import Sequence
+
+from kestrel import _native
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
+from kestrel.cluster.etcd.fence import Fence
+
+#: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
+OWN_REQUEST_BYTES_MAX = 8 << 20
+#: etcd's default, which is all that can be assumed of one that the user brings.
+OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
+
+
+def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
+    """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts.
+
+    A host's processes pass the host's `fence`. The default is the user's.
+    """
+    secrets, fence = config.secrets, fence or Fence.of_user(config)
+    if secrets.read_only:
+        from kestrel.cluster.etcd.gateway import Gateway
+
+        return Gateway(config, patience, fence)
+    if urls := config.settings.etcd_endpoints:
+        secure = urls[0].startswith("https:")
+        tls = tuple(secrets.read(f"etcd-{part}.pem") for part in ("ca", "cert", "key")) if secure else None
+        return Etcd(_native.EtcdClient(urls, tls), config.settings.id, patience)
+    hosts = config.control_hosts
+    first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
+    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence)
+
+
+def request_bytes_max(config: Config) -> int:
+    """The largest request that this cluster's etcd is sure to take, which bounds a commit."""
+    return OUTSIDE_REQUEST_BYTES_MAX if config.settings.etcd_endpoints else OWN_REQUEST_BYTES_MAX
+
+
+def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
+    """A client of just those members of the cluster's own etcd that run on `hosts`."""
+    return connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+
+
+def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
+    """A client of servers that hold this cluster's certificates."""
+    client = _native.EtcdClient(urls, (config.secrets.authority, *config.secrets.identity()))
+    return Etcd(client, config.settings.id, patience, fence)

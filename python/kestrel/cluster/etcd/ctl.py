@@ -1,0 +1,23 @@
+"""Runs etcd's own client, for backups and for `kestrel etcd ctl`."""
+
+import os
+import subprocess
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.server import SERVER_ENV, find_binary
+from kestrel.cluster.processes import as_flags
+
+
+def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **options):
+    """Runs `etcdctl` against the members on `hosts`. `options` go to `subprocess.run`."""
+    flags = {"endpoints": ",".join(config.hosts[host].etcd_url for host in hosts)}
+    texts = config.secrets.authority, *config.secrets.identity()
+    with tempfile.TemporaryDirectory() as private:
+        for name, text in zip(("cacert", "cert", "key"), texts, strict=True):
+            flags[name] = Path(private, name)
+            flags[name].write_text(text)
+        command = [find_binary(config, "etcdctl"), *as_flags(flags), *arguments]
+        return subprocess.run(command, env={**os.environ, **SERVER_ENV}, check=False, **options)

@@ -1,0 +1,93 @@
+"""A control host's consensus data, which is moved aside but never deleted, and what the hosts say of it."""
+
+import contextlib
+import json
+import logging
+import shutil
+import time
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from kestrel.cluster import web
+from kestrel.cluster.config import CATALOG_ID_FILE, Config
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.log import last_position
+from kestrel.cluster.etcd.quorum import Report
+from kestrel.core.files import sync, write_durably
+from kestrel.errors import KestrelError
+
+log = logging.getLogger(__name__)
+
+#: Where a host supervisor serves its `Report`.
+PATH = "/etcd-report"
+NOTE = "kestrel.json"
+#: How long an operator's word for a disk holds. A forgotten one must not apply to some later failure.
+_VOUCHED_SECONDS = 600
+
+
+class EtcdDisk:
+    """`HOST_DIR/etcd`. It holds `data`, the `aside-*` that were once data, and briefly a new `incoming`."""
+
+    def __init__(self, config: Config, host: str) -> None:
+        self.folder = config.host(host).dir / "etcd"
+        self.data, self.incoming = self.folder / "data", self.folder / "incoming"
+        self._traces = [node.dir / CATALOG_ID_FILE for node in config.nodes_on(host)]
+        self.fence = Fence.of_host(config, host, [node.name for node in config.nodes_on(host)])
+        self._word = self.folder / "disk-is-current"
+
+    def report(self, exact: bool = False) -> Report:
+        """As much of the host's report as its disk can tell. Only an `exact` one has a position."""
+        data, seen = self.incoming if self.incoming.exists() else self.data, self.fence.seen()
+        with contextlib.suppress(OSError, ValueError):
+            if (wal := data / "member" / "wal").is_dir():
+                note, position = (
+                    json.loads((data / NOTE).read_text()),
+                    last_position(wal) if exact else (0, 0),
+                )
+                return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
+        traces = [self.data, *self.folder.glob("aside-*"), *self._traces]
+        return Report(is_blank=not seen and not any(path.exists() for path in traces), seen=seen)
+
+    def save(self, report: Report, data: Path | None = None) -> None:
+        """Durably notes the generation, the members, whether this one votes, and a restore's `without`."""
+        (data := data or self.data).mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_durably(data / NOTE, json.dumps([*report[:3], report.without]))
+
+    def is_vouched_for(self) -> bool:
+        """Whether an operator has just said that this disk is no old copy, and that no restore has replaced it."""
+        with contextlib.suppress(FileNotFoundError):
+            return abs(time.time() - self._word.stat().st_mtime) < _VOUCHED_SECONDS
+        return False
+
+    def forget_vouching(self) -> None:
+        """An operator's word is good for one start."""
+        self._word.unlink(missing_ok=True)
+
+    def set_aside(self, why: str) -> None:
+        """Takes the data out of use. Its member must not be running."""
+        if (self.data / "member").exists():
+            aside = self.data.rename(self.folder / f"aside-{time.strftime('%FT%H%M%S')}-{time.time_ns()}")
+            sync(self.folder)
+            log.warning("etcd's data here %s, and is kept in %s", why, aside)
+
+    def take_incoming(self) -> None:
+        """Puts a catalog that was just founded or restored in place of the data."""
+        if self.incoming.exists():
+            self.set_aside("is replaced by a restore")
+            shutil.rmtree(self.data, ignore_errors=True)  # At most a note is left.
+            self.incoming.rename(self.data)
+            sync(self.folder)
+
+
+def ask_hosts(config: Config, hosts: Iterable[str] = (), exact: bool = False) -> dict[str, Report]:
+    """The reports of those of `hosts` that answer. By default it asks all control hosts."""
+
+    def ask(name: str) -> Report | None:
+        host = config.hosts[name]
+        with contextlib.suppress(KestrelError):
+            return Report(*json.loads(web.fetch(config, (host.ip, host.port), PATH, "exact" * exact)))
+
+    names = list(hosts) or [host.name for host in config.control_hosts]
+    with ThreadPoolExecutor(len(names)) as pool:
+        return {name: report for name, report in zip(names, pool.map(ask, names), strict=True) if report}

@@ -1,0 +1,75 @@
+"""How the read-only credential reads the catalog: through a host, never from etcd itself.
+
+etcd's own roles cannot hold a reader. In Debian's release any user may compact and, inside a nested
+transaction, write.
+"""
+
+from __future__ import annotations
+
+import json
+import time
+
+from kestrel.cluster import web
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.errors import AccessDeniedError, UnavailableError
+
+PATH = "/catalog"
+ALARMS_PATH = "/alarms"
+_REFUSAL = "this credential can only read: use the cluster's full secrets"
+
+
+def answer(etcd: Etcd, body: bytes) -> str:
+    """Runs a transaction that only reads, within this cluster's keys."""
+    when, then, otherwise = ([Clause(*clause) for clause in part] for part in json.loads(body))
+    if any(clause.verb not in READ_VERBS for clause in (*then, *otherwise)):
+        raise AccessDeniedError(_REFUSAL)
+    return json.dumps(etcd.txn(when, then, otherwise))
+
+
+class Gateway(Etcd):
+    """A client for which every write raises `AccessDeniedError`. It cannot watch, so it polls."""
+
+    def __init__(self, config: Config, patience: float, fence: Fence) -> None:
+        super().__init__(_NoClient(), config.settings.id, patience, fence)
+        self._config = config
+        self._hosts = config.control_hosts
+
+    def _send(self, when, then, otherwise, idempotent, fast):
+        body = json.dumps([when, then, otherwise])
+        succeeded, revision, reads = json.loads(self._post(PATH, body))
+        return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
+
+    def alarms(self) -> list[str]:
+        """The alarms that are on, as a control host reports them."""
+        return json.loads(self._post(ALARMS_PATH))
+
+    def _post(self, path: str, body: str = "") -> str:
+        deadline = time.monotonic() + self.patience
+        while True:
+            host, *others = self._hosts
+            try:
+                return web.fetch(self._config, (host.address, host.port), path, body, timeout=4)
+            except UnavailableError as error:
+                if time.monotonic() > deadline:
+                    raise UnavailableError(
+                        f"no host answers ({error}): check that the cluster is up"
+                    ) from None
+            self._hosts = [*others, host]
+            time.sleep(0.03)
+
+    def wait(self, prefix: str, after_revision: int, timeout: float) -> bool:
+        """Sleeps briefly and claims a change, so that the caller reads again."""
+        time.sleep(min(timeout, 0.5))
+        return True
+
+    def changes(self, prefix: str, after_revision: int):
+        """Sleeps briefly and yields nothing, so that the caller reads again."""
+        time.sleep(0.5)
+        return iter(())
+
+
+class _NoClient:
+    def __getattr__(self, _: str):
+        raise AccessDeniedError(_REFUSAL)

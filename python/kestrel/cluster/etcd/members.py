@@ -1,0 +1,100 @@
+"""Which hosts are members of the cluster's own etcd, and the operator's way to change that."""
+
+import contextlib
+import json
+import ssl
+import time
+from collections.abc import Iterable
+from typing import NamedTuple
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd.client import Etcd, Modified, Put
+from kestrel.cluster.etcd.connection import connect, connect_to
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.quorum import VOTERS
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.errors import InputError, UnavailableError
+
+#: The catalog's `generation`, and the `hosts` that are to be members. Only an operator's command writes it.
+DESIRED_MEMBERS = "etcd/roster"  # The key keeps the name that existing catalogs have.
+#: For each host, an index that its log has reached. A disk that has less is an old one.
+REACHED = "etcd/reached/"
+_CATCH_UP_SECONDS = 120
+
+
+class EtcdMember(NamedTuple):
+    """One entry of etcd's own list."""
+
+    id: int
+    is_learner: bool
+
+
+def _by_host(config: Config, listed: Iterable[tuple[int, str, bool]]) -> dict[str, EtcdMember]:
+    names = {host.etcd_peer_url: host.name for host in config.control_hosts}
+    return {names.get(url, url): EtcdMember(id, is_learner) for id, url, is_learner in listed}
+
+
+def members(config: Config, etcd: Etcd) -> dict[str, EtcdMember]:
+    """By host."""
+    return _by_host(config, etcd.call(etcd.client.members, idempotent=True))
+
+
+def members_known_to(registry: ProcessRegistry, name: str) -> dict[str, EtcdMember]:
+    """Asks that host at its port for peers, the only one that answers without a quorum."""
+    authority, *identity = registry.certificate_files("etcd-peer")
+    tls = ssl.create_default_context(cafile=authority)
+    tls.load_cert_chain(*identity)
+    direct = build_opener(ProxyHandler({}), HTTPSHandler(context=tls))
+    listed = json.load(direct.open(f"{registry.config.hosts[name].etcd_peer_url}/members", timeout=2))
+    return _by_host(registry.config, ((m["id"], m["peerURLs"][0], m.get("isLearner", False)) for m in listed))
+
+
+def has_leader(config: Config, host: str) -> bool:
+    """Whether the member on `host` answers, and follows a leader."""
+    status = connect_to(config, [host], 0).client.status(1.0)
+    return bool(status and status[1])
+
+
+def replace(config: Config, old: str | None, new: str) -> None:
+    """Removes the member on `old`, if any, and returns once `new` votes. Safe to repeat.
+
+    The supervisor on `new` does the rest of etcd's procedure: it joins as a learner, and is then promoted.
+    """
+    etcd = connect(config)
+    desired = etcd.get(DESIRED_MEMBERS)
+    hosts = desired.value["hosts"]
+    staying = [host for host in hosts if host not in (old, new)]
+    if config.host(new) not in config.control_hosts or (new in hosts and old in hosts):
+        raise InputError(f"{new} must be one of the first five hosts, and none of {', '.join(hosts)}")
+    if len(staying) >= VOTERS or (old and config.host(old).name not in hosts and new not in hosts):
+        raise InputError(f"etcd's members are {', '.join(hosts)}: name one of them to be replaced")
+    well = [h for h, m in members(config, etcd).items() if not m.is_learner and has_leader(config, h)]
+    if unwell := [host for host in staying if host not in well] + [new] * (not ask_hosts(config, [new])):
+        raise UnavailableError(f"{' and '.join(unwell)} must be up and well first; nothing was changed")
+    write = Put(DESIRED_MEMBERS, desired.value | {"hosts": sorted([*staying, new])})
+    if not etcd.txn([Modified(DESIRED_MEMBERS, desired.modified)], [write]).succeeded:
+        raise UnavailableError("somebody else has just changed etcd's members: see `kestrel status`")
+    wait_for_voters(config, [*staying, new], leaving=old)
+
+
+def _sees_voters(config: Config, host: str, hosts: list[str]) -> bool:
+    """Whether the member on `host` has a leader, and lists all `hosts` as voters. Each member keeps its own list."""
+    listed = members(config, connect_to(config, [host], 0))
+    return all(each in listed and not listed[each].is_learner for each in hosts) and has_leader(config, host)
+
+
+def wait_for_voters(config: Config, hosts: list[str], leaving: str | None = None) -> None:
+    """Returns once each of `hosts` votes. Meanwhile it removes the member on `leaving`."""
+    etcd, deadline = connect_to(config, hosts, 0), time.monotonic() + _CATCH_UP_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(UnavailableError, Rejected):
+            if leaving in (current := members(config, etcd)):
+                etcd.call(etcd.client.remove, current[leaving].id)
+                continue
+            noted = {host for host, report in ask_hosts(config, hosts).items() if report.is_voter}
+            if all(host in noted and _sees_voters(config, host, hosts) for host in hosts):
+                return
+        time.sleep(0.1)
+    raise UnavailableError(f"not all of {', '.join(hosts)} vote yet: see `kestrel status`, and their logs")

@@ -1,0 +1,57 @@
+"""Finds etcd's programs, and gives the server its flags."""
+
+import os
+import shutil
+import sys
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.etcd.connection import OWN_REQUEST_BYTES_MAX
+from kestrel.cluster.processes import ProcessRegistry, as_flags
+
+SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
+_SERVER_FLAGS = (
+    "--logger=zap",
+    "--log-level=warn",
+    "--client-cert-auth",
+    "--peer-client-cert-auth",
+    "--enable-grpc-gateway=false",
+    # A member that returns from a partition does not unseat the leader.
+    "--pre-vote",
+    # It would refuse changes for 5 s after any start. Adding a learner cannot cost the quorum.
+    "--strict-reconfig-check=false",
+    "--auto-compaction-mode=periodic",
+    "--auto-compaction-retention=10m",
+    f"--max-request-bytes={OWN_REQUEST_BYTES_MAX}",
+    "--snapshot-count=10000",
+)
+
+
+def find_binary(config: Config, *tools: str) -> str:
+    """The server, or the first of `tools` that is installed.
+
+    It may be on the PATH, beside `etcd_binary`, or beside Python, where it travels with a copied environment.
+    """
+    server = config.settings.etcd_binary
+    folders = [os.path.dirname(server), os.environ.get("PATH", os.defpath), os.path.dirname(sys.executable)]
+    for name in tools or [server]:
+        if binary := shutil.which(name, path=os.pathsep.join(filter(None, folders))):
+            return binary
+    remedy = f"install Debian's etcd-{'client' if tools else 'server'}, or set etcd_binary in {config.path}"
+    raise ConfigError(f"cannot find {name}: {remedy}")
+
+
+def server_command(registry: ProcessRegistry, options: dict[str, object]) -> list[str]:
+    """The command that runs this host's member. `options` add to the usual ones, or override them."""
+    host = registry.host
+    usual = {
+        "name": host.name,
+        "listen-client-urls": host.etcd_url,
+        "advertise-client-urls": host.etcd_url,
+        "listen-peer-urls": host.etcd_peer_url,
+        "initial-advertise-peer-urls": host.etcd_peer_url,
+        "quota-backend-bytes": registry.config.settings.etcd_quota_mib << 20,
+    }
+    for name, path in zip(("trusted-ca", "cert", "key"), registry.certificate_files("etcd"), strict=True):
+        usual |= {f"{name}-file": path, f"peer-{name}-file": path}
+    return [find_binary(registry.config), *_SERVER_FLAGS, *as_flags(usual | options)]

@@ -1,0 +1,200 @@
+"""Runs this host's member of etcd, if the catalog names it as one. It never founds etcd, nor moves a member.
+
+While the others have a quorum, a returning member first has them commit an entry without it. After that both
+hold every committed write, so nothing that its disk may have forgotten matters, and it resumes. If the disk is
+empty, broken or known to be old, the member is removed, comes back as a learner, and votes once it has caught up.
+"""
+
+import contextlib
+import json
+import logging
+import threading
+import time
+
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import quorum
+from kestrel.cluster.etcd.connection import connect_to
+from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
+from kestrel.cluster.etcd.quorum import Report
+from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import Process
+from kestrel.errors import UnavailableError
+
+log = logging.getLogger(__name__)
+
+#: A new member asks its peers for their versions with no time limit, and so can hang.
+_JOIN_SECONDS_MAX = 60
+#: After this many failed starts in a row, the fault is taken to be the disk's.
+_FAILURES_MAX = 2
+
+
+class EtcdSupervisor:
+    """Call `step` and `watch` again and again, on a thread each, for as long as the host runs."""
+
+    def __init__(self, registry: ProcessRegistry, stop: threading.Event) -> None:
+        self._registry, self._config, self._me, self._stop = (
+            registry,
+            registry.config,
+            registry.host.name,
+            stop,
+        )
+        find_binary(self._config)
+        self._disk = EtcdDisk(self._config, self._me)
+        self._hosts = [host.name for host in self._config.control_hosts]
+        self._other_hosts = [host for host in self._hosts if host != self._me]
+        self._own = connect_to(self._config, [self._me], 0)
+        self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
+        #: What the disk held when this host came up, and so what may have been replaced while it was off.
+        self._generation_at_start = self._disk.report().generation
+        #: The index of the log that the member was last seen to have applied. 0 until it has served.
+        self._reached = 0
+        self._has_served, self._failures, self._retry_at = False, 0, 0.0
+        self._waiting, self._watches_waited = "", 0
+
+    def answer(self, body: bytes) -> str:
+        """This host's `Report`, in JSON."""
+        report = self._disk.report(exact=body == b"exact")
+        report = report._replace(
+            is_running=self._registry.find("etcd") is not None,
+            is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
+            is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
+            waiting=self._waiting,
+        )
+        return json.dumps(quorum.as_reported(report, self._generation_at_start))
+
+    def watch(self) -> None:
+        """Stops a member that a restore has superseded, and records how far a current one has come."""
+        self._watches_waited = self._watches_waited + 1 if self._waiting else 0
+        if self._watches_waited % 30 == 4:  # Once it is more than an election, and then each minute.
+            log.warning("etcd has no quorum: %s", self._waiting)
+        own, latest = self._compare(ask_hosts(self._config))
+        if self._disk.incoming.exists() or quorum.is_superseded(own, latest):
+            self._registry.kill("etcd")
+            self._retry_at = 0.0
+        elif self._has_served:
+            with contextlib.suppress(UnavailableError, Rejected):
+                self._own.put(REACHED + self._me, self._reached)
+
+    def step(self) -> None:
+        """Starts the member if it may, and returns when it has stopped."""
+        if process := self._registry.find("etcd"):
+            return self._tend(process)  # A former supervisor's.
+        if self._disk.incoming.exists():
+            self._failures = self._reached = 0
+            self._disk.take_incoming()
+        if (own := self._disk.report()).without is not None:
+            self._disk.fence.advance(own.generation)
+        if time.monotonic() < self._retry_at:
+            return
+        try:
+            # Through the log, so that success proves a quorum and the members read next are current.
+            desired = self._others.get(DESIRED_MEMBERS).value
+        except UnavailableError:
+            desired = None
+        reports = ask_hosts(self._config, exact=not desired) or {self._me: self._disk.report()}
+        own, latest = self._compare(reports)
+        latest = max(latest, desired["generation"] if desired else 0)
+        if self._disk.incoming.exists():
+            return  # The reports may describe it, and not the data.
+        if quorum.is_superseded(own, latest):
+            self._disk.set_aside("is from before a restore")
+            self._failures = self._reached = 0
+        elif not desired:
+            self._start_without_quorum(reports)
+        elif desired["generation"] == latest:
+            self._join(desired)
+
+    def _compare(self, reports: dict[str, Report]) -> tuple[Report, int]:
+        """Records any restore that `reports` tell of. Returns this disk's report, and the latest generation."""
+        with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
+            self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
+        own = self._disk.report()
+        return own, quorum.latest_generation(reports | {self._me: own})
+
+    def _start_without_quorum(self, reports: dict[str, Report]) -> None:
+        allowed, reason = quorum.starters(reports, self._hosts)
+        if self._me in allowed:
+            if (own := self._disk.report()).without is not None:
+                self._disk.save(own._replace(without=None))
+                self._reached = 1  # It is current, and stays trusted if etcd should fail at first.
+            return self._start("resume", [self._me])
+        # With two voters every write needed both, so the one disk that is left has them all. The other host
+        # takes its old place with an empty log, elects that one, and is filled from it.
+        last = quorum.voters(reports)
+        if len(reports) == len(self._hosts) and len(last) == 1 and reports[last[0]].is_running:
+            known = members_known_to(self._registry, last[0])
+            pair = {host for host, member in known.items() if not member.is_learner}
+            # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
+            if pair - {*last} == {self._me} and not has_leader(self._config, last[0]):
+                return self._start_empty("refill", reports[last[0]].generation, list(known))
+        self._waiting = reason
+        self._stop.wait(0.2)
+
+    def _join(self, desired: dict) -> None:
+        others, current, self._waiting = self._others, members(self._config, self._others), ""
+        if mine := current.get(self._me):
+            report, reached = self._disk.report(exact=True), others.get(REACHED + self._me)
+            self._disk.save(report)  # A disk that is merely full stops here, and keeps its member.
+            is_old = reached and not mine.is_learner and report.position[1] < reached.value
+            # etcd itself exits if its leader remembers more of this disk than the disk does.
+            if report.generation and not is_old and self._failures < _FAILURES_MAX:
+                self._start("resume", [self._me])
+            else:
+                log.warning("this member's disk is empty, old or broken: it leaves etcd, to join it anew")
+                others.call(others.client.remove, mine.id)
+        elif self._me not in desired["hosts"]:
+            self._disk.set_aside("is a former member's")
+            self._stop.wait(1.5)
+        elif len(current) < len(desired["hosts"]) and not any(m.is_learner for m in current.values()):
+            others.call(others.client.add_learner, self._registry.host.etcd_peer_url)
+            self._start_empty("join", desired["generation"], [*current, self._me])
+
+    def _start_empty(self, why: str, generation: int, hosts: list[str]) -> None:
+        self._disk.set_aside("is old or broken")
+        self._disk.save(Report(generation, hosts))
+        self._start(why, hosts)
+
+    def _start(self, why: str, hosts: list[str]) -> None:
+        """Always as part of an existing cluster: on an empty disk with no peers, etcd then exits."""
+        log.info("starting etcd (%s)", why)
+        peers = ",".join(f"{name}={self._config.hosts[name].etcd_peer_url}" for name in hosts)
+        options = {"data-dir": self._disk.data, "initial-cluster": peers, "initial-cluster-state": "existing"}
+        if not self._stop.is_set():
+            command = server_command(self._registry, options)
+            self._tend(self._registry.start("etcd", command, SERVER_ENV, start_new_session=True))
+
+    def _tend(self, process: Process) -> None:
+        started, self._waiting = time.monotonic(), ""
+        while not self._stop.is_set() and not process.wait(0.4 if self._has_served else 0.05):
+            with contextlib.suppress(UnavailableError, Rejected, OSError):
+                if (report := self._disk.report()).generation:
+                    self._observe(report)
+                elif time.monotonic() - started > _JOIN_SECONDS_MAX:
+                    process.kill()
+        if not self._stop.is_set():
+            log.warning("etcd has stopped; see %s", self._registry.log_path("etcd"))
+        self._failures, self._has_served = 0 if self._has_served else self._failures + 1, False
+        # Ever rarer, since each new start may set 128 MB aside.
+        self._retry_at = started + 2 ** min(self._failures, 10)
+
+    def _observe(self, report: Report) -> None:
+        """Keeps the note of the members up to date, and promotes a learner."""
+        etcd = self._own if report.is_voter else self._others
+        # The first read goes through the log, so it is answered only once the member has caught up.
+        desired, current = etcd.get(DESIRED_MEMBERS, fast=self._has_served).value, members(self._config, etcd)
+        if not (mine := current.get(self._me)) or desired["generation"] != report.generation:
+            return
+        if mine.is_learner and not report.is_voter:
+            # Each voter must first have noted this host, so that no later start leaves it out.
+            noted = [h for h, r in ask_hosts(self._config, current).items() if self._me in r.members]
+            if len(noted) < len(current):
+                return
+            etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
+        if report.is_voter and (status := etcd.client.status(1.0)):
+            self._reached, self._has_served = status[2], True
+            self._disk.forget_vouching()
+        hosts = sorted({*current, *desired["hosts"]})
+        if (hosts, True) != (report.members, report.is_voter):
+            self._disk.save(Report(report.generation, hosts, is_voter=True))

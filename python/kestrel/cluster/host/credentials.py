@@ -1,0 +1,79 @@
+"""Handing out and replacing the cluster's credentials.
+
+The full credential includes the authority's key, which is all that etcd asks for. So it is revoked only
+by replacing the authority and both tokens together.
+"""
+
+import contextlib
+import hashlib
+import json
+import shutil
+from pathlib import Path
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.secrets import READ_ONLY_FILES
+from kestrel.core.files import write_private
+from kestrel.errors import AccessDeniedError, ConflictError
+
+#: The files that must all change if the full credential does.
+_FULL_FILES = ("token", "ca.pem", "ca-key.pem", "read-token")
+
+
+def write_read_only(config: Config) -> None:
+    """Writes the folder for readers, beside the cluster file."""
+    reader = config.path.parent / "read-only"
+    for name in READ_ONLY_FILES:
+        write_private(reader / "secrets" / name, (config.secrets.folder / name).read_text())
+    shutil.copy(config.path, reader)
+
+
+def rotate(config: Config, *, read_only: bool) -> None:
+    """Replaces every credential, or the readers' token alone. A host takes them up when it next starts."""
+    if not config.secrets.has("token"):
+        raise AccessDeniedError(
+            f"{config.secrets.folder} lacks the full credential: rotate the folder that has it"
+        )
+    # A running process reads the authority's key afresh for each certificate, and would mix old and new.
+    running = [name for name in config.hosts if any(ProcessRegistry(config, name).running())]
+    if running and not read_only:
+        raise ConflictError(
+            f"{running[0]} is running, and would keep the old credential: stop every host first"
+        )
+    config.secrets.generate(read_only=read_only)
+    write_read_only(config)
+
+
+def check(registry: ProcessRegistry) -> set[str]:
+    """The files that have changed since this host last started. Raises if that would revoke too little."""
+    try:
+        before = json.loads(_record_path(registry).read_text())
+    except (OSError, ValueError):
+        return set()
+    changed = {name for name, digest in _digests(registry).items() if before.get(name) != digest}
+    if changed - {"read-token"} and (stale := [name for name in _FULL_FILES if name not in changed]):
+        raise ConfigError(
+            f"{registry.config.secrets.folder} has a new {' and '.join(sorted(changed))} but the old "
+            f"{' and '.join(stale)}, so the old credential would still work: run `kestrel rotate` "
+            "on one machine, and copy the whole folder to every other"
+        )
+    return changed
+
+
+def take_up(registry: ProcessRegistry) -> bool:
+    """Notes the credentials with which this host starts, and says whether the authority is new."""
+    changed = check(registry)
+    with contextlib.suppress(OSError):  # A full disk must not keep the host from running.
+        registry.host.dir.mkdir(parents=True, exist_ok=True)
+        write_private(_record_path(registry), json.dumps(_digests(registry)))
+    return "ca.pem" in changed
+
+
+def _record_path(registry: ProcessRegistry) -> Path:
+    return registry.host.dir / "credential-digests"
+
+
+def _digests(registry: ProcessRegistry) -> dict[str, str]:
+    secrets = registry.config.secrets
+    return {name: hashlib.sha256(secrets.read(name).encode()).hexdigest() for name in _FULL_FILES}

@@ -1,0 +1,146 @@
+"""Lays out a new cluster: its names, ports and folders, and its secrets."""
+
+from __future__ import annotations
+
+import fcntl
+import json
+import os
+import random
+import re
+import socket
+from dataclasses import dataclass, fields
+from pathlib import Path
+
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config, Host, Node, Settings
+from kestrel.cluster.errors import ConfigError
+from kestrel.cluster.host import credentials
+from kestrel.cluster.processes import private_folder
+from kestrel.errors import ConflictError
+
+#: Clusters on one machine take whole blocks of ports, above Ray's usual ones and below the system's.
+BLOCK = 64
+BLOCKS = range(20_032 // BLOCK, 32_768 // BLOCK)
+
+
+@dataclass(frozen=True)
+class NodeSize:
+    """The cores and the bytes of memory that each node gets."""
+
+    cores: int
+    memory: int
+
+
+@dataclass(frozen=True)
+class Machines:
+    """The hosts that `kestrel init` is told of, and where their nodes listen and keep data."""
+
+    #: By the host's name. Hosts that share an address get ports of their own.
+    addresses: dict[str, str]
+    nodes_each: int
+    first_port: int
+    data: Path
+
+
+def parse_settings(assignments: list[str]) -> dict:
+    """From NAME=VALUE, where VALUE is written as in the file, or is bare text."""
+    known = [field.name for field in fields(Settings) if field.name != "id"]
+    settings = {}
+    for name, _, text in (assignment.partition("=") for assignment in assignments):
+        if name not in known:
+            raise ConfigError(f"{name!r} is not a setting: choose from {', '.join(known)}")
+        try:
+            settings[name] = json.loads(text)
+        except ValueError:
+            settings[name] = text
+    return settings
+
+
+def _settings(given: dict) -> Settings:
+    return Settings(id=os.urandom(16).hex(), **given)
+
+
+def _write(config: Config) -> Config:
+    config.path.parent.mkdir(parents=True, exist_ok=True)
+    config.secrets.generate()
+    config.save()
+    credentials.write_read_only(config)
+    return config
+
+
+def for_machines(folder: Path, machines: Machines, size: NodeSize, settings: dict) -> Config:
+    """Writes the settings and secrets of a new cluster on separate machines into `folder`."""
+    addresses, nodes_per_host, port, data = (
+        machines.addresses,
+        machines.nodes_each,
+        machines.first_port,
+        machines.data,
+    )
+    path = folder.absolute() / "cluster.toml"
+    if path.exists():
+        raise ConflictError(f"{path} exists: edit it, or choose another folder")
+    hosts, nodes, next_port = {}, {}, {}
+    for name, address in addresses.items():
+        if not re.fullmatch(r"[A-Za-z0-9][\w.-]{0,59}", name):
+            raise ConfigError(f"{name!r} cannot name a host: use up to 60 letters, digits, dots and dashes")
+        # Ray listens on all of a machine's addresses, so two on loopback cannot share a port.
+        machine = "loopback" if address.startswith("127.") else address
+        first = next_port.get(machine, port)
+        workers = first + HOST_PORTS + NODE_PORTS * nodes_per_host
+        next_port[machine] = workers + 4 * nodes_per_host + 16
+        hosts[name] = Host(name, address, first, data / name, (workers, next_port[machine] - 1))
+        for index in range(nodes_per_host):
+            node, node_port = f"{name}-{index}", first + HOST_PORTS + NODE_PORTS * index
+            nodes[node] = Node(node, name, address, node_port, data / node, size.cores, size.memory)
+    return _write(Config(path, _settings(settings), hosts, nodes))
+
+
+def for_this_machine(
+    folder: Path, node_count: int, host_count: int, size: NodeSize, settings: dict
+) -> Config:
+    """Writes the settings and secrets of a new cluster whose hosts are all this machine, on free ports."""
+    if not 1 <= host_count <= node_count:
+        raise ConfigError(f"{node_count} nodes cannot fill {host_count} hosts: each needs at least one")
+    folder = folder.absolute()
+    path = folder / "cluster.toml"
+    port = reserve_ports(HOST_PORTS * host_count + NODE_PORTS * node_count, folder)
+    hosts, nodes = {}, {}
+    for index in range(host_count):
+        name = f"host{index}"
+        hosts[name] = Host(name, "127.0.0.1", port + HOST_PORTS * index, folder / name)
+    for index in range(node_count):
+        name, node_port = f"node{index}", port + HOST_PORTS * host_count + NODE_PORTS * index
+        host = f"host{index % host_count}"
+        nodes[name] = Node(name, host, "127.0.0.1", node_port, folder / name, size.cores, size.memory)
+    local = _settings({"ray_tls": False, "restart_nodes": False} | settings)
+    return _write(Config(path, local, hosts, nodes))
+
+
+def is_free(port: int) -> bool:
+    """Whether a server could listen on that port of loopback now."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            probe.bind(("127.0.0.1", port))
+        except OSError:
+            return False
+    return True
+
+
+def reserve_ports(count: int, folder: Path) -> int:
+    """The first of `count` free ports. They stay the folder's while it has secrets: etcd cannot move."""
+    owner = folder / Settings.secrets
+    owner.mkdir(mode=0o700, parents=True, exist_ok=True)
+    registry = private_folder(Path(Settings.run_dir, f"kestrel-ports-{os.getuid()}"))
+    length = -(-count // BLOCK)
+    runs = [range(first, first + length) for first in range(BLOCKS.start, BLOCKS.stop - length + 1)]
+    random.shuffle(runs)
+    with open(registry / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        owned = {int(claim.name) for claim in registry.glob("[0-9]*") if os.path.exists(claim.read_text())}
+        # As a last resort, the ports of a cluster that is down.
+        for run in sorted(runs, key=lambda run: len(owned.intersection(run))):
+            if all(is_free(port) for port in range(run.start * BLOCK, run.start * BLOCK + count)):
+                for block in run:
+                    (registry / str(block)).write_text(str(owner))
+                return run.start * BLOCK
+    raise ConfigError(f"this machine has no {count} free ports in a row: use fewer nodes or hosts")

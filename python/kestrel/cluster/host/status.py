@@ -1,0 +1,103 @@
+"""A picture of the machines, for `kestrel status`."""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+
+from kestrel.cluster.config import Config, Host
+from kestrel.cluster.etcd import Etcd, connect_to
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
+from kestrel.cluster.membership import HEAD_KEY
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.errors import KestrelError
+from kestrel.runtime.member import Member
+
+#: A member that is silent for this long is shown as unwell. On a busy host a new connection alone can take a second.
+_MEMBER_PATIENCE_SECONDS = 3.0
+
+
+def describe(config: Config, etcd: Etcd, nodes: dict[str, Member]) -> dict:
+    """The pids of supervisors, raylets and etcd are known only for the hosts of this machine."""
+    head = etcd.get(HEAD_KEY, fast=True)
+    return {
+        "nodes": [_node(config, name, nodes.get(name)) for name in {**config.nodes, **nodes}],
+        "hosts": [_host(ProcessRegistry(config, name)) for name in config.hosts],
+        "ray": {
+            "head": head and head.value["host"],
+            "address": head and head.value["address"],
+            "pid": head and head.value.get("pid"),
+            "epoch": head and head.created,
+        },
+        "etcd": etcd_members(config, etcd),
+        "etcd_alarms": etcd.alarms(),
+    }
+
+
+def _node(config: Config, name: str, member: Member | None) -> dict:
+    known = member or config.nodes[name]
+    return {
+        "name": name,
+        "host": known.host,
+        "pid": member and member.pid,
+        "state": "up" if member else "down",
+        "dir": str(known.dir),
+        "address": known.endpoint,
+        "worker_pid": (member and member.worker_pid) or None,
+    }
+
+
+def _pid(registry: ProcessRegistry, name: str) -> int | None:
+    process = registry.find(name)
+    return process and process.pid
+
+
+def _host(registry: ProcessRegistry) -> dict:
+    pids = {
+        "pid": _pid(registry, "supervisor"),
+        "raylet_pid": _pid(registry, "raylet"),
+        "etcd_pid": _pid(registry, "etcd"),
+    }
+    return {
+        "name": registry.host.name,
+        "address": registry.host.address,
+        "dir": str(registry.host.dir),
+        **pids,
+    }
+
+
+def why_no_quorum(config: Config) -> str | None:
+    """What the hosts say that etcd is waiting for, if they say anything."""
+    with contextlib.suppress(KestrelError):
+        if reasons := [report.waiting for report in ask_hosts(config).values() if report.waiting]:
+            return f"etcd has no quorum: {reasons[0]}"
+    return None
+
+
+def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
+    """Each host that is a member of the cluster's own etcd, or is about to be."""
+    if config.settings.etcd_endpoints or config.secrets.read_only:
+        return []
+
+    def examine(host: Host, row: dict) -> None:
+        with contextlib.suppress(TypeError):  # No answer.
+            own_id, leader_id, _ = connect_to(config, [host.name], 0).client.status(_MEMBER_PATIENCE_SECONDS)
+            row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
+
+    rows, threads = [], []
+    current = members(config, etcd)
+    for name in sorted({*current, *etcd.get(DESIRED_MEMBERS, fast=True).value["hosts"]}):
+        if host := config.hosts.get(name):
+            is_voter = name in current and not current[name].is_learner
+            place = {
+                "host": host.name,
+                "pid": _pid(ProcessRegistry(config, host.name), "etcd"),
+                "dir": str(host.dir / "etcd"),
+            }
+            rows.append({**place, "voter": is_voter, "leader": False, "healthy": False})
+            threads.append(threading.Thread(target=examine, args=(host, rows[-1])))
+            threads[-1].start()
+    for thread in threads:
+        thread.join()
+    return rows

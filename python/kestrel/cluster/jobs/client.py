@@ -1,0 +1,203 @@
+"""Submitting, following, cancelling and deleting jobs. All of it is done through etcd alone."""
+
+from __future__ import annotations
+
+import logging
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import asdict
+
+from kestrel import _native
+from kestrel.cluster import schema
+from kestrel.cluster.errors import Unknown
+from kestrel.cluster.etcd import Delete, Etcd, Exists, Get, Mirror, Session
+from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
+from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.core.options import JobOptions
+from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
+
+log = logging.getLogger(__name__)
+
+#: A client that hears nothing for this long checks that etcd and a coordinator are still there.
+_QUIET_SECONDS = 2.0
+_FORECAST_LEASE_SECONDS = 20
+
+
+def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
+    """Queues a new job on the batches acknowledged so far, or a failed one on those it had. A job that
+    is queued, running or committed is returned as it is."""
+    datasets.check_name("job", job_id)
+    offered, deadline = set(), time.monotonic() + etcd.patience
+    reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
+    found, batches = etcd.txn(then=reads).reads
+    while True:
+        old = Job.decode(found[0]) if found else None
+        if old:
+            _check_same(old, dataset, options)
+            if old.is_active or old.state == records.COMMITTED or old.folder in offered:
+                return old
+        elif not batches:
+            raise _empty(dataset)
+        _check_no_orphan(etcd, job_id)
+        # No request is sent twice: the first may have landed, and its folder have died since.
+        folder, revision = catalog.new_folder("job"), old.revision if old else 0
+        offered.add(folder)
+        job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
+        writes = [job.put(), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
+        writes += [] if old else catalog.pin(dataset, job_id)
+        # A dataset goes with its last batch, and a job that pinned nothing could never run.
+        has_points = [] if old else [Exists(keys.dataset(dataset))]
+        try:
+            outcome = etcd.txn([job.is_unchanged, *has_points], writes + reads, reads)
+        except Unknown:
+            if time.monotonic() > deadline:
+                raise
+            found, batches = etcd.txn(then=reads).reads
+            continue
+        found, batches = outcome.reads
+        if outcome.succeeded:
+            _native.failpoint("submit.after_record")
+
+
+def _check_no_orphan(etcd: Etcd, job_id: str) -> None:
+    """After a restore, the id may belong to a committed result that the catalog has forgotten."""
+    labels, unheard = catalog.read(etcd, [Get(keys.label("job-"), True), Get(keys.UNHEARD, True)]).reads
+    for label in labels:
+        if keys.result(job_id) in label.value["records"]:
+            folder = label.key.removeprefix(keys.LABELS)
+            raise ConflictError(
+                f"job {job_id} committed before the catalog was restored, and might now have other rows: "
+                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
+            )
+    if nodes := catalog.unheard(unheard):
+        log.error(
+            "%s have not been up since the catalog was restored: if they hold a result of job %s, "
+            "this run may commit other rows under its id",
+            ", ".join(nodes[:5]),
+            job_id,
+        )
+
+
+def _empty(dataset: str) -> NotFoundError:
+    return NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
+
+
+def _check_same(job: Job, dataset: str, options: JobOptions) -> None:
+    known, _ = schema.split(JobOptions, job.options)
+    was = {"dataset": job.dataset, **asdict(JobOptions(**known))}
+    now = {"dataset": dataset, **asdict(options)}
+    differences = [f"{name} {was[name]}, not {now[name]}" for name in was if was[name] != now[name]]
+    differences += [f"{name} {value}" for name, value in records.unknown_options(job.options).items()]
+    if differences:
+        raise ConflictError(
+            f"job {job.id} exists with {' and '.join(differences)}: choose another id, "
+            f"or `kestrel delete {job.id}` first"
+        )
+
+
+def follow(
+    etcd: Etcd,
+    job: Job,
+    patience: float,
+    on_progress: Callable[[dict], None],
+    on_queued: Callable[[str], None],
+) -> Job:
+    """Returns the job once it has committed. It goes on whether or not anybody follows it.
+
+    `on_queued` is told which job is running instead.
+    """
+    changed = threading.Event()
+    jobs, progresses = Mirror(etcd, JOBS, changed.set), Mirror(etcd, PROGRESS + job.id, changed.set)
+    vigil, shown = _Vigil(etcd, patience), None
+    try:
+        while job.is_active:
+            if not changed.wait(_QUIET_SECONDS):
+                vigil.check(f"job {job.id} may still commit, and the same command follows it again")
+            changed.clear()
+            progress = progresses.entries().get(PROGRESS + job.id)
+            if progress and progress != shown:
+                on_progress((shown := progress).value)
+            if jobs.revision >= job.revision:
+                entries = jobs.entries()
+                entry = entries.get(JOBS + job.id)
+                if entry is None:
+                    raise JobFailedError(f"job {job.id} was deleted")
+                job = _same_job(job, Job.decode(entry))
+                if job.state == records.QUEUED and (ahead := records.next_job(entries)).id != job.id:
+                    on_queued(ahead.id)
+    finally:
+        jobs.close()
+        progresses.close()
+    if job.state == records.CANCELLED:
+        raise JobFailedError(f"job {job.id} was cancelled; the same command starts it again")
+    if job.state == records.FAILED:
+        raise JobFailedError(f"job {job.id} failed: {job.error}")
+    return job
+
+
+def _same_job(old: Job, new: Job) -> Job:
+    """A retry by another client is still this job. One that took its id after a deletion is not."""
+    if new.pinned != old.pinned:
+        raise JobFailedError(f"job {old.id} was deleted, and another has taken its id")
+    return new
+
+
+class _Vigil:
+    """Gives up once the cluster has had no etcd, or no coordinator, for `patience` seconds."""
+
+    def __init__(self, etcd: Etcd, patience: float) -> None:
+        self._etcd, self._patience = etcd, patience
+        self._missed_since: float | None = None
+
+    def check(self, consequence: str) -> None:
+        asked = time.monotonic()
+        try:
+            trouble = None if self._etcd.get(COORDINATOR, fast=True) else "no node is coordinating"
+        except UnavailableError:
+            trouble = "etcd does not answer"
+        self._missed_since = (self._missed_since or asked) if trouble else None
+        if self._missed_since and time.monotonic() - self._missed_since > self._patience:
+            raise UnavailableError(f"{trouble} (see `kestrel status`); {consequence}")
+
+
+def forecast(etcd: Etcd, dataset: str, options: JobOptions, patience: float) -> dict:
+    """Runs round 0 alone, beside any running job. Returns the job's `spec` and its `plan`."""
+    if not etcd.txn(then=[Get(keys.batch(dataset), prefix=True, keys_only=True)]).reads[0]:
+        raise _empty(dataset)
+    vigil = _Vigil(etcd, patience)
+    with Session(etcd, _FORECAST_LEASE_SECONDS) as session:
+        key = f"{FORECASTS}{session.id:x}"
+        etcd.put(key, {"dataset": dataset, "options": asdict(options)}, session.id)
+        while (entry := etcd.get(key)) and not {"plan", "error"} & entry.value.keys():
+            if not etcd.wait(key, entry.modified, _QUIET_SECONDS):
+                vigil.check("try again")
+    if entry is None:
+        raise UnavailableError("etcd dropped the request for a plan; try again")
+    if "error" in entry.value:
+        raise JobFailedError(f"cannot plan {dataset}: {entry.value['error']}")
+    return entry.value
+
+
+def cancel(etcd: Etcd, job_id: str) -> str:
+    """Once this returns, the job cannot commit unless it is run again. Returns its state."""
+    while (job := records.find(etcd, job_id)).is_active:
+        writes = [job.put(state=records.CANCELLED), *catalog.abandon_folder(job.folder)]
+        if etcd.txn([job.is_unchanged], writes, idempotent=True).succeeded:
+            return records.CANCELLED
+    if job.state == records.COMMITTED:
+        raise ConflictError(f"job {job_id} has already committed; `kestrel delete {job_id}` removes it")
+    return job.state
+
+
+def delete(etcd: Etcd, job_id: str) -> None:
+    """Forgets a job, stopping it if it runs. Its files are collected soon after."""
+    job = records.find(etcd, job_id)
+    while True:
+        writes = [Delete(JOBS + job_id), Delete(PROGRESS + job_id)]
+        writes += catalog.delete_result(job_id, job.dataset, job.folder)
+        outcome = etcd.txn([job.is_unchanged], writes, [Get(JOBS + job_id)], idempotent=True)
+        if outcome.succeeded or not outcome.reads[0] or outcome.reads[0][0].created != job.pinned:
+            return
+        job = Job.decode(outcome.reads[0][0])

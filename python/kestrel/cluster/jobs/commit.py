@@ -1,0 +1,52 @@
+"""The writes of a job's commit, which must fit in one request to etcd."""
+
+from __future__ import annotations
+
+from kestrel.cluster.etcd import Clause
+from kestrel.cluster.jobs.progress import outline
+from kestrel.cluster.jobs.records import COMMITTED, Job
+from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage.manifest import DurableFile, Result
+
+_SPANS_MAX = 25_000
+_FAULTS_MAX = 1_000
+#: For keys, framing and the comparisons that every commit has.
+_SPARE_BYTES = 16 << 10
+#: For the comparison that a holder is unchanged, beside its name: the key's prefix and a revision.
+_HOLDER_BYTES = 80
+#: What the job's record leaves out of the report.
+_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
+
+
+def commit_writes(
+    job: Job, result: Result, files: list[DurableFile], report: dict, request_bytes_max: int
+) -> list[Clause]:
+    """The timeline gives up as many of its shortest spans as it must, since nothing depends on it."""
+    summary = {name: value for name, value in report.items() if name not in _DETAILS}
+    record = job.put(
+        state=COMMITTED, spec=job.spec | {"pace": None}, summary=summary | {"plan": outline(report["plan"])}
+    )
+    spans = min(len(report["timeline"]), _SPANS_MAX)
+    holders = {node for file in files for node in file.nodes}
+    spare_bytes = _SPARE_BYTES + sum(_HOLDER_BYTES + len(node) for node in holders)
+    while True:
+        details = {"timeline": _longest(report["timeline"], spans), "faults": report["faults"][:_FAULTS_MAX]}
+        writes = [record, *catalog.commit_result(result, files, report | details)]
+        sizes = {write.key: len(write.text) for write in writes}
+        excess = sum(sizes.values()) + spare_bytes - request_bytes_max
+        if not spans or excess <= 0:
+            return writes
+        # The report is nearly all spans. Aiming a little low saves another try.
+        spans = max(0, int(0.98 * spans * (1 - excess / sizes[keys.report(job.id)])))
+
+
+def _longest(timeline: list[dict], count: int) -> list[dict]:
+    if len(timeline) > count:
+        timeline = sorted(timeline, key=lambda span: span["start"] - span["end"])[:count]
+    return [_rounded(span) for span in timeline]
+
+
+def _rounded(value):
+    if isinstance(value, dict):
+        return {name: _rounded(each) for name, each in value.items()}
+    return round(value, 3) if isinstance(value, float) else value

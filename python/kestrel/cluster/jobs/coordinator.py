@@ -1,0 +1,134 @@
+"""The coordinator: whichever control node holds the lease runs the queued jobs, oldest first.
+
+It is a thread of that node's worker, so it is connected to Ray and to every store before a job arrives.
+It keeps nothing that matters: its successor goes on from the receipts and files in the stores.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import os
+import threading
+from functools import partial
+
+from kestrel.cluster.actors import Workers
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
+from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs.execution import Execution
+from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, Job
+from kestrel.cluster.jobs.standby import stand_by
+from kestrel.cluster.membership import Membership
+from kestrel.errors import KestrelError, UnavailableError
+from kestrel.runtime.failure_detector import FailureDetector
+
+log = logging.getLogger(__name__)
+
+#: A coordinator that etcd can hear, but that most nodes cannot, makes way after this long.
+_CUT_OFF_SECONDS = 8.0
+
+
+def serve(context: Context) -> None:
+    """Stands for election, and coordinates until it no longer can."""
+    if context.node.host not in [host.name for host in context.config.control_hosts]:
+        context.stop.wait()
+        return
+    candidate = {"node": context.node.name, "pid": os.getpid()}
+    elected = threading.Event()
+    # One for each control host is enough.
+    if context.node == context.config.nodes_on(context.node.host)[0]:
+        threading.Thread(target=stand_by, args=(context, elected), name="standby", daemon=True).start()
+    try:
+        leadership = campaign(context.session, COORDINATOR, candidate, context.stop)
+    finally:
+        elected.set()
+    if leadership:
+        log.info("%s is the coordinator", context.node.name)
+        try:
+            _Coordinator(context, leadership).serve()
+        finally:
+            with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
+                leadership.resign()
+        context.stop.wait(1.0)  # Lets another node win.
+
+
+class _Coordinator:
+    def __init__(self, context: Context, leadership: Leadership) -> None:
+        self._context, self._leadership = context, leadership
+        self._detector = FailureDetector(
+            context.config.store_client(), partial(Membership, context.etcd), Workers
+        )
+        self._execution = Execution(context, leadership, self._detector)
+        self._has_left = False
+        self._answering: set[str] = set()
+        self._seat = Mirror(context.etcd, COORDINATOR)
+        self._jobs = Mirror(context.etcd, JOBS)
+        self._forecasts = Mirror(context.etcd, FORECASTS)
+
+    def serve(self) -> None:
+        threading.Thread(target=self._serve_forecasts, name="forecasts", daemon=True).start()
+        try:
+            while not self._must_leave():
+                if job := self._jobs.wait(records.next_job, timeout=0.5):
+                    self._run(job)
+                    # Until the mirror shows what became of it, it would seem to need running again.
+                    self._jobs.wait(lambda entries, job=job: records.next_job(entries) != job, timeout=0.5)
+        finally:
+            log.info("no longer coordinating; cut off for %.0f s", self._detector.seconds_cut_off())
+            self._has_left = True
+            for resource in (self._detector, self._seat, self._jobs, self._forecasts):
+                resource.close()
+
+    def _must_leave(self) -> bool:
+        seat = self._seat.entries().get(COORDINATOR)
+        is_deposed = self._seat.revision and (seat is None or seat.created != self._leadership.revision)
+        is_stopping = self._has_left or self._context.stop.is_set() or self._leadership.lost
+        return bool(is_deposed or is_stopping or self._detector.seconds_cut_off() > _CUT_OFF_SECONDS)
+
+    def _is_over(self, job: Job) -> bool:
+        is_current = self._jobs.revision >= job.revision
+        entry = self._jobs.entries().get(JOBS + job.id)
+        return (is_current and (entry is None or entry.modified != job.revision)) or self._must_leave()
+
+    def _run(self, job: Job) -> None:
+        try:
+            self._execution.run_job(job, self._is_over)
+        except UnavailableError as error:
+            log.warning("job %s waits for etcd: %s", job.id, error)
+        except Exception as error:
+            # The next turn would end the same way, and the job would never end.
+            log.exception("job %s", job.id)
+            entry = self._context.etcd.get(JOBS + job.id)
+            if entry and (now := Job.decode(entry)).is_active and now.folder == job.folder:
+                self._execution.fail(now, _reason(error))
+
+    def _serve_forecasts(self) -> None:
+        while not self._has_left:
+            if request := self._forecasts.wait(self._next_forecast, timeout=1.0):
+                self._answering.add(request.key)
+                threading.Thread(target=self._forecast, args=[request], name="forecast", daemon=True).start()
+
+    def _next_forecast(self, entries: dict[str, Entry]) -> Entry | None:
+        self._answering &= entries.keys()
+        unanswered = (entry for entry in entries.values() if not {"plan", "error"} & entry.value.keys())
+        return next((entry for entry in unanswered if entry.key not in self._answering), None)
+
+    def _forecast(self, request: Entry) -> None:
+        def is_over() -> bool:
+            return request.key not in self._forecasts.entries() or self._must_leave()
+
+        try:
+            answer = self._execution.forecast(request, is_over)
+        except Exception as error:
+            log.exception("forecast of %s", request.value["dataset"])
+            answer = {"error": _reason(error)}
+        try:
+            if answer:
+                self._execution.answer(request, answer)
+        except UnavailableError:
+            self._answering.discard(request.key)
+
+
+def _reason(error: Exception) -> str:
+    return str(error) if isinstance(error, KestrelError) else f"a bug in the coordinator: {error!r}"

@@ -1,0 +1,255 @@
+"""One coordinator's turn at one job, or at one forecast: from the record in etcd to the commit."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import shutil
+import time
+from collections.abc import Callable
+from dataclasses import replace
+
+from kestrel import _native
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
+from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs.commit import commit_writes
+from kestrel.cluster.jobs.progress import Publisher
+from kestrel.cluster.jobs.records import Job
+from kestrel.cluster.membership import is_unchanged
+from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
+from kestrel.errors import JobFailedError
+from kestrel.runtime.driver import (
+    ATTEMPTS_PER_TURN,
+    TASK_MEMORY_SHARE,
+    Driver,
+    Excluded,
+    describe_hosts,
+    explain,
+)
+from kestrel.runtime.failure_detector import FailureDetector
+
+log = logging.getLogger(__name__)
+
+#: A disk with less than this share free counts as full.
+_FULL_DISK_SHARE = 0.02
+#: In a cluster this large, coordinating is work enough for a node.
+_NODES_FOR_A_WHOLE_CORE = 200
+#: How often a job that stands still asks whether repair has moved its shards.
+_RELOCATE_SECONDS = 2.0
+#: After a restart of the whole cluster, how long to wait for the nodes that hold the work so far.
+_REJOIN_SECONDS = 5.0
+
+
+class Execution:
+    """Runs jobs and forecasts for the elected coordinator, whose leadership guards every write to a job."""
+
+    def __init__(self, context: Context, leadership: Leadership, detector: FailureDetector) -> None:
+        self._context, self._etcd = context, context.etcd
+        self._leadership, self._detector = leadership, detector
+
+    def run_job(self, job: Job, is_over: Callable[[Job], bool]) -> None:
+        """Returns once the job has failed, its commit has been tried, or `is_over` says it is not ours."""
+        is_takeover = job.state == records.RUNNING
+        if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
+            return  # Old news: most often this very coordinator has just ended it.
+        _check_options(job.options)
+        snapshot, excluded = catalog.snapshot(self._etcd, job.dataset, job.id), self._excluded()
+        if not is_takeover:
+            spec = self._spec(snapshot, job.options, excluded)
+            job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
+        # Writing the record, even unchanged, shuts out every earlier turn.
+        taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
+        if not taken.succeeded:
+            return
+        job = replace(job, revision=taken.revision)
+        earlier = taken.reads[0][0].value if taken.reads[0] else {}
+        seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
+        setup = self._setup(job.folder, job.spec, snapshot, job.revision)
+
+        def record(spec: dict) -> bool:
+            nonlocal job
+            _native.failpoint("pace.before")
+            outcome = self._etcd.txn(self._guards(job), [job.put(spec=spec)])
+            _native.failpoint("pace.after")
+            if outcome.succeeded:
+                job = replace(job, spec=spec, revision=outcome.revision)
+            return outcome.succeeded
+
+        driver = Driver(self._detector, setup, seconds, excluded, record)
+        if is_takeover:
+            self._take_over(driver, job, earlier)
+        publisher = Publisher(self._etcd, job.id, lambda: self._guards(job), self._context.node.name, earlier)
+        relocated_at = 0.0
+        with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
+            for _ in steps:
+                if is_over(job):
+                    return
+                publisher.offer(driver)
+                self._detector.adapt_timeout(driver.schedule.round(), driver.now())
+                if publisher.is_stalled and driver.now() > relocated_at + _RELOCATE_SECONDS:
+                    relocated_at = driver.now()
+                    driver.in_background(lambda: self._relocate(job, driver))
+        if driver.ending["do"] == "commit":
+            self._commit(job, snapshot, driver)
+        else:
+            self.fail(job, _explain(driver.ending["failure"], snapshot))
+
+    def _guards(self, job: Job) -> list[Clause]:
+        return [self._leadership.guard, job.is_unchanged]
+
+    def _excluded(self) -> Excluded:
+        is_large = len(self._context.config.nodes) >= _NODES_FOR_A_WHOLE_CORE
+        draining = catalog.draining(self._etcd)
+        return Excluded(tasks=draining | ({self._context.node.name} if is_large else set()), files=draining)
+
+    def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
+        config, here = self._context.config, self._context.node
+        members = [
+            live.member for name, live in self._detector.live_nodes().items() if name not in excluded.tasks
+        ]
+        nodes = members or [here]
+        # This node's disk stands for all, unless it is full: one full disk must not get every job refused.
+        disk = shutil.disk_usage(here.dir)
+        is_typical = disk.free > _FULL_DISK_SHARE * disk.total
+        return {
+            **options,
+            "dim": snapshot.dim,
+            "metric": snapshot.metric,
+            "points": snapshot.points,
+            "shards": len(snapshot.shards),
+            "workers": len(nodes),
+            **describe_hosts(nodes),
+            "worker_threads": min(node.cores for node in nodes),
+            "worker_memory_bytes": int(min(node.memory for node in nodes) * TASK_MEMORY_SHARE),
+            "worker_disk_bytes": disk.free // len(config.nodes_on(here.host)) if is_typical else None,
+        }
+
+    def _setup(self, folder: str, spec: dict, snapshot: Snapshot, revision: int) -> dict:
+        shards = [
+            {
+                "path": f"{shard.folder}/{shard.file.name}",
+                "bytes": shard.file.size,
+                "checksum": shard.file.checksum,
+                "rows": shard.file.rows,
+                "nodes": shard.file.nodes,
+            }
+            for shard in snapshot.shards
+        ]
+        return {
+            "folder": folder,
+            "spec": spec,
+            "shards": shards,
+            "first_attempt": revision * ATTEMPTS_PER_TURN,
+            "stall_seconds": self._context.config.settings.stall_seconds,
+            "plan_only": False,
+        }
+
+    def _take_over(self, driver: Driver, job: Job, earlier: dict) -> None:
+        deadline = time.monotonic() + _REJOIN_SECONDS
+        while time.monotonic() < deadline:
+            if (
+                3 * sum(live.actor is not None for live in self._detector.live_nodes().values())
+                >= 2 * job.spec["workers"]
+            ):
+                break
+            time.sleep(0.01)
+        here, former = self._context.node.name, earlier.get("coordinator", "another node")
+        what = "took the job up again" if former == here else f"took over as coordinator from {former}"
+        driver.tell("fault", {"time": driver.now(), "node": here, "what": what})
+        driver.inherit()
+
+    def _relocate(self, job: Job, driver: Driver) -> None:
+        """Repair may have copied a shard that the schedule cannot read to a node where it can."""
+        shards = catalog.snapshot(self._etcd, job.dataset, job.id).shards
+        driver.tell("shards-located", [shard.file.nodes for shard in shards])
+
+    def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
+        """The one step that makes a result exist. The schedule has confirmed each file on two live hosts.
+
+        If a holder has left or restarted since, etcd refuses. The job is then still running, so the
+        coordinator takes it up again, and makes the missing copies.
+        """
+        files = [
+            DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
+            for f in driver.ending["files"]
+        ]
+        report = json.loads(driver.schedule.report(driver.now()))
+        report |= {
+            "job": job.id,
+            "dataset": job.dataset,
+            "batches": [batch.name for batch in snapshot.batches],
+            "batch_folders": [batch.folder for batch in snapshot.batches],
+            "kept": {name: snapshot.batches[0].kept[name] for name in snapshot.batches[0].kept_order},
+            "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
+            "coordinator": self._context.node.name,
+        }
+        result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
+        writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
+        holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
+        _native.failpoint("commit.before")
+        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder) + holders_stay, writes)
+        _native.failpoint("commit.after")
+        log.info("job %s: %s", job.id, "committed" if outcome.succeeded else "the commit was refused")
+
+    def fail(self, job: Job, reason: str) -> None:
+        """Records why the job failed, and gives its folder up to garbage collection."""
+        log.warning("job %s failed: %s", job.id, reason)
+        writes = [job.put(state=records.FAILED, error=reason), *catalog.abandon_folder(job.folder)]
+        self._etcd.txn(self._guards(job), writes, idempotent=True)
+
+    def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
+        """The job's spec and plan, or None if `is_over` first."""
+        _check_options(request.value["options"])
+        snapshot, excluded = catalog.snapshot(self._etcd, request.value["dataset"]), self._excluded()
+        spec = self._spec(snapshot, request.value["options"], excluded) | {"explain": True}
+        # A folder for this turn alone, since an earlier one may have seen other batches.
+        folder = catalog.new_folder("plan")
+        self._etcd.txn(then=catalog.open_folder(folder, lease=request.lease), idempotent=True)
+        setup = self._setup(folder, spec, snapshot, 0) | {"plan_only": True}
+        driver = Driver(self._detector, setup, 0.0, excluded, record=lambda _: False)
+        with contextlib.closing(driver.steps()) as steps:
+            for _ in steps:
+                if plan := driver.schedule.plan():
+                    return {"spec": spec, "plan": json.loads(plan)}
+                if is_over():
+                    return None
+        raise JobFailedError(_explain(driver.ending["failure"], snapshot))
+
+    def answer(self, request: Entry, answer: dict) -> None:
+        """Adds `answer` to a request for a forecast, unless the request has changed or gone."""
+        put = Put(request.key, request.value | answer, request.lease)
+        self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
+
+
+def _check_options(options: dict) -> None:
+    if unknown := records.unknown_options(options):
+        raise JobFailedError(
+            f"the coordinator runs an older Kestrel, which does not know the option {', '.join(unknown)}: "
+            "upgrade every host, and run it again"
+        )
+
+
+def _explain(failure: dict, snapshot: Snapshot) -> str:
+    """The schedule knows shards by number, and the user knows batches."""
+    dataset = snapshot.dataset
+    match failure:
+        case {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}:
+            first, second = (snapshot.shards[index].batch for index in shards)
+            where = (
+                f"twice in batch {first}" if first == second else f"in both batch {first} and batch {second}"
+            )
+            return (
+                f"id {repeated} appears {where} of dataset {dataset}: remove one batch with "
+                f"`kestrel drop {dataset} {second}`, ingest it again without that id, and run under a new job id"
+            )
+        case {"shard-lost": {"index": index}}:
+            shard = snapshot.shards[index]
+            return (
+                f"no copy of {shard.folder}/{shard.file.name}, part of batch {shard.batch} of dataset {dataset}, "
+                f"can be read (it was on {' and '.join(shard.file.nodes)}): bring one of them back and run the "
+                "job again, or drop the batch, ingest it again, and run under a new job id"
+            )
+    return explain(failure)

@@ -1,0 +1,49 @@
+"""Unseats a coordinator that has fallen silent, without waiting for its lease.
+
+Leases are long, because a busy disk can stall etcd for seconds, and a lease that expires meanwhile
+costs its node's worker. A mistake here is cheap and safe: all that a coordinator writes is fenced by
+its key, and its successor goes on from the same files.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import threading
+
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Created, Delete, Mirror
+from kestrel.cluster.jobs.records import COORDINATOR
+from kestrel.errors import UnavailableError
+
+log = logging.getLogger(__name__)
+
+_SILENCE_SECONDS = 1.0
+_INTERVAL_SECONDS = 0.25
+#: If the fault is in this node's own links, it must not unseat every successor too.
+_REST_SECONDS = 30.0
+
+
+def stand_by(context: Context, done: threading.Event) -> None:
+    """Watches over the coordinator until `done`."""
+    config, store = context.config, context.config.store_client()
+    control_nodes = [config.nodes_on(host.name)[:1] for host in config.control_hosts]
+    others = [node for nodes in control_nodes for node in nodes if node.host != context.node.host]
+
+    def answers(nodes: list) -> list[bool]:
+        return store.ping([(node.name, node.endpoint) for node in nodes], _SILENCE_SECONDS)
+
+    with contextlib.closing(Mirror(context.etcd, COORDINATOR)) as seat:
+        while not done.wait(_INTERVAL_SECONDS):
+            holder = seat.entries().get(COORDINATOR)
+            leader = holder and config.nodes.get(holder.value["node"])
+            if not leader or leader == context.node or answers([leader])[0]:
+                continue
+            leader_answers, *others_answer = answers([leader, *(n for n in others if n.host != leader.host)])
+            if not leader_answers and 2 * sum(others_answer) >= len(others_answer):
+                log.warning("unseating %s, which does not answer", leader.name)
+                with contextlib.suppress(UnavailableError):
+                    if context.etcd.txn(
+                        [Created(COORDINATOR, holder.created)], [Delete(COORDINATOR)]
+                    ).succeeded:
+                        done.wait(_REST_SECONDS)

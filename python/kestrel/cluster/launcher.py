@@ -1,0 +1,139 @@
+"""The one driver of Ray, beside its head. It gives each node that lacks a worker a new one."""
+
+from __future__ import annotations
+
+import logging
+import os
+import sys
+import threading
+import time
+from collections import Counter
+from typing import NamedTuple
+
+import ray
+from ray._common.usage.usage_lib import put_cluster_metadata
+from ray._private.ray_constants import KV_NAMESPACE_SESSION
+from ray._raylet import GcsClient
+
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Created, Entry, Etcd, Put, connect
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.host import ray_launch
+from kestrel.cluster.membership import HEAD_KEY, WORKERS, Membership
+from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
+from kestrel.cluster.worker import NodeWorker
+from kestrel.runtime.member import Member
+
+log = logging.getLogger("kestrel.cluster.launcher")
+
+#: An actor that has not joined by then is given up: Ray can lose one whose host has only just come back.
+#: Each node's next try gets as long again, so that a start that is merely slow ends up with time enough.
+START_SECONDS = 30
+RETRY_SECONDS = 0.5
+
+
+class _Starting(NamedTuple):
+    incarnation: int
+    actor: ray.actor.ActorHandle
+    joined: ray.ObjectRef
+    since: float
+
+
+def _open_head(etcd: Etcd, head: Entry) -> None:
+    """Does for a new head what `ray start` would, then tells the raylets that they may join."""
+    client = GcsClient(address=head.value["address"])
+    put_cluster_metadata(client, ray_init_cluster=False)
+    client.internal_kv_put(
+        b"session_name", ray_launch.session_name(head.created).encode(), True, KV_NAMESPACE_SESSION
+    )
+    opened = Put(HEAD_KEY, {**head.value, "cluster_id": client.cluster_id.hex()}, head.lease)
+    etcd.txn([Created(HEAD_KEY, head.created)], [opened], idempotent=True)
+    # A driver that finds no raylet on its host sleeps for a second before it looks again.
+    while not any(node.node_name == head.value["host"] for node in client.get_all_node_info().values()):
+        time.sleep(0.02)
+
+
+class ActorLauncher:
+    """Keeps one worker actor on each member, for the head that was elected at `epoch`."""
+
+    def __init__(self, config: Config, etcd: Etcd, epoch: int) -> None:
+        self._config, self._epoch = config, epoch
+        self._changed = threading.Event()
+        self._membership = Membership(etcd, self._changed.set)
+        self._starting: dict[str, _Starting] = {}
+        #: When each node whose last actor failed may be given another.
+        self._retry_at: dict[str, float] = {}
+        #: How many of each node's actors in a row have been too slow to join.
+        self._overdue: Counter[str] = Counter()
+
+    def run(self) -> None:
+        """Never returns: the host's supervisor kills this process when the head changes."""
+        while True:
+            self._changed.clear()
+            members = self._membership.members()
+            self._review(members)
+            self._retry_at = {name: at for name, at in self._retry_at.items() if at > time.monotonic()}
+            for member in members.values():
+                if not (member.worker or member.name in self._starting or member.name in self._retry_at):
+                    self._starting[member.name] = self._start(member)
+            self._changed.wait(0.25 if self._starting or self._retry_at else None)
+            time.sleep(0.01)  # Gathers the changes when hundreds of nodes start at once.
+
+    def _start(self, member: Member) -> _Starting:
+        name = f"{member.name}.{self._epoch}.{os.urandom(4).hex()}"
+        if self._config.settings.ray_address:
+            place = f"node:{Config.load(self._config.path).hosts[member.host].ip}"
+        else:
+            place = ray_launch.host_resource(member.host)
+        actor = NodeWorker.options(name=name, lifetime="detached", resources={place: 0.0001}).remote()
+        joined = actor.join.remote(member.config, member.name, member.incarnation, self._epoch, name)
+        return _Starting(member.incarnation, actor, joined, time.monotonic())
+
+    def _patience(self, name: str) -> float:
+        return START_SECONDS * (1 + self._overdue[name]) * self._config.oversubscription
+
+    def _review(self, members: dict[str, Member]) -> None:
+        """Forgets the actors that have joined, and ends those that have failed to."""
+        for name, start in list(self._starting.items()):
+            member, problem = members.get(name), None
+            if not member or member.incarnation != start.incarnation:
+                problem = "its node has left"
+            elif ray.wait([start.joined], timeout=0)[0]:
+                try:
+                    revision = ray.get(start.joined)
+                except ray.exceptions.RayError as error:
+                    problem = str(error)
+                    self._retry_at[name] = time.monotonic() + RETRY_SECONDS
+                else:
+                    if self._membership.revision >= revision and members is self._membership.members():
+                        del self._starting[name], self._overdue[name]
+            elif time.monotonic() - start.since > self._patience(name):
+                self._overdue[name] += 1
+                problem = "it is taking too long"
+            if problem:
+                log.warning("giving up a new worker for %s: %s", name, problem)
+                ray.kill(self._starting.pop(name).actor)
+
+
+def main(path: str, host: str, epoch: str) -> None:
+    """Joins Ray and launches actors, unless the head of `epoch` has already been replaced."""
+    log_to_stderr()
+    config = Config.load(path)
+    etcd, registry = connect(config, fence=Fence.of_host(config, host)), ProcessRegistry(config, host)
+    head = etcd.get(HEAD_KEY, fast=True)
+    if not head or head.created != int(epoch):
+        return
+    for worker in etcd.list(WORKERS, fast=True):
+        if worker.value["epoch"] != head.created:
+            etcd.revoke(worker.lease)
+    own_raylet = {}
+    if not config.settings.ray_address:
+        _open_head(etcd, head)
+        own_raylet = {"_temp_dir": str(registry.folder / "ray"), "_node_ip_address": registry.host.ip}
+    namespace = ray_launch.NAMESPACE_PREFIX + config.settings.id
+    ray.init(head.value["address"], namespace=namespace, log_to_driver=False, **own_raylet)
+    ActorLauncher(config, etcd, head.created).run()
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

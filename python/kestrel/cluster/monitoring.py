@@ -1,0 +1,132 @@
+"""What an operator watches: the state of the cluster, and its figures and a node's for Prometheus."""
+
+from __future__ import annotations
+
+import os
+import shutil
+from collections.abc import Iterable
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config, Node
+from kestrel.cluster.etcd import Etcd
+from kestrel.cluster.host import status
+from kestrel.cluster.jobs import records
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.storage import catalog, orphans
+from kestrel.cluster.storage.health import short_of_copies
+from kestrel.core.system import Process
+from kestrel.errors import UnavailableError
+
+_JOB_STATES = (records.QUEUED, records.RUNNING, records.COMMITTED, records.FAILED, records.CANCELLED)
+#: Each job has series of its own, so only those that are active and this many of the latest are shown.
+_JOBS_SHOWN = 20
+
+
+def cluster_state(config: Config, etcd: Etcd) -> dict:
+    """What `kestrel status --json` prints. Raises `UnavailableError` if etcd has no quorum."""
+    try:
+        members = membership.members(etcd)
+    except UnavailableError as error:
+        raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
+    state, draining = status.describe(config, etcd, members), catalog.draining(etcd)
+    for node in state["nodes"]:
+        node["draining"] = node["name"] in draining
+    short = short_of_copies(etcd, members)
+    return state | {
+        "short_of_copies": len(short),
+        "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
+        "orphans": orphans.folders(etcd),
+        "jobs": records.overview(etcd),
+    }
+
+
+class _Page:
+    """A collector of the figures for one scrape. Every sample has the labels that it is made with."""
+
+    def __init__(self, **labels: str):
+        self._labels, self._families = labels, {}
+
+    def add(self, name: str, meaning: str, value: float | None, **labels: str) -> None:
+        """A name that ends in `_total` is a counter's. A value of None is left out."""
+        labels, kind = (
+            self._labels | labels,
+            CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily,
+        )
+        family = self._families.setdefault(name, kind(f"kestrel_{name}", meaning, labels=list(labels)))
+        if value is not None:
+            family.add_metric(list(labels.values()), value)
+
+    def collect(self) -> Iterable:
+        return self._families.values()
+
+    def text(self) -> str:
+        return generate_latest(self).decode()
+
+
+def node_metrics(registry: ProcessRegistry, node: Node, store: _native.StoreServer, serving: bool) -> str:
+    """The figures of this node, which need nothing from any other."""
+    page, worker = _Page(node=node.name, host=node.host), registry.find(f"{node.name}.worker")
+    disk = shutil.disk_usage(node.dir)
+    page.add("node_serving", "Whether the node has joined and serves its files.", serving)
+    page.add("worker_up", "Whether the node has a worker.", worker is not None)
+    page.add("disk_free_bytes", "Free space on the node's disk.", disk.free)
+    page.add("disk_size_bytes", "Size of the node's disk.", disk.total)
+    for name, process in {"store": Process.of(os.getpid()), "worker": worker}.items():
+        if process:
+            page.add("cpu_seconds_total", "CPU time of the process.", process.cpu_seconds, process=name)
+            page.add("memory_bytes", "Private memory of the process.", process.private_bytes, process=name)
+    for name, count in sorted(store.counters().items()):
+        page.add(f"store_{name}_total", f"The store's count of {name.replace('_', ' ')}.", count)
+    return page.text()
+
+
+def cluster_metrics(config: Config, etcd: Etcd) -> str:
+    """The figures of the whole cluster, the same from any node. Without etcd there is only `etcd_up`."""
+    page = _Page()
+    try:
+        state = cluster_state(config, etcd)
+    except UnavailableError:
+        state = None
+    page.add("etcd_up", "Whether etcd answers this node.", state is not None)
+    if state is None:
+        return page.text()
+    for member in state["etcd"]:
+        page.add(
+            "etcd_member_healthy",
+            "Whether it votes and has a leader.",
+            member["healthy"],
+            host=member["host"],
+        )
+    page.add("etcd_alarms", "Alarms under which etcd refuses writes.", len(state["etcd_alarms"]))
+    page.add("nodes", "Nodes in the cluster.", len(state["nodes"]))
+    page.add("nodes_up", "Nodes that are up.", sum(node["state"] == "up" for node in state["nodes"]))
+    page.add(
+        "files_short_of_copies", "Durable files that fewer than two hosts serve.", state["short_of_copies"]
+    )
+    page.add(
+        "unreadable",
+        "Batches and results with a file that no host serves.",
+        len(state["without_a_live_copy"]),
+    )
+    jobs = state["jobs"]
+    for job in jobs:
+        if job in jobs[-_JOBS_SHOWN:] or job["state"] in (records.QUEUED, records.RUNNING):
+            # Prometheus keeps the label `job` for itself.
+            labels = {"job_id": job["id"], "dataset": job["dataset"]}
+            for each in _JOB_STATES:
+                page.add(
+                    "job_state",
+                    "1 for the state that the job is in.",
+                    job["state"] == each,
+                    **labels,
+                    state=each,
+                )
+            page.add("job_progress", "The share of the job that is done.", job["progress"], **labels)
+            page.add("job_stalled", "Whether nothing of the job can run.", bool(job["stalled"]), **labels)
+            page.add("job_seconds", "How long the job has run.", job["seconds"], **labels)
+            page.add("job_replication", "Bytes exchanged over input bytes.", job["replication"], **labels)
+    return page.text()

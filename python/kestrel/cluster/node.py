@@ -1,0 +1,167 @@
+"""`kestrel node`: one node's store, its place among the members, and the services that it hosts."""
+
+from __future__ import annotations
+
+import logging
+import os
+import signal
+
+from kestrel import _native
+from kestrel.cluster import monitoring, web
+from kestrel.cluster.config import CATALOG_ID_FILE, Config
+from kestrel.cluster.context import Context
+from kestrel.cluster.errors import ConfigError, Rejected
+from kestrel.cluster.etcd import Absent, Delete, Get, Put, Session, connect
+from kestrel.cluster.etcd import members as etcd_members
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.host.liveness import LivenessProbe
+from kestrel.cluster.membership import NODES
+from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
+from kestrel.cluster.storage import keys, maintenance
+from kestrel.core.background import keep_running, stop_on_signals
+from kestrel.core.files import write_durably
+from kestrel.core.system import allow_many_connections
+from kestrel.errors import ConflictError, UnavailableError
+
+log = logging.getLogger(__name__)
+
+
+class NodeProcess:
+    """Serves one node's store, and joins the cluster again each time that its lease is lost."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        self._config, self._node = config, config.node(name)
+        self._registry = ProcessRegistry(config, self._node.host).create()
+        self._serving = False
+
+    def run(self) -> None:
+        """Returns on SIGTERM or SIGINT."""
+        config, node, registry = self._config, self._node, self._registry
+        if registry.lock(node.name) is None:
+            raise ConflictError(f"{node.name} is already running here")
+        if os.getpgrp() != os.getpid():
+            os.setpgid(0, 0)
+        registry.record(node.name, os.getpid())
+        log_to_stderr()
+        allow_many_connections()
+        self._stop = stop_on_signals()
+        self._all_cores = os.sched_getaffinity(0)
+        self._ensure_supervisor()
+        confine(config, node.name)
+        self._etcd = connect(config, patience=3, fence=Fence.of_host(config, node.host, [node.name]))
+        self._store = self._open_store()
+        page = {
+            "/metrics": lambda _: monitoring.node_metrics(registry, node, self._store, self._serving),
+            "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd),
+        }
+        web.serve(registry, node.name, (node.address, node.metrics_port), page)
+        keep_running("supervisor", self._watch_supervisor, self._stop)
+        try:
+            while not self._stop.is_set():
+                try:
+                    self._stay()
+                except (UnavailableError, Rejected, OSError) as error:
+                    log.warning("cannot join yet: %s", error)
+                    self._stop.wait(0.25)
+        finally:
+            self._stop.set()
+            self._store.stop()
+            self._release_supervisor()
+
+    def _open_store(self) -> _native.StoreServer:
+        node, secrets = self._node, self._config.secrets
+        certificate, key = secrets.identity(node.address)
+        node.dir.mkdir(parents=True, exist_ok=True)
+        return _native.StoreServer(
+            str(node.dir),
+            listen=node.endpoint,
+            node=node.name,
+            cluster=self._config.settings.id,
+            write_token=secrets.token,
+            read_token=secrets.read_token,
+            ca_pem=secrets.authority,
+            cert_pem=certificate,
+            key_pem=key,
+            threads=min(node.cores + 1, 4),
+            neighbours={other.name: str(other.dir) for other in self._config.nodes_on(node.host)},
+        )
+
+    def _stay(self) -> None:
+        """One stay in the cluster: from reconciling the disk until the lease is lost."""
+        config, node, etcd = self._config, self._node, self._etcd
+        self._check_voters()
+        self._check_catalog()
+        if former := etcd.get(NODES + node.name):
+            etcd.revoke(former.lease)
+        context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
+        try:
+            maintenance.reconcile(context)
+            self._set_serving(True)
+            record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
+            record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
+            # The lease shows that this is still the catalog to which the node has reported its orphans.
+            joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
+            etcd.txn(then=joins, idempotent=True)
+            log.info("%s has joined, at %s", node.name, node.endpoint)
+            keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
+            keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
+            while not context.session.lost:
+                if self._stop.wait(0.25):
+                    return
+            log.warning("%s lost its lease, and joins again", node.name)
+        finally:
+            self._set_serving(False)
+            self._registry.kill(f"{node.name}.worker")
+            context.close()
+
+    def _set_serving(self, serving: bool) -> None:
+        self._serving = serving
+        self._store.set_serving(serving)
+
+    def _check_voters(self) -> None:
+        """A catalog begins on one host. Nothing may be acknowledged until a second holds it too."""
+        if len(self._config.hosts) > 1 and not self._config.settings.etcd_endpoints:
+            members = etcd_members.members(self._config, self._etcd).values()
+            if sum(not member.is_learner for member in members) < 2:
+                raise UnavailableError("etcd has only one voter so far")
+
+    def _check_catalog(self) -> None:
+        """An etcd that was lost and founded again knows none of this node's files. Do not join one."""
+        path, read = self._node.dir / CATALOG_ID_FILE, [Get("identity")]
+        found = self._etcd.txn(
+            [Absent("identity")], [Put("identity", os.urandom(16).hex()), *read], read, idempotent=True
+        )
+        identity = found.reads[0][0].value
+        # Written twice, so that a damaged file is not mistaken for another catalog's.
+        own = path.read_text(errors="replace").split() if path.exists() else []
+        if len(own) != 2 or own[0] != own[1]:
+            write_durably(path, f"{identity}\n{identity}\n")
+        elif own[0] != identity:
+            remedy = "`kestrel restore` a backup, or empty the folder to give its files up"
+            raise ConfigError(f"{self._node.dir} belongs to another catalog than the one in etcd: {remedy}")
+
+    def _ensure_supervisor(self) -> None:
+        registry = self._registry
+        if not registry.find("supervisor") and (free := registry.lock()) is not None:
+            os.close(free)
+            os.sched_setaffinity(0, self._all_cores)  # Of this thread alone, for the supervisor to inherit.
+            registry.start_kestrel("supervisor", "host", "--name", registry.host.name, "--no-nodes")
+
+    def _watch_supervisor(self) -> None:
+        if supervisor := self._registry.find("supervisor"):
+            supervisor.wait(60)
+        self._registry.reap()
+        if not self._stop.wait(0.5):
+            self._ensure_supervisor()
+
+    def _release_supervisor(self) -> None:
+        """The last node to leave stops a supervisor that a node started."""
+        registry = self._registry
+        registry.record(self._node.name, os.getpid(), leaving=True)
+        nodes = filter(
+            None, (registry.recall(node.name) for node in self._config.nodes_on(registry.host.name))
+        )
+        is_last = not any(process.alive and "leaving" not in notes for process, notes in nodes)
+        if is_last and (found := registry.recall("supervisor")) and not found[1]["linger"]:
+            found[0].signal(signal.SIGTERM)
+            found[0].wait(10)

@@ -1,0 +1,175 @@
+"""Folders, snapshots and committed results: what a job needs of the catalog.
+
+Functions that change something return a few operations for the caller's own transaction, so that a
+submission or a commit stays one step however many files it covers. `keys` has the layout.
+"""
+
+import secrets
+from collections import defaultdict
+from collections.abc import Iterable
+
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put
+from kestrel.cluster.storage import keys
+from kestrel.cluster.storage.manifest import (
+    Batch,
+    Copies,
+    DurableFile,
+    Manifest,
+    Result,
+    Shard,
+    Snapshot,
+    is_shard,
+    pack,
+    unpack,
+    with_current_copies,
+)
+from kestrel.errors import NotCommittedError, NotFoundError
+
+
+def new_folder(purpose: str) -> str:
+    """A name that no folder has had, or will have again."""
+    return f"{purpose}-{secrets.token_hex(8)}"
+
+
+def batch_purpose(dataset: str) -> str:
+    """Starts the name of each folder of a dataset, so that one range holds all its manifests."""
+    return f"batch-{dataset}"
+
+
+def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:
+    """Keeps the collector away from `folder`. Must take effect before a byte is stored there."""
+    return [Put(keys.writing(folder), note or {}, lease), Put(keys.known(folder), [])]
+
+
+def is_open(folder: str) -> list[Clause]:
+    """The condition of any transaction that seals `folder`."""
+    return [Exists(keys.writing(folder))]
+
+
+def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Clause]:
+    """Keeps the manifest's files for good, and gives up all others in `folder`.
+
+    `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
+    """
+    known = Put(keys.known(folder), records)
+    return [Put(keys.manifest(folder), manifest.encode()), known, Delete(keys.writing(folder))]
+
+
+def abandon_folder(folder: str) -> list[Clause]:
+    """Gives up a folder that was never sealed. It must not be opened again."""
+    return [Delete(keys.writing(folder))]
+
+
+def discard_folder(folder: str) -> list[Clause]:
+    """Gives up a folder, sealed or not."""
+    manifest = [Delete(keys.manifest(folder)), Delete(keys.copies(folder), prefix=True)]
+    return abandon_folder(folder) + manifest
+
+
+def pin(dataset: str, job: str) -> list[Clause]:
+    """Fixes the job's input: the batches that are live when this takes effect. Pinning again is idle."""
+    return [Put(keys.pin(dataset, job), {})]
+
+
+def commit_result(result: Result, files: list[DurableFile], report: dict) -> list[Clause]:
+    """Shows a job's files to readers, and lets go of its input and its scratch. Needs `is_open`."""
+    records = [keys.result(result.job), keys.report(result.job), keys.JOBS + result.job]
+    return [
+        *seal_folder(result.folder, Manifest(f"the result of job {result.job}", files), records),
+        Put(keys.result(result.job), result.encode()),
+        Put(keys.report(result.job), pack(report)),
+        *settle_pin(result, report),
+    ]
+
+
+def settle_pin(result: Result, report: dict) -> list[Clause]:
+    """A committed job lets go of its batches, unless its kept columns lie in them. Then it holds them until it is deleted."""
+    key = keys.pin(result.dataset, result.job)
+    return pin_kept_columns(key, report) or [Delete(key)]
+
+
+def pin_kept_columns(key: str, report: dict) -> list[Clause]:
+    """Holds the folders that a result's kept columns lie in, if it has any.
+
+    It names them, since after a restore the order of revisions no longer tells which batches a job read.
+    """
+    return [Put(key, {"folders": report["batch_folders"]})] if report.get("kept") else []
+
+
+def delete_result(job: str, dataset: str, folder: str) -> list[Clause]:
+    """Forgets all that the catalog holds of a job, in whatever state it is."""
+    records = [keys.result(job), keys.report(job), keys.pin(dataset, job)]
+    return discard_folder(folder) + [Delete(key) for key in records]
+
+
+def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
+    """The batches that `job` pinned, or else those live now, with their current copies."""
+    folders = batch_purpose(dataset) + "-"
+    ranges = [keys.batch(dataset), keys.dropped(dataset), keys.MANIFESTS + folders, keys.COPIES + folders]
+    outcome = read(etcd, [Get(keys.pin(dataset, job or "")), *(Get(key, prefix=True) for key in ranges)])
+    pins, live, dropped, manifests, copies = outcome.reads
+    if job is not None and not pins:
+        raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
+    revision = pins[0].created if pins else outcome.revision
+
+    added = [(entry.created, Batch.decode(entry.value)) for entry in live]
+    for entry in dropped:
+        if revision < entry.created:
+            batch = Batch.decode(entry.value)
+            added.append((batch.added, batch))
+    batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
+    if not batches:
+        raise NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
+
+    encoded, moved = {entry.key: entry.value for entry in manifests}, moved_copies(copies)
+    shards = []
+    for batch in batches:
+        files = filter(is_shard, Manifest.decode(encoded[keys.manifest(batch.folder)]).files)
+        shards += [
+            Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
+        ]
+    return Snapshot(dataset, revision, batches, shards)
+
+
+def locate(etcd: Etcd, folder: str) -> list[DurableFile]:
+    """The files of a sealed folder, each with the nodes that hold it now."""
+    manifest, copies = read(etcd, [Get(keys.manifest(folder)), Get(keys.copies(folder), prefix=True)]).reads
+    if not manifest:
+        raise NotFoundError(f"the files of {folder} have been deleted")
+    return with_current_copies(Manifest.decode(manifest[0].value).files, moved_copies(copies)[folder])
+
+
+def committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
+    """The job's record and its report. Raises `NotCommittedError` until it commits."""
+    record, report = read(etcd, [Get(keys.result(job)), Get(keys.report(job))]).reads
+    if not record:
+        raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
+    return Result.decode(record[0].value), unpack(report[0].value)
+
+
+def draining(etcd: Etcd) -> set[str]:
+    """The nodes that are handing over their files, and are to be given no new ones."""
+    return {entry.key.removeprefix(keys.DRAINING) for entry in etcd.list(keys.DRAINING, fast=True)}
+
+
+def unheard(entries: list[Entry]) -> list[str]:
+    """The nodes that may have orphans of which nothing is known, from the entries under `keys.UNHEARD`.
+
+    A label is on two hosts, so one silent host hides nothing.
+    """
+    hosts = {entry.value for entry in entries}
+    return [entry.key.removeprefix(keys.UNHEARD) for entry in entries] if len(hosts) > 1 else []
+
+
+def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:
+    """Entries under `keys.COPIES`, by folder and then by file."""
+    moved: dict[str, dict[str, Copies]] = defaultdict(dict)
+    for entry in entries:
+        folder, name = entry.key.removeprefix(keys.COPIES).split("/", 1)
+        moved[folder][name] = Copies.decode(entry.value)
+    return moved
+
+
+def read(etcd: Etcd, gets: list[Clause]) -> Outcome:
+    """Several ranges, all at one revision."""
+    return etcd.txn(then=gets)

@@ -1,0 +1,208 @@
+"""Datasets and their batches: listing, recording and dropping."""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+
+from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage.manifest import Batch, Manifest
+from kestrel.errors import ConflictError, InputError, NotFoundError
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+#: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
+_RUN_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._:+~-]{0,249}")
+# Each batch takes three of a transaction's 128 operations.
+_DROPS_AT_ONCE = 40
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """The sum of a dataset's live batches."""
+
+    name: str
+    dim: int
+    points: int
+    batches: int
+    size: int
+    metric: str
+
+
+def check_name(kind: str, name: str) -> None:
+    """Raises `InputError` unless `name` suits a dataset, batch or job. Names become parts of etcd's keys."""
+    pattern, length, marks = (_NAME, 64, "._-") if kind == "dataset" else (_RUN_NAME, 250, "._-:+~")
+    if not pattern.fullmatch(name):
+        raise InputError(
+            f"{name!r} cannot name a {kind}; use up to {length} letters, digits and any of '{marks}', "
+            "starting with a letter or a digit"
+        )
+
+
+def list_datasets(etcd: Etcd) -> list[Dataset]:
+    """Every dataset that has a live batch."""
+    grouped = defaultdict(list)
+    for entry in etcd.list(keys.BATCHES):
+        grouped[entry.key.split("/")[1]].append(Batch.decode(entry.value))
+    return [
+        Dataset(
+            name,
+            group[0].dim,
+            sum(b.points for b in group),
+            len(group),
+            sum(b.size for b in group),
+            group[0].metric,
+        )
+        for name, group in sorted(grouped.items())
+    ]
+
+
+def list_batches(etcd: Etcd, dataset: str) -> list[Batch]:
+    """Oldest first."""
+    entries = sorted(etcd.list(keys.batch(dataset)), key=lambda entry: entry.created)
+    if not entries:
+        raise NotFoundError(f"there is no dataset {dataset}; `kestrel datasets` lists them")
+    return [replace(Batch.decode(entry.value), added=entry.created) for entry in entries]
+
+
+@dataclass(frozen=True)
+class Vacancy:
+    """The dataset could take the batch when it was looked at."""
+
+    dataset: str
+    #: The revision that created the dataset, or None if this would be its first batch.
+    created: int | None
+
+    def record(self, etcd: Etcd, batch: Batch, manifest: Manifest, conditions: list[Clause]) -> bool:
+        """The acknowledgement. False if the vacancy or the batch's folder has closed, or a condition fails."""
+        when, then = self.clauses(batch, manifest)
+        return etcd.txn([*when, *catalog.is_open(batch.folder), *conditions], then).succeeded
+
+    def clauses(self, batch: Batch, manifest: Manifest) -> tuple[list[Clause], list[Clause]]:
+        """The comparisons that the vacancy still exists, and the writes that fill it."""
+        dataset_key, batch_key = keys.dataset(self.dataset), keys.batch(self.dataset, batch.name)
+        content_key = keys.content(self.dataset, batch.digest)
+        same_dataset = Absent(dataset_key) if self.created is None else Created(dataset_key, self.created)
+        record = {"dim": batch.dim, "metric": batch.metric, "kept": batch.kept, "slots_dropped": 0}
+        return [same_dataset, Absent(batch_key), Absent(content_key)], [
+            *([Put(dataset_key, record)] if self.created is None else []),
+            Put(batch_key, batch.encode()),
+            Put(content_key, batch.name),
+            *catalog.seal_folder(batch.folder, manifest, [batch_key]),
+        ]
+
+
+def admit(
+    etcd: Etcd, dataset: str, name: str | None, digest: str, dim: int, metric: str, kept: dict[str, str]
+) -> Batch | Vacancy:
+    """The batch that already holds these points, or else room for them. Raises if they do not fit."""
+    wanted = name or default_name(digest)
+    gets = [Get(keys.dataset(dataset)), Get(keys.batch(dataset, wanted)), Get(keys.content(dataset, digest))]
+    existing, namesake, twin = catalog.read(etcd, gets).reads
+    if existing and (known := existing[0].value["dim"]) != dim:
+        raise InputError(
+            f"dataset {dataset} has {known} dimensions and this input has {dim}; ingest it as another dataset"
+        )
+    if existing and (known := existing[0].value.get("metric", "euclidean")) != metric:
+        raise InputError(
+            f"dataset {dataset} has the metric {known}, not {metric}; give --metric {known}, or ingest another dataset"
+        )
+    if existing:
+        _check_kept(dataset, existing[0].value.get("kept", {}), kept)
+    if namesake:
+        batch = Batch.decode(namesake[0].value)
+        if batch.digest != digest:
+            raise ConflictError(
+                f"batch {wanted} of dataset {dataset} holds other points; choose another name, or drop it first"
+            )
+        return batch
+    if twin and name:
+        raise ConflictError(f"these very points are already batch {twin[0].value} of dataset {dataset}")
+    if twin:
+        return admit(etcd, dataset, twin[0].value, digest, dim, metric, kept)
+    return Vacancy(dataset, existing[0].created if existing else None)
+
+
+def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
+    if known.keys() != kept.keys():
+        listed = [", ".join(names) or "no columns" for names in (known, kept)]
+        raise InputError(
+            f"dataset {dataset} keeps {listed[0]}, and this batch {listed[1]}; --keep the same in each"
+        )
+    if known != kept:
+        from kestrel.io.kept import describe_difference
+
+        raise InputError(f"{describe_difference(known, kept, f'dataset {dataset}', 'this batch')}; cast it")
+
+
+def default_name(digest: str) -> str:
+    """The name of a batch that was given none. It comes from the contents, so a repeated ingest gets the
+    same."""
+    return digest[:16]
+
+
+def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
+    """Takes batches out of all later jobs. Their files stay for as long as an earlier job pins them.
+
+    The dataset goes with its last batch. Nothing is dropped if a name is unknown.
+    """
+    live = {batch.name: batch for batch in list_batches(etcd, dataset)}
+    names = list(dict.fromkeys(names))
+    if unknown := [name for name in names if name not in live]:
+        raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
+    return drop_exactly(etcd, dataset, [live[name] for name in names])
+
+
+def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:
+    """Drops batches that `list_batches` gave, and none that has taken the name of one since."""
+    for start in range(0, len(chosen), _DROPS_AT_ONCE):
+        while not _try_drop(etcd, dataset, chosen[start : start + _DROPS_AT_ONCE]):
+            pass
+    return chosen
+
+
+def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
+    outcome = catalog.read(etcd, [Get(keys.dataset(dataset)), Get(keys.batch(dataset), True, keys_only=True)])
+    live = {entry.key: entry.created for entry in outcome.reads[1]}
+    chosen = [batch for batch in chosen if live.get(keys.batch(dataset, batch.name)) == batch.added]
+    if not chosen:
+        return True
+    # Every drop writes the dataset's key, so this one comparison shuts out all others.
+    (record,) = outcome.reads[0]
+    when, then = [Modified(record.key, record.modified)], []
+    for batch in chosen:
+        then += [Delete(keys.batch(dataset, batch.name)), Delete(keys.content(dataset, batch.digest))]
+        then.append(Put(keys.dropped(dataset, batch.folder), batch.encode()))
+    if len(chosen) == len(live):
+        when.append(Unchanged(keys.batch(dataset), outcome.revision))
+        then.append(Delete(record.key))
+    else:
+        slots = record.value["slots_dropped"] + sum(batch.shards for batch in chosen)
+        then.append(Put(record.key, record.value | {"slots_dropped": slots}))
+    return etcd.txn(when=when, then=then, idempotent=True).succeeded
+
+
+def purge_dropped(etcd: Etcd) -> None:
+    """Gives up the folders of dropped batches that no job pins.
+
+    Anyone may do this at any time. A job's later pin is later than the drop, and cannot want the batch.
+    An orphan's can, so a new pin puts the purge off until the next call. And after a restore, kept columns
+    stay until the nodes have reported the orphans that may read them.
+    """
+    if not etcd.list(keys.DROPPED, fast=True):
+        return
+    outcome = catalog.read(etcd, [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.UNHEARD)])
+    dropped, pins, unheard = outcome.reads
+    for entry in dropped:
+        batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
+        if batch.kept and catalog.unheard(unheard):
+            continue
+        if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
+            writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
+            etcd.txn([Unchanged(of_dataset, outcome.revision)], writes, idempotent=True)
+
+
+def _holds(pin: Entry, batch: Batch, dropped_at: int) -> bool:
+    if "folders" in pin.value:
+        return batch.folder in pin.value["folders"]
+    return batch.added < pin.created < dropped_at

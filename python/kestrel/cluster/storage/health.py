@@ -1,0 +1,45 @@
+"""Which durable files have fewer copies than they should."""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
+
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
+from kestrel.runtime.member import Member
+
+
+class ShortFile(NamedTuple):
+    """A durable file that is served by fewer hosts than it should be."""
+
+    folder: str
+    name: str
+    #: The batch or result that it is part of.
+    owner: str
+    #: The hosts that serve a copy now.
+    live: int
+
+
+def short_of_copies(etcd: Etcd, members: Mapping[str, Member]) -> list[ShortFile]:
+    """The durable files that too few of the hosts of `members` hold."""
+    return [
+        ShortFile(folder, file.name, owner, live)
+        for folder, owner, file in all_files(etcd)
+        if (live := len(hosts_of(file.nodes, members))) < COPY_COUNT
+    ]
+
+
+def hosts_of(nodes: Collection[str], members: Mapping[str, Member]) -> set[str]:
+    """The hosts of those of `nodes` that are up."""
+    return {members[node].host for node in nodes if node in members}
+
+
+def all_files(etcd: Etcd) -> Iterator[tuple[str, str, DurableFile]]:
+    """The folder, owner and current copies of every durable file in the cluster."""
+    ranges = [Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]
+    manifests, copies = etcd.txn(then=ranges, fast=True).reads
+    moved = catalog.moved_copies(copies)
+    for entry in manifests:
+        folder, manifest = entry.key.removeprefix(keys.MANIFESTS), Manifest.decode(entry.value)
+        for file in with_current_copies(manifest.files, moved[folder]):
+            yield folder, manifest.owner, file

@@ -1,0 +1,142 @@
+"""From a client's points to an acknowledged batch."""
+
+import contextlib
+from collections.abc import Callable
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+from kestrel import _native
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Unknown
+from kestrel.cluster.etcd import Etcd, Session
+from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.cluster.storage.manifest import Batch, Manifest, is_shard
+from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.cluster.storage.upload import FolderLost, Upload, takers
+from kestrel.errors import ConflictError, DataLostError, InputError, UnavailableError
+from kestrel.io import kept_files
+from kestrel.io.source import Source
+
+#: An ingest that is silent for this long loses its folder, and starts again if it wakes.
+_LEASE_SECONDS = 10
+_ATTEMPTS = 3
+
+
+class Acknowledgement(NamedTuple):
+    """The answer to an ingest: the batch is in the catalog, and on two hosts."""
+
+    batch: Batch
+    #: False if an earlier call had already added these points.
+    is_new: bool
+
+
+class _Offer(NamedTuple):
+    dataset: str
+    name: str | None
+    digest: str
+    points: _native.Input
+    kept: kept_files.KeptFiles
+    #: Added to every id.
+    id_offset: int
+
+
+def ingest(
+    config: Config,
+    etcd: Etcd,
+    dataset: str,
+    source: Source,
+    name: str | None = None,
+    progress: Callable[[int], None] = lambda _: None,
+) -> Acknowledgement:
+    """Returns once every point is fsynced on two hosts and the batch is recorded. Safe to repeat.
+
+    `progress` hears how many rows are stored so far. Raises `InputError`, and adds nothing, if the input's files
+    change before all are stored.
+    """
+    datasets.check_name("dataset", dataset)
+    if name is not None:
+        datasets.check_name("batch", name)
+    takers(etcd)
+    offer = None
+    with contextlib.ExitStack() as stack:
+        for _ in range(_ATTEMPTS):
+            with Session(etcd, _LEASE_SECONDS) as session:
+                upload = Upload(config, session, dataset, source.points)
+                try:
+                    # Announced before the slow validation, so that slices sent together learn of each other.
+                    upload.announce()
+                    offer = offer or _validated(dataset, name, source, stack)
+                    return _add(config, etcd, offer, upload, progress)
+                except FolderLost:
+                    continue
+    raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
+
+
+def _validated(dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack) -> _Offer:
+    digest = kept_files.with_keys(source.points.validate(), source.kept)
+    id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
+    kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
+    source.points.check_unchanged()
+    _native.failpoint("ingest.before_upload")
+    return _Offer(dataset, name, digest, source.points, kept, id_offset)
+
+
+def _add(
+    config: Config, etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]
+) -> Acknowledgement:
+    dataset, points, name = offer.dataset, offer.points, offer.name or datasets.default_name(offer.digest)
+    is_open, unanswered = True, None
+    while not isinstance(
+        room := datasets.admit(
+            etcd, dataset, offer.name, offer.digest, points.dim, points.metric, offer.kept.types
+        ),
+        Batch,
+    ):
+        if not is_open:
+            # An unanswered record may have landed and been dropped since. Starting over would undo that.
+            raise unanswered or FolderLost
+        try:
+            files = upload.store(progress, offer.kept.files, offer.id_offset)
+            points.check_unchanged()
+        except InputError as error:
+            # A refusal says that nothing was added, but an unanswered record may yet land.
+            raise unanswered or error from None
+        size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
+        batch = Batch(
+            name,
+            upload.folder,
+            points.rows,
+            points.dim,
+            sum(map(is_shard, files)),
+            size,
+            offer.digest,
+            now,
+            id_type=points.id_type,
+            kept=offer.kept.types,
+            kept_order=tuple(offer.kept.types),
+            metric=points.metric,
+        )
+        manifest = Manifest(f"batch {name} of dataset {dataset}", files)
+        _native.failpoint("ingest.before_record")
+        try:
+            if room.record(etcd, batch, manifest, upload.holders_stay()):
+                _native.failpoint("ingest.after_record")
+                return Acknowledgement(batch, is_new=True)
+        except Unknown as error:
+            unanswered = error
+        # Read before `admit` does, so that a record that lands between the two is found.
+        is_open = etcd.get(keys.writing(upload.folder)) is not None
+    remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
+    if not all(file.nodes for file in catalog.locate(etcd, room.folder)):
+        raise DataLostError(
+            f"these points are batch {room.name}, but every copy of a part of it is gone; {remedy}"
+        )
+    # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.
+    if offer.kept.files and room.folder != upload.folder:
+        folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)
+        stored = (folder.fetch(file) for file in folder.files if not is_shard(file))
+        if column := kept_files.changed_column(offer.kept, stored):
+            raise ConflictError(
+                f"these points are batch {room.name}, which has other values of {column}; to correct them, {remedy}"
+            )
+    return Acknowledgement(room, is_new=room.folder == upload.folder)

@@ -1,0 +1,169 @@
+"""What every node does for the data on its disk: reconcile it on joining, then keep it up."""
+
+import contextlib
+import logging
+import random
+import threading
+from collections.abc import Iterable
+
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Get, Mirror
+from kestrel.cluster.storage import datasets, keys
+from kestrel.cluster.storage.copies import CopyList, Overtaken
+from kestrel.cluster.storage.disk import Disk, State
+from kestrel.cluster.storage.garbage_collection import collect
+from kestrel.cluster.storage.holdings import Holding, Holdings
+from kestrel.cluster.storage.labels import Labels
+from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.core.background import keep_running
+from kestrel.errors import UnavailableError
+
+log = logging.getLogger(__name__)
+
+# A node that has lost its lease starts a new `maintain`, perhaps while the last is still in a step.
+# Its fences hold only if one thread at a time raises and lifts them.
+_one_at_a_time = threading.Lock()
+
+# Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
+_NODES_AT_FULL_PACE = 100
+_PASSES_SKIPPED_MAX = 15
+# While a job or an ingest is writing here. Not zero, since jobs may follow each other for ever.
+_SCRUB_SHARE_WHEN_BUSY = 1 / 16
+
+
+def reconcile(context: Context) -> None:
+    """Before the node serves: owns up to each copy that its disk has lost, deletes what is dead, and reports its orphans."""
+    etcd, node, disk = context.etcd, context.node.name, Disk(context.node.dir)
+    holdings = Holdings(node)
+    manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
+    holdings.load_manifests(manifests)
+    holdings.load_copies(copies)
+    listing = holdings.listing(disk)
+    lost = [h for h in holdings.compare(listing) if node in h.copies.nodes and not h.is_present]
+    for holding in lost:
+        while True:
+            with contextlib.suppress(Overtaken):
+                listed = CopyList.read(etcd, holding.folder, holding.file)
+                if node in listed.copies.nodes and etcd.get(keys.manifest(holding.folder), fast=True):
+                    listed.strike(node)
+                break
+    if lost:
+        log.warning(
+            "this disk lacks %d files that it once held; their other holders will send them", len(lost)
+        )
+    Labels(etcd, context.node, disk).report(collect(etcd, disk, listing, holdings), context.session.id)
+
+
+def maintain(context: Context) -> None:
+    """Collects, repairs and scrubs until `context.stop` is set."""
+    settings = context.config.settings
+    period = settings.maintenance_seconds * max(1, len(context.config.nodes) / _NODES_AT_FULL_PACE)
+    with _one_at_a_time, contextlib.closing(_Maintenance(context)) as maintenance:
+        while not context.stop.wait(period * random.uniform(0.5, 1.5)):
+            try:
+                maintenance.run(scrub_bytes=settings.scrub_mib_per_second * period * 2**20)
+            except (UnavailableError, OSError) as error:
+                log.warning("maintenance is put off: %s", error)
+
+
+class _Backoff:
+    """Tending a file reads all of it, so one that cannot be helped, as when every other disk is full,
+    is tried less and less often, until it or the cluster changes."""
+
+    def __init__(self) -> None:
+        self._circumstances: object = None
+        #: The passes to skip after the last try, and how many of them are left.
+        self._waits: dict[Holding, tuple[int, int]] = {}
+
+    def due(self, wanted: Iterable[Holding], circumstances: object) -> list[Holding]:
+        waits = self._waits if circumstances == self._circumstances else {}
+        self._circumstances = circumstances
+        known = {holding: waits.get(holding, (0, 0)) for holding in wanted}
+        self._waits = {holding: (skip, left - 1) for holding, (skip, left) in known.items()}
+        return [holding for holding, (_, left) in known.items() if left <= 0]
+
+    def note(self, holding: Holding, is_stuck: bool) -> None:
+        skip, _ = self._waits.pop(holding, (0, 0))
+        if is_stuck:
+            self._waits[holding] = min(2 * skip + 1, _PASSES_SKIPPED_MAX), skip
+
+
+class _Maintenance:
+    def __init__(self, context: Context):
+        self._context = context
+        self._disk, self._client = Disk(context.node.dir), context.config.store_client()
+        self._holdings = Holdings(context.node.name)
+        self._absences = Absences(context.config.settings.repair_after_seconds)
+        self._labels = Labels(context.etcd, context.node, self._disk)
+        self._sealed_changed = threading.Event()
+        self._mirrors = {prefix: Mirror(context.etcd, prefix) for prefix in (keys.COPIES, keys.DRAINING)}
+        self._mirrors[keys.MANIFESTS] = Mirror(context.etcd, keys.MANIFESTS, self._sealed_changed.set)
+        self._closed = threading.Event()
+        keep_running("labels", self._save_labels, self._closed)
+        self._loaded: dict[str, object] = {}
+        self._unscrubbed: list[Holding] = []
+        self._scrub_credit = 0.0
+        self._stuck = _Backoff()
+
+    def _save_labels(self) -> None:
+        """At once, and not at the pace of maintenance: a folder that has no label yet cannot be adopted."""
+        manifests = self._mirrors[keys.MANIFESTS]
+        self._sealed_changed.wait(self._context.config.settings.maintenance_seconds)
+        self._sealed_changed.clear()
+        self._labels.save(manifests.entries())
+
+    def close(self) -> None:
+        self._closed.set()
+        for mirror in self._mirrors.values():
+            mirror.close()
+
+    def run(self, scrub_bytes: float) -> None:
+        etcd, node = self._context.etcd, self._context.node.name
+        members = self._context.membership.members()
+        if node not in members or not all(mirror.revision for mirror in self._mirrors.values()):
+            return
+        self._load(keys.MANIFESTS, self._holdings.load_manifests)
+        self._load(keys.COPIES, self._holdings.load_copies)
+        if node == min(members):
+            datasets.purge_dropped(etcd)
+        listing = self._holdings.listing(self._disk)
+        unknown = collect(etcd, self._disk, listing, self._holdings)
+        self._labels.report(unknown, self._context.session.id)
+
+        self._absences.forget(members)
+        draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
+        repair = Repair(node, members, draining, self._absences, self._disk, self._client)
+        held = list(self._holdings.compare(listing))
+        if not all(map(self._holdings.is_sealed, listing.keys() - unknown)):
+            scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
+        due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), draining))
+        for holding in [*self._scrub(held, scrub_bytes), *due]:
+            # A long pass would go on sending files to nodes that have died since it began.
+            if self._context.stop.is_set() or self._context.membership.members().keys() != members.keys():
+                return
+            listed = CopyList.read(etcd, holding.folder, holding.file)
+            before = listed.revision
+            with contextlib.suppress(Overtaken):
+                repair.tend(listed)
+                self._stuck.note(holding, is_stuck=listed.revision == before)
+
+    def _load(self, prefix: str, load) -> None:
+        entries = self._mirrors[prefix].entries()
+        if self._loaded.get(prefix) is not entries:
+            load(entries.values())
+            self._loaded[prefix] = entries
+
+    def _scrub(self, held: list[Holding], budget: float) -> list[Holding]:
+        """Reads the next few files through, and returns those that are not good."""
+        if not self._unscrubbed:
+            # Shuffled, so that a node that restarts often still gets round to every file.
+            self._unscrubbed = random.sample(held, len(held))
+            self._scrub_credit = 0.0
+        self._scrub_credit += budget
+        corrupt = []
+        while self._unscrubbed and self._scrub_credit >= self._unscrubbed[-1].file.size:
+            holding = self._unscrubbed.pop()
+            self._scrub_credit -= holding.file.size
+            if self._disk.examine(holding.folder, holding.file) != State.GOOD:
+                corrupt.append(holding)
+        return corrupt

@@ -1,0 +1,182 @@
+"""The records that the catalog keeps in etcd, and their encodings."""
+
+import base64
+import json
+import zlib
+from collections.abc import Iterable
+from dataclasses import asdict, dataclass, field
+from typing import NamedTuple, Self
+
+from kestrel.cluster import schema
+from kestrel.errors import KestrelError
+
+#: Copies of every durable file, each on a host of its own.
+COPY_COUNT = 2
+
+FORMAT_VERSION = 1
+
+
+def pack(value: object) -> str:
+    """Compresses JSON that might not otherwise fit in a transaction."""
+    return base64.b64encode(zlib.compress(json.dumps(value, separators=(",", ":")).encode(), 3)).decode()
+
+
+def unpack(text: str):
+    """The value that `pack` was given, as JSON reads it."""
+    return json.loads(zlib.decompress(base64.b64decode(text)))
+
+
+class DurableFile(NamedTuple):
+    """A file that cannot be recomputed, and the nodes that hold it."""
+
+    name: str
+    size: int
+    checksum: str
+    rows: int
+    nodes: tuple[str, ...]
+
+    def path(self, folder: str) -> str:
+        """Its name in a store."""
+        return f"{folder}/{self.name}"
+
+
+@dataclass(frozen=True)
+class Manifest:
+    """The durable files of a sealed folder."""
+
+    #: What the folder is to a user, such as "batch monday of dataset cards".
+    owner: str
+    files: list[DurableFile]
+
+    def encode(self) -> dict:
+        """As etcd holds it: compressed, since a commit must fit in one request."""
+        # Column by column, the names and nodes compress to little beside the checksums.
+        packed = pack(list(zip(*self.files, strict=True)))
+        return {"version": FORMAT_VERSION, "owner": self.owner, "files": packed}
+
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        """Reads what `encode` wrote, in this release or a later one of the same format."""
+        body = _checked(value)
+        columns = unpack(body["files"])
+        rows = zip(*columns[: len(DurableFile._fields)], strict=True)  # A newer release may append columns.
+        files = [DurableFile(*head, tuple(nodes)) for *head, nodes in rows]
+        return cls(body["owner"], files)
+
+
+@dataclass(frozen=True)
+class _Record:
+    #: The fields that a newer release wrote and this one does not know.
+    _unknown: dict = field(default_factory=dict, kw_only=True, compare=False, repr=False)
+
+    def encode(self) -> dict:
+        fields = asdict(self)
+        return {"version": FORMAT_VERSION, **fields.pop("_unknown"), **fields}
+
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        known, unknown = schema.split(cls, _checked(value))
+        return cls(
+            **{name: tuple(v) if isinstance(v, list) else v for name, v in known.items()}, _unknown=unknown
+        )
+
+
+@dataclass(frozen=True)
+class Batch(_Record):
+    """The points of one acknowledged `ingest`."""
+
+    name: str
+    folder: str
+    points: int
+    dim: int
+    shards: int
+    size: int
+    #: Of all rows, whatever their order or files.
+    digest: str
+    #: The client's clock, for people to read. Nothing is decided by it.
+    ingested_at: str
+    #: The revision at which it was acknowledged. Stored only once it is dropped.
+    added: int = 0
+    #: The integer type that the ids came in, which results give back. Shards hold them as uint64.
+    id_type: str = "uint64"
+    #: The type of each column that is kept beside the points, in files of their own.
+    kept: dict[str, str] = field(default_factory=dict, hash=False)
+    #: Their names in the order in which they were given, which the catalog's encoding of `kept` loses.
+    kept_order: tuple[str, ...] = ()
+    #: For cosine, the shards hold unit vectors.
+    metric: str = "euclidean"
+
+
+@dataclass(frozen=True)
+class Result(_Record):
+    """A committed job, as readers see it."""
+
+    job: str
+    dataset: str
+    folder: str
+    points: int
+    k: int
+    snapshot_revision: int
+
+
+@dataclass(frozen=True)
+class Copies(_Record):
+    """Where a file is, once that differs from its manifest."""
+
+    nodes: tuple[str, ...]
+    #: Nodes that may be unlinking their copy right now. None may be given a new one.
+    leaving: tuple[str, ...] = ()
+
+
+class Shard(NamedTuple):
+    """One file of a job's input, with the batch and the folder that it belongs to."""
+
+    batch: str
+    folder: str
+    file: DurableFile
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """A dataset at one revision. A shard's index in a job is its position in `shards`."""
+
+    dataset: str
+    revision: int
+    batches: list[Batch]
+    shards: list[Shard]
+
+    @property
+    def dim(self) -> int:
+        """The dimension, which all its batches share."""
+        return self.batches[0].dim
+
+    @property
+    def metric(self) -> str:
+        """The metric, which all its batches share."""
+        return self.batches[0].metric
+
+    @property
+    def points(self) -> int:
+        """The number of points in all its batches."""
+        return sum(batch.points for batch in self.batches)
+
+
+def is_shard(file: DurableFile) -> bool:
+    """Whether this file of a batch holds points, and not kept columns."""
+    return not file.name.startswith("kept-")
+
+
+def with_current_copies(files: Iterable[DurableFile], moved: dict[str, Copies]) -> list[DurableFile]:
+    """A manifest's files, with the nodes that hold them now in place of those where they were first put."""
+    return [file._replace(nodes=moved[file.name].nodes) if file.name in moved else file for file in files]
+
+
+def _checked(value: dict) -> dict:
+    fields = dict(value)
+    version = fields.pop("version")
+    if version != FORMAT_VERSION:
+        raise KestrelError(
+            f"the catalog holds a record of format {version}, and this Kestrel reads format "
+            f"{FORMAT_VERSION}; install the version that the cluster runs"
+        )
+    return fields

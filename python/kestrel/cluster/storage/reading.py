@@ -1,0 +1,166 @@
+"""Reads durable files from whichever copy is good. Needs only etcd's reads, and the stores."""
+
+import contextlib
+import threading
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from functools import partial
+from itertools import chain
+from typing import TypeVar
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Etcd
+from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.failures import explain, is_loss
+from kestrel.cluster.storage.manifest import DurableFile
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import DataLostError, KestrelError, UnavailableError
+
+Answer = TypeVar("Answer")
+Peer = tuple[str, str]
+#: A file, and the position of a row in it.
+Place = tuple[DurableFile, int]
+#: An id, its neighbours and their distances.
+Row = tuple[int, list[int], list[float]]
+
+_RETRY_SECONDS = 0.25
+NODES_ASKED_AT_ONCE = 64
+
+
+class SealedFolder:
+    """The files of one batch or result. Threads may share it."""
+
+    def __init__(self, config: Config, etcd: Etcd, folder: str, owner: str, remedy: str):
+        """`owner` and `remedy` word the error for a file that is lost."""
+        self.folder = folder
+        self._etcd, self._client, self._owner, self._remedy = etcd, config.store_client(), owner, remedy
+        self._refreshing, self._refreshed = threading.Lock(), float("-inf")
+        self._refresh()
+        self.files = list(self._located.values())
+
+    def file(self, name: str) -> DurableFile:
+        """The folder's file of that name."""
+        return self._located[name]
+
+    def fetch(self, file: DurableFile) -> bytes:
+        """The whole file, checked against its manifest."""
+        path = file.path(self.folder)
+        return self._from_any(
+            file, lambda peers: self._client.get(peers, path, file.checksum), self._deadline()
+        )
+
+    def read_rows(self, file: DurableFile, positions: list[int]) -> list[Row]:
+        """Some rows of a result file, ascending, without moving the rest."""
+        step, rows = self._client.ROWS_READ_MAX, []
+        for start in range(0, len(positions), step):
+            rows += self._ask(self._client.read_rows, file, positions=positions[start : start + step])
+        return rows
+
+    def read_ids(self, file: DurableFile, positions) -> bytes:
+        """The ids at an array of ascending positions in a result file or a shard, as little-endian uint64."""
+        step, ids = self._client.IDS_READ_MAX, []
+        for start in range(0, len(positions), step):
+            some = positions[start : start + step].astype("uint32")
+            ids.append(self._ask(self._client.read_ids, file, positions=some))
+        return b"".join(ids)
+
+    def find_ids(self, file: DurableFile, ids: list[int]) -> list[int]:
+        """The positions in a result file of those of a few `ids` that it holds."""
+        return self._ask(self._client.find_ids, file, ids=ids)
+
+    def _ask(self, call: Callable[..., Answer], file: DurableFile, **question) -> Answer:
+        ask = partial(call, file=self._named(file), **question)
+        return self._from_any(file, partial(_first_answer, ask), self._deadline())
+
+    def find_row(self, files: list[DurableFile], point: int) -> Place | None:
+        """Has each node search its share of these result files."""
+        shares, deadline = defaultdict(list), self._deadline()
+        for file in files:
+            shares[next(iter(self._peers(self._located[file.name])), None)].append(file)
+
+        def search(peer: Peer | None) -> list[Place | KestrelError | None]:
+            if peer is not None:
+                # If this fails, each file has its own other holder.
+                with contextlib.suppress(_native.StoreError):
+                    return [self._find_on(shares[peer], point, peer)]
+            return [self._find_in(file, point, deadline) for file in shares[peer]]
+
+        failure = None
+        # Files that no live node holds come last: they take long, and matter only if the row is not found.
+        for peers in ([peer for peer in shares if peer], [None]):
+            for answer in filter(None, chain.from_iterable(in_parallel(search, peers, NODES_ASKED_AT_ONCE))):
+                if not isinstance(answer, KestrelError):
+                    return answer
+                failure = answer
+        if failure:
+            raise failure
+        return None
+
+    def _find_on(self, files: list[DurableFile], point: int, peer: Peer) -> Place | None:
+        found = self._client.find_row(peer, [self._named(file) for file in files], point)
+        return found and (files[found[0]], found[1])
+
+    def _find_in(self, file: DurableFile, point: int, deadline: float) -> Place | KestrelError | None:
+        try:
+            return self._from_any(
+                file, partial(_first_answer, partial(self._find_on, [file], point)), deadline
+            )
+        except (DataLostError, UnavailableError) as error:
+            return error
+
+    def _named(self, file: DurableFile) -> tuple[str, str]:
+        return file.path(self.folder), file.checksum
+
+    def _from_any(self, file: DurableFile, read: Callable[[list[Peer]], Answer], deadline: float) -> Answer:
+        """Looks the copies up again after a failure, since repair may have moved them."""
+        was_lost = False
+        while True:
+            file, errors = self._located[file.name], []
+            if peers := self._peers(file):
+                try:
+                    return read(peers)
+                except _native.StoreError as error:
+                    errors.append(error)
+            what = f"{file.name} (part of {self._owner})"
+            is_lost = len(peers) == len(file.nodes) and all(map(is_loss, errors))
+            if is_lost and was_lost:
+                raise DataLostError(f"every copy of {what} is gone or corrupt; {self._remedy}")
+            was_lost = is_lost
+            if any(error.kind == "denied" for error in errors) or time.monotonic() > deadline:
+                if errors and not is_loss(errors[0]):
+                    raise explain(f"cannot read {what}", errors)
+                down = " and ".join(node for node in file.nodes if node not in dict(peers))
+                raise UnavailableError(
+                    f"cannot read {what}: it is only on {down or 'nodes that just lost it'}, now down; "
+                    f"bring one back, or if they are gone for good, {self._remedy}"
+                )
+            time.sleep(_RETRY_SECONDS)
+            self._refresh()
+
+    def _deadline(self) -> float:
+        """Long enough for a node to restart."""
+        return time.monotonic() + self._etcd.patience
+
+    def _peers(self, file: DurableFile) -> list[Peer]:
+        members = self._members
+        return [members[node].peer for node in file.nodes if node in members]
+
+    def _refresh(self) -> None:
+        with self._refreshing:
+            if time.monotonic() - self._refreshed >= _RETRY_SECONDS:
+                self._members = membership.members(self._etcd)
+                self._located = {file.name: file for file in catalog.locate(self._etcd, self.folder)}
+                self._refreshed = time.monotonic()
+
+
+def _first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:
+    errors = []
+    for peer in peers:
+        try:
+            return ask(peer)
+        except _native.StoreError as error:
+            errors.append(error)
+    raise min(errors, key=is_loss)  # A loss only if it was one everywhere.

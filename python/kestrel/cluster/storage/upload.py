@@ -1,0 +1,165 @@
+"""Puts a batch's shards on two hosts each. Until `ingest` records them, they are nobody's."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import Callable, Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
+from kestrel.cluster.membership import is_unchanged
+from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage.failures import explain
+from kestrel.cluster.storage.health import hosts_of
+from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.storage.placement import Ring
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import UnavailableError
+from kestrel.io.sharding import shard_bounds
+from kestrel.runtime.member import Member
+
+
+class FolderLost(Exception):
+    """The lease ran out, so the files may have been collected."""
+
+
+def takers(etcd: Etcd) -> dict[str, Member]:
+    """The nodes that may be given new files."""
+    draining = catalog.draining(etcd)
+    found = {name: member for name, member in membership.members(etcd).items() if name not in draining}
+    if (up := len(hosts_of(found, found))) < COPY_COUNT:
+        raise UnavailableError(
+            f"ingest needs two hosts to store two copies, and {up} {'is' if up == 1 else 'are'} up; "
+            "nothing was added: start another host"
+        )
+    return found
+
+
+class _Stored(NamedTuple):
+    file: DurableFile
+    #: Its holders as they were when they took it.
+    members: list[Member]
+
+
+class Upload:
+    """One attempt, in a folder of its own."""
+
+    def __init__(self, config: Config, session: Session, dataset: str, points: _native.Input):
+        self.folder = catalog.new_folder(catalog.batch_purpose(dataset))
+        self._client, self._session, self._etcd = config.store_client(), session, session.etcd
+        self._dataset, self._points = dataset, points
+        self._takers: dict[str, Member] = {}
+        #: The last error of each node that gave one. Such nodes are tried last.
+        self._failures: dict[str, _native.StoreError] = {}
+        self._bounds: list[int] = []
+        #: Files of kept columns, with their rows. They are numbered after the shards.
+        self._kept: Sequence[tuple[Path, int]] = ()
+        self._id_offset = 0
+        self._stored: dict[int, _Stored] = {}
+
+    def announce(self) -> None:
+        """Opens the folder."""
+        self._note(shards=0)
+
+    def store(
+        self, progress: Callable[[int], None], kept: Sequence[tuple[Path, int]] = (), id_offset: int = 0
+    ) -> list[DurableFile]:
+        """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
+        died or restarted since, and so may have lost its disk."""
+        self._kept, self._id_offset = kept, id_offset
+        self._takers = takers(self._etcd)
+        pending = self._in_doubt() if self._stored else self._plan()
+        while pending:
+            for index, shard in in_parallel(lambda item: (item[0], self._store(*item)), pending.items()):
+                self._stored[index] = shard
+                progress(self._bounds[min(len(self._stored), len(self._bounds) - 1)])
+            self._takers = takers(self._etcd)
+            pending = self._in_doubt()
+        return [shard.file for shard in self._stored.values()]
+
+    def holders_stay(self) -> list[Clause]:
+        """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
+        its record could otherwise acknowledge copies that are long gone."""
+        return list({is_unchanged(member) for shard in self._stored.values() for member in shard.members})
+
+    def _plan(self) -> dict[int, Iterable[str]]:
+        points, uploads = self._points, keys.writing(catalog.batch_purpose(self._dataset) + "-")
+        census = [Get(uploads, prefix=True), Get(keys.batch(self._dataset), prefix=True)]
+        rows = points.rows + self._sum("points", self._etcd.txn(then=census, fast=True).reads)
+        self._bounds = shard_bounds(points.rows, points.shard_rows, rows, len(self._takers))
+        count = len(self._bounds) - 1
+        # Claiming and counting are one step, so each client takes the slots after all earlier claims.
+        record, *others = self._note(count, Get(keys.dataset(self._dataset)), *census)
+        first_slot = self._sum("shards", others) + (record[0].value["slots_dropped"] if record else 0)
+        ring = Ring({name: member.host for name, member in self._takers.items()}, self._dataset)
+        return {index: ring.holders(first_slot + index % count) for index in range(count + len(self._kept))}
+
+    def _note(self, shards: int, *gets: Clause) -> list[list[Entry]]:
+        note = {"dataset": self._dataset, "points": self._points.rows, "shards": shards}
+        # This cannot reopen a dead folder: etcd rejects it once the lease is gone.
+        opening = catalog.open_folder(self.folder, note, self._session.id)
+        try:
+            return self._etcd.txn(then=[*opening, *gets], idempotent=True).reads
+        except Rejected:
+            raise FolderLost from None
+
+    def _sum(self, field: str, census: list[list[Entry]]) -> int:
+        """Over the dataset's other batches, on their way or acknowledged."""
+        (notes, batches), mine = census, keys.writing(self.folder)
+        others = [note for note in notes if note.key != mine and note.value["dataset"] == self._dataset]
+        return sum(entry.value[field] for entry in others + batches)
+
+    def _in_doubt(self) -> dict[int, Iterable[str]]:
+        stays = {(member.name, member.incarnation) for member in self._takers.values()}
+        return {
+            index: shard.file.nodes
+            for index, shard in self._stored.items()
+            if any((member.name, member.incarnation) not in stays for member in shard.members)
+        }
+
+    def _file(self, index: int) -> tuple[str, _native.Blob | bytes, int]:
+        """Its name, its bytes and its rows."""
+        if (number := index - len(self._bounds) + 1) >= 0:
+            path, rows = self._kept[number]
+            return path.name, path.read_bytes(), rows
+        start, stop = self._bounds[index : index + 2]
+        return f"shard-{index:05}.parquet", self._points.shard(start, stop, self._id_offset), stop - start
+
+    def _store(self, index: int, planned: Iterable[str]) -> _Stored:
+        name, data, rows = self._file(index)
+        path, nodes = f"{self.folder}/{name}", self._takers
+        holders: list[Member] = []
+        checksum = ""
+        order = [*planned, *random.sample(list(nodes), len(nodes))]
+        untried = [nodes[node] for node in dict.fromkeys(order) if node in nodes]
+        while len(holders) < COPY_COUNT:
+            if self._session.lost:
+                raise FolderLost
+            untried = [m for m in untried if all(m.host != holder.host for holder in holders)]
+            if not untried:
+                raise explain(f"no second host took {name}, so nothing was added", self._failures.values())
+            member = min(untried, key=lambda member: member.name in self._failures)
+            untried.remove(member)
+            try:
+                checksum = self._send(member, path, data, holders, checksum)
+                holders.append(member)
+            except _native.StoreError as error:
+                self._failures[member.name] = error
+        names = tuple(member.name for member in holders)
+        return _Stored(DurableFile(name, len(data), checksum, rows, names), holders)
+
+    def _send(
+        self, member: Member, path: str, data: _native.Blob | bytes, holders: list[Member], checksum: str
+    ) -> str:
+        """The second holder pulls from the first, so the client's link carries each byte once."""
+        if holders:
+            try:
+                return self._client.copy(member.peer, path, checksum, [holders[0].peer]).checksum
+            except _native.StoreError:
+                pass  # Either end may be at fault. Sending directly finds out which.
+        return self._client.put(member.peer, path, data).checksum

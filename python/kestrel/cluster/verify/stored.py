@@ -1,0 +1,198 @@
+"""Checks a committed job against the batches that it pinned."""
+
+import contextlib
+import secrets
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import Self
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from kestrel import _native
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Etcd, connect
+from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.manifest import DurableFile, Result, is_shard
+from kestrel.cluster.storage.reading import SealedFolder
+from kestrel.cluster.storage.results import JobResult
+from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
+from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
+from kestrel.verify.links import check_links
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
+from kestrel.verify.shuffle import LocalScratch, Scratch
+
+
+class ScratchLost(UnavailableError):
+    """A node that held some of a verification's temporary files has gone."""
+
+
+class Access:
+    """How one process reaches stored files: its own node's disk if it has one, and else the network."""
+
+    def __init__(self, config: Config, node: str | None = None):
+        self._config, self._etcd = config, connect(config)
+        self._disk = node and _native.StoreFolder(str(config.node(node).dir))
+        self._folders: dict[str, SealedFolder] = {}
+        self._node, self._client = node, config.store_client()
+
+    def put(self, name: str, data: bytes) -> tuple[str, str]:
+        """Stores a file on this node. Returns what `get` needs to find it from any other."""
+        self._disk.put(name, data)
+        return self._node, name
+
+    def get(self, node: str, name: str) -> bytes:
+        """A file that `put` stored."""
+        _native.failpoint("verify.before_read")
+        try:
+            return self._client.get([(node, self._config.node(node).endpoint)], name)
+        except _native.StoreError as error:
+            raise ScratchLost(f"a file of the verification cannot be read ({error}); try again") from None
+
+    def read(self, folder: str, owner: str, file: DurableFile) -> bytes:
+        """A durable file: from this node's disk if it is good there, and else from another holder."""
+        if self._disk:
+            with contextlib.suppress(_native.StoreError):
+                return self._disk.get(file.path(folder), file.checksum)
+        if folder not in self._folders:
+            remedy = "the job cannot be verified"
+            self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, remedy)
+        return self._folders[folder].fetch(file)
+
+
+@dataclass(frozen=True)
+class StoredScratch:
+    """A `Scratch` in the stores. Each worker writes to its own node, and all is collected when `folder` is closed."""
+
+    folder: str
+    access: Access | None = None
+
+    def put(self, name: str, data: bytes) -> tuple[str, str]:
+        """Stores `data` through this process's access, and returns the handle by which any node can `get`
+        it."""
+        return self.access.put(f"{self.folder}/{name}", data)
+
+    def get(self, handle: tuple[str, str]) -> bytes:
+        """What `put` stored under that handle."""
+        return self.access.get(*handle)
+
+    def release(self, _handle: tuple[str, str]) -> None:
+        """Does nothing: garbage collection removes the whole folder afterwards."""
+
+    def at(self, access: Access) -> Self:
+        """The same scratch, as reached from the process that has `access`."""
+        return replace(self, access=access)
+
+
+@dataclass(frozen=True)
+class StoredPiece:
+    """A shard or a result file. Until it is given an `Access`, it can be sent to a worker."""
+
+    folder: str
+    owner: str
+    file: DurableFile
+    columns: Sequence[str]
+    #: The file that holds the scores of a result file, row for row.
+    scores: DurableFile | None = None
+    access: Access | None = None
+
+    @property
+    def rows(self) -> int:
+        """The number of rows that the catalog records for it."""
+        return self.file.rows
+
+    @property
+    def nodes(self) -> Sequence[str]:
+        """The nodes that hold it, where a scan of it had best run."""
+        return self.file.nodes
+
+    def at(self, access: Access) -> Self:
+        """The same piece, as read from the process that has `access`."""
+        return replace(self, access=access)
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        """Its rows, with any scores from their sidecar beside them."""
+        batches = self._open(self.file).iter_batches(1 << 15, columns=self.columns, use_threads=False)
+        if not self.scores:
+            yield from batches
+            return
+        scores, start = self._open(self.scores).read(SCORE_COLUMNS, use_threads=False), 0
+        if len(scores) != self.rows:
+            raise WrongResultError(f"{self.file.name} has {self.rows:,} rows, and {len(scores):,} scores")
+        for batch in batches:
+            for name in scores.column_names:
+                batch = batch.append_column(name, scores[name].slice(start, len(batch)).combine_chunks())
+            yield batch
+            start += len(batch)
+
+    def _open(self, file: DurableFile) -> pq.ParquetFile:
+        return pq.ParquetFile(pa.BufferReader(self.access.read(self.folder, self.owner, file)))
+
+
+def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
+    """Runs `check` on a committed job, wherever `spread` sends its passes."""
+    record, report = catalog.committed(etcd, job)
+    try:
+        inputs = [
+            StoredPiece(folder, f"batch {name}", file, ["id", "vector"])
+            for name, folder in zip(report["batches"], report["batch_folders"], strict=True)
+            for file in filter(is_shard, catalog.locate(etcd, folder))
+        ]
+    except NotFoundError:
+        raise NotFoundError(
+            f"batches of {record.dataset} that job {job} read have since been dropped, or are orphans; "
+            "export it, and verify that against the input files"
+        ) from None
+    verdict = check(inputs, _result_pieces(etcd, record), Claims.of(report), effort, spread)
+    return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
+
+
+def check_job_links(etcd: Etcd, job: str, verdict: Verdict, spread: Spread, scratch: Scratch) -> None:
+    """Runs `check_links` on a job that has passed `check_job`."""
+    record, report = catalog.committed(etcd, job)
+    check_links(
+        _result_pieces(etcd, record), verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch
+    )
+
+
+def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort) -> Verdict:
+    """Runs both, fetching every file to this process."""
+    access = Access(config)
+
+    def spread(function: Callable, pieces: Sequence, *arguments):
+        return spread_on_threads(function, [piece.at(access) for piece in pieces], *arguments)
+
+    verdict = check_job(etcd, job, effort, spread)
+    if not effort.quick:
+        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+            check_job_links(etcd, job, verdict, spread, LocalScratch(folder))
+    return verdict
+
+
+def check_kept_ids(config: Config, etcd: Etcd, job: str) -> None:
+    """Kept values are stored only once, under their rows' ids, so only those can be checked without the input."""
+    rows = JobResult(config, etcd, job).rows
+    draw = Draw(secrets.randbits(128), 0, 0, 0, 0)
+    sides = rows.ids(), (piece["id"].to_numpy() for piece in rows.kept([]))
+    given, kept = (Census.join([Census.of(ids, draw) for ids in side]) for side in sides)
+    if given.count != kept.count or (given.sums != kept.sums).any():
+        raise WrongResultError("the ids of the kept columns are not those of the result")
+
+
+def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
+    files, owner = (
+        {file.name: file for file in catalog.locate(etcd, record.folder)},
+        f"the result of job {record.job}",
+    )
+    return [
+        StoredPiece(record.folder, owner, file, RESULT_COLUMNS, files.get(name.replace("-rows-", "-scores-")))
+        for name, file in files.items()
+        if "-rows-" in name
+    ]
+
+
+def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: tuple):
+    """Runs in a node's worker."""
+    access = Access(config, node)
+    return [function(piece.at(access), *arguments) for piece in pieces]

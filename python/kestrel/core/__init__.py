@@ -1,0 +1,1 @@
+"""What every other part needs: options, units, threads and processes. Nothing here reads a point."""

@@ -1,0 +1,25 @@
+"""What writers and readers of a result agree on: the name of its report, and the type of its ids."""
+
+from kestrel import _native
+from kestrel.core.options import JobOptions
+from kestrel.errors import InputError
+
+REPORT_NAME = "_report.json"
+#: The type of the ids in every file that a task writes.
+ENGINE_ID_TYPE = "uint64"
+
+
+def joint_id_type(points, queries, options: JobOptions) -> str:
+    """The type of the ids in the result of a job with queries. Raises `InputError` if there can be no such job."""
+    if queries.dim != points.dim:
+        raise InputError(
+            f"the queries have {queries.dim} dimensions, and the points {points.dim}; give both the same"
+        )
+    if options.scores:
+        raise InputError("outlier scores compare points with each other; leave out the scores or the queries")
+    return _native.common_id_type([points.id_type, queries.id_type])
+
+
+def id_type_of(report: dict) -> str:
+    """The type of a result's ids. Those of a report from before ids kept their type are the engine's."""
+    return report.get("id_type", ENGINE_ID_TYPE)

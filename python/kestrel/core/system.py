@@ -1,0 +1,114 @@
+"""What Linux says of this machine and its processes."""
+
+from __future__ import annotations
+
+import contextlib
+import os
+import resource
+import select
+import signal
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+
+def _stat(pid: int) -> list[str] | None:
+    """The fields of /proc/PID/stat from the state on."""
+    try:
+        with open(f"/proc/{pid}/stat") as file:
+            return file.read().rpartition(")")[2].split()
+    except OSError:
+        return None
+
+
+_BOOT = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
+class Process(NamedTuple):
+    """A process of this machine, which is never confused with a later one that gets its pid."""
+
+    pid: int
+    #: Tells it from a later process with the same pid.
+    birth: str
+
+    @staticmethod
+    def of(pid: int) -> Process:
+        """The process that has `pid` now. If there is none, the result is never `alive`."""
+        stat = _stat(pid)
+        return Process(pid, f"{_BOOT} {stat[19]}" if stat else "")
+
+    def _live_stat(self) -> list[str] | None:
+        stat = _stat(self.pid)
+        # A dying process counts until its last thread is gone, because until then it holds its ports.
+        gone = not stat or f"{_BOOT} {stat[19]}" != self.birth or (stat[0] in "ZX" and stat[17] == "1")
+        return None if gone else stat
+
+    @property
+    def alive(self) -> bool:
+        """Whether any of its threads is left."""
+        return self._live_stat() is not None
+
+    @property
+    def paused(self) -> bool:
+        """Whether a signal has stopped it."""
+        return (self._live_stat() or "?")[0] == "T"
+
+    @property
+    def cpu_seconds(self) -> float:
+        """The user and system time that it has had, or 0 once it has ended."""
+        stat = self._live_stat()
+        return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK") if stat else 0.0
+
+    @property
+    def private_bytes(self) -> int:
+        """Resident memory that the system could not reclaim by dropping files from its cache."""
+        try:
+            pages = Path(f"/proc/{self.pid}/statm").read_text().split()
+        except OSError:
+            return 0
+        return (int(pages[1]) - int(pages[2])) * os.sysconf("SC_PAGE_SIZE")
+
+    def signal(self, number: int = signal.SIGKILL) -> None:
+        """Signals it, and the group that it leads if it leads one."""
+        if self.alive:
+            with contextlib.suppress(ProcessLookupError):
+                (os.killpg if os.getpgid(self.pid) == self.pid else os.kill)(self.pid, number)
+
+    def wait(self, timeout: float) -> bool:
+        """Whether it has ended."""
+        return not self.alive or wait_for_any([self], timeout)
+
+    def kill(self) -> None:
+        """Kills it, with its group if it leads one, and waits up to ten seconds for its end."""
+        self.signal()
+        self.wait(10)
+
+
+def wait_for_any(processes: Sequence[Process], timeout: float | None) -> bool:
+    """Whether one of them has ended."""
+    with contextlib.ExitStack() as stack:
+        poll = select.poll()
+        for process in processes:
+            try:
+                handle = os.pidfd_open(process.pid)
+            except ProcessLookupError:
+                return True
+            stack.callback(os.close, handle)
+            poll.register(handle, select.POLLIN)
+        return bool(poll.poll(None if timeout is None else timeout * 1000))
+
+
+def usable_memory() -> int:
+    """The machine's, or the container's if that is less."""
+    limits = [os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")]
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        path = Path("/sys/fs/cgroup", name)
+        if os.access(path, os.R_OK) and (text := path.read_text().strip()).isdigit():
+            limits.append(int(text))
+    return min(limits)
+
+
+def allow_many_connections() -> None:
+    """The usual limit of 1,024 open files is less than one connection to each node of a large cluster."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))

@@ -1,1 +1,0 @@
-"""The cluster's durable data: batches and committed results, from ingest to collection."""

@@ -1,0 +1,1 @@
+"""Generators of made-up data, for the demo, tests and benchmarks."""

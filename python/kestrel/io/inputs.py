@@ -1,0 +1,225 @@
+"""Points from files, NumPy arrays or Arrow tables, as the engine's `Input`."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+
+import numpy as np
+
+from kestrel._native import Input
+from kestrel.errors import InputError
+from kestrel.io.lake import copies
+from kestrel.io.source import Reading, Source, open_files
+
+
+@contextlib.contextmanager
+def opened(
+    points,
+    ids=None,
+    *,
+    id_column="id",
+    vector_column="vector",
+    round_float64=False,
+    metric="euclidean",
+    keep=(),
+) -> Iterator[Source]:
+    """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow.
+
+    `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
+    """
+    keep = [keep] if isinstance(keep, str) else keep
+    vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
+    reading = Reading(id_column, vector_column, round_float64, metric)
+    paths = [points] if isinstance(points, str | os.PathLike) else points
+    if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
+        if ids is not None:
+            raise InputError("files carry their own ids; leave `ids` out")
+        with copies.of_inputs(paths, (id_column, vector_column), keep) as local_paths:
+            yield open_files(local_paths, reading, keep)
+        return
+    options = reading._asdict()
+    if not _is_arrow(points) and isinstance(keep, list | tuple):
+        if keep:
+            raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
+        yield Source(from_memory(points, ids, **options))
+        return
+    import pyarrow as pa
+
+    from kestrel.io.kept import KeptColumns, is_key
+
+    is_numbered = has_key = False
+    if _is_arrow(points):
+        table = points = _table(points, vector_column)
+        if ids is None:
+            has_key = id_column in table.column_names and is_key(table[id_column].type)
+            is_numbered = has_key or id_column not in table.column_names
+            ids = np.arange(len(table), dtype=np.uint64) if has_key else None
+        if vector_column == "vector" and vector_column not in table.column_names:
+            # Every other column is then a feature.
+            points = table.drop_columns(
+                [name for name in keep if name in table.column_names and name != id_column]
+            )
+    else:
+        keep = (table := pa.table(keep)).column_names
+    points = from_memory(points, ids, **options)
+    kept = (
+        KeptColumns.of_table(points, table, id_column, keep, has_key)
+        if has_key or set(keep) - {"id"}
+        else None
+    )
+    yield Source(points, kept, is_numbered)
+
+
+def _is_arrow(points) -> bool:
+    return hasattr(points, "__arrow_c_stream__") or hasattr(points, "__arrow_c_array__")
+
+
+def from_memory(
+    points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
+) -> Input:
+    """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
+    matrix, ids = to_arrays(points, ids, id_column, vector_column)
+    values = matrix.reshape(-1).view(np.uint8)
+    return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
+
+
+def to_arrays(points, ids=None, id_column="id", vector_column="vector") -> tuple[np.ndarray, tuple | None]:
+    """A matrix of floats, and any ids as uint64 together with the name of the type that they came in."""
+    if _is_arrow(points):
+        points, ids = _from_arrow(points, ids, id_column, vector_column)
+    matrix = _float_matrix(points)
+    return matrix, None if ids is None else _typed_ids(ids, len(matrix))
+
+
+def _float_matrix(points) -> np.ndarray:
+    try:
+        matrix = np.asarray(points)
+    except ValueError:
+        raise InputError("the input has rows of different lengths; give all the same dimension") from None
+    except (TypeError, RuntimeError) as error:
+        raise InputError(
+            f"NumPy cannot read a {_name(points)} ({error}); give float32 in main memory"
+        ) from None
+    if hasattr(points, "toarray"):
+        raise InputError(
+            f"the input is a sparse {_name(points)}; make it dense with .toarray(), or reduce it first"
+        )
+    if matrix.ndim == 0:
+        raise InputError(f"the input is a {_name(points)}; give a matrix, an Arrow table or stream, or paths")
+    if matrix.dtype.name == "bfloat16":
+        matrix = matrix.astype(np.float32)
+    if matrix.ndim != 2:
+        raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
+    if not len(matrix):
+        raise InputError("the input has no rows; give at least one point")
+    is_exact = matrix.dtype.kind in "bf" or (
+        matrix.dtype.kind in "iu" and matrix.min(initial=0) >= -(2**53) and matrix.max(initial=0) <= 2**53
+    )
+    if not is_exact or matrix.dtype.itemsize > 8:
+        raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
+    return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
+
+
+def _name(value) -> str:
+    return f"{type(value).__module__.partition('.')[0]}.{type(value).__name__}".removeprefix("builtins.")
+
+
+def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
+    """The ids as the engine holds them, and the name of the type that they came in."""
+    ids = np.asarray(ids)
+    if ids.dtype.kind not in "iu" or ids.shape != (rows,):
+        raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
+    if ids.min() < 0:
+        row = int(np.argmax(ids < 0))
+        raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
+    return np.ascontiguousarray(ids, np.uint64), ids.dtype.name
+
+
+def _table(source, vector_column: str):
+    import pyarrow as pa
+
+    try:
+        return pa.table(source)
+    except pa.ArrowInvalid:
+        # A stream of anything but records is one column, such as a Polars series of arrays.
+        return pa.table(
+            {
+                vector_column: pa.chunked_array(
+                    source if hasattr(source, "__arrow_c_stream__") else [pa.array(source)]
+                )
+            }
+        )
+
+
+def _from_arrow(source, ids, id_column: str, vector_column: str):
+    table = _table(source, vector_column)
+
+    def column(name: str, role: str):
+        if name not in table.column_names:
+            raise InputError(
+                f"the input has no column {name!r}, only {table.column_names}; set {role}_column"
+            )
+        return table[name]
+
+    # Only a name that the caller chose must exist. Without the usual ones, rows are numbered and every column is a feature.
+    if ids is None and (id_column in table.column_names or id_column != "id"):
+        ids = column(id_column, "id")
+        if ids.null_count:
+            raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
+    if vector_column in table.column_names or (vector_column != "vector" and "," not in vector_column):
+        return _matrix_of_lists(column(vector_column, "vector"), vector_column), ids
+    names = vector_column.split(",")
+    if vector_column == "vector":
+        # pandas stores a frame's index as further columns.
+        index = (table.schema.pandas_metadata or {}).get("index_columns", [])
+        names = [name for name in table.column_names if name != id_column and name not in index]
+    return _matrix_of_features({name: column(name, "vector") for name in names}), ids
+
+
+def _matrix_of_features(columns: dict) -> np.ndarray:
+    import pyarrow as pa
+
+    kinds = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
+    for name, values in columns.items():
+        if not any(is_kind(values.type) for is_kind in kinds):
+            raise InputError(
+                f"the input has no column 'vector', and {name!r} is {values.type}, not a number; "
+                "set vector_column to the column of vectors, or to a list of the features' columns"
+            )
+        if values.null_count:
+            raise InputError(
+                f"row {_first(values.is_null())} has a null {name!r}; drop the row or fill it in"
+            )
+    if not columns:
+        raise InputError("the input has no column but its ids; add the vectors")
+    return np.hstack([_float_matrix(values.to_numpy()[:, None]) for values in columns.values()])
+
+
+def _matrix_of_lists(vectors, name: str) -> np.ndarray:
+    import pyarrow.compute as pc
+
+    if not hasattr(vectors.type, "value_type") or vectors.type.num_fields != 1:
+        raise InputError(f"column {name!r} is {vectors.type}; cast it to list<float32>")
+    if not len(vectors):
+        return np.empty((0, 0))
+    values, null_row = pc.list_flatten(vectors), None
+    if vectors.null_count:
+        null_row = _first(vectors.is_null())
+    elif values.null_count:
+        null_row = pc.list_parent_indices(vectors)[_first(values.is_null())]
+    if null_row is not None:
+        raise InputError(
+            f"row {null_row} has a vector that is null or holds a null; drop the row or fill it in"
+        )
+    lengths = pc.list_value_length(vectors).to_numpy()
+    if (lengths != lengths[0]).any():
+        row = _first(lengths != lengths[0])
+        raise InputError(
+            f"row {row} has {lengths[row]} values, but the first vector has {lengths[0]}; "
+            "give all the same dimension"
+        )
+    return values.to_numpy().reshape(len(vectors), lengths[0])
+
+
+def _first(flags) -> int:
+    return int(np.argmax(np.asarray(flags)))

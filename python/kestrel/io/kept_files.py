@@ -1,0 +1,96 @@
+"""A batch's kept columns, as the files that `ingest` stores beside its shards."""
+
+import contextlib
+import hashlib
+import tempfile
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, NamedTuple
+
+if TYPE_CHECKING:
+    from kestrel.io.kept import KeptColumns
+
+
+class KeptFiles(NamedTuple):
+    """Empty for a batch that keeps nothing."""
+
+    #: Each column's type.
+    types: dict[str, str]
+    #: Parquet files of `id` and the kept columns, each with its count of rows.
+    files: list[tuple[Path, int]]
+
+
+def with_keys(digest: str, columns: "KeptColumns | None") -> str:
+    """Where rows were numbered, equal vectors under other keys are other points."""
+    if not (columns and columns.key):
+        return digest
+    import numpy as np
+    import pyarrow as pa
+    import pyarrow.compute as pc
+
+    # Two hashes, so that neither depends on where the pieces end.
+    lengths, values = hashlib.sha256(digest.encode()), hashlib.sha256()
+    for piece in columns.pieces():
+        keys = piece[columns.key].combine_chunks()
+        keys = pc.fill_null(getattr(keys, "storage", keys).cast(pa.binary()), b"")
+        offsets = np.frombuffer(keys.buffers()[1], np.int32)[keys.offset :][: len(keys) + 1]
+        lengths.update(np.diff(offsets))
+        values.update(keys.buffers()[2][offsets[0] : offsets[-1]])
+    return hashlib.sha256(lengths.digest() + values.digest()).hexdigest()[: len(digest)]
+
+
+def first_row_number(digest: str) -> int:
+    """The id of the first row of a batch whose rows are numbered.
+
+    The contents choose a place among 2^62, so batches need not agree on ranges, and a repeated ingest gives the
+    same ids. A job would notice if two ranges met.
+    """
+    return int(digest, 16) % 2**62
+
+
+@contextlib.contextmanager
+def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles]:
+    """Reads every value into the temporary folder, so that a bad one is met before anything is stored."""
+    if not columns:
+        yield KeptFiles({}, [])
+        return
+    import pyarrow as pa
+    import pyarrow.compute as pc
+    import pyarrow.parquet as pq
+
+    from kestrel.core.parallel import in_parallel
+    from kestrel.io.kept import types_of
+
+    def write(numbered: tuple[int, pa.Table]) -> tuple[Path, int]:
+        number, piece = numbered
+        piece = piece.set_column(0, "id", pc.add(piece["id"], pa.scalar(id_offset, pa.uint64())))
+        pq.write_table(
+            piece, path := Path(folder, f"kept-{number:05}.parquet"), use_dictionary=columns.schema.names
+        )
+        return path, len(piece)
+
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        yield KeptFiles(types_of(columns.schema), list(in_parallel(write, enumerate(columns.pieces()), 4)))
+
+
+def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
+    """A column in which a batch's `stored` files have other values than `kept`, however either is cut into files."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    stored = list(stored)
+    if len(stored) == len(kept.files) and all(
+        data == path.read_bytes() for data, (path, _) in zip(stored, kept.files, strict=True)
+    ):
+        return None
+
+    def encoded(files: Iterable, name: str) -> pa.Buffer:
+        """Equal values give equal bytes, even where they are NaN."""
+        column = pa.concat_tables(pq.ParquetFile(file).read(["id", name]) for file in files)
+        pq.write_table(column.sort_by("id").combine_chunks(), sink := pa.BufferOutputStream())
+        return sink.getvalue()
+
+    for name in kept.types:
+        if encoded(map(pa.BufferReader, stored), name) != encoded((path for path, _ in kept.files), name):
+            return name
+    return None

@@ -1,0 +1,121 @@
+"""Local copies of inputs and results, for the commands that run in one process."""
+
+from __future__ import annotations
+
+import contextlib
+import glob
+import os
+import re
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import REPORT_NAME
+from kestrel.errors import InputError, NotFoundError
+from kestrel.io.lake import logs, manifest, store
+
+_COPY_BYTES = 16 << 20
+
+
+@contextlib.contextmanager
+def of_inputs(
+    paths: Sequence[str | os.PathLike], columns: Sequence[str], keep: Sequence[str] = ()
+) -> Iterator[list[str | os.PathLike]]:
+    """`paths` as plain local files and folders. What is remote, or a table, is copied to the temporary folder.
+
+    An input is read several times, and must not change in between. Errors name the originals, not the copies.
+    A table's copy has only the `columns` of ids and vectors, and those to `keep`.
+    """
+    logs.refuse_local_tables(filter(_is_plain, paths))
+    if all(map(_is_plain, paths)):
+        yield list(paths)
+        return
+    with tempfile.TemporaryDirectory(prefix="kestrel-input-") as spool:
+        copies = [
+            [path] if _is_plain(path) else _copy_input(path, columns, keep, Path(spool, str(number)))
+            for number, path in enumerate(paths)
+        ]
+        try:
+            yield [copy for each in copies for copy in each]
+        except (InputError, NotFoundError) as error:
+            text = re.sub(rf"{re.escape(spool)}/\d+/(\w+:)/", r"\1//", str(error))
+            raise type(error)(re.sub(rf"{re.escape(spool)}/\d+", "", text)) from None
+
+
+@contextlib.contextmanager
+def of_result(path: str) -> Iterator[str]:
+    """The result at `path` as a local folder that holds its files, its report and nothing else."""
+    url = store.locate(path)
+    if not store.is_url(url) and not glob.glob("run-*.parquet", root_dir=url):
+        yield path
+        return
+    report = manifest.read_report(url)
+    if not (files := manifest.result_files(url, report)):
+        raise NotFoundError(f"{url} holds no complete result; check the path, or run the job again")
+    with tempfile.TemporaryDirectory(prefix="kestrel-result-") as spool:
+        files += [store.head(f"{url}/{REPORT_NAME}")] if report else []
+        list(in_parallel(lambda file: _copy(file, Path(spool + file.url[len(url) :])), files))
+        yield spool
+
+
+def _is_plain(path: str | os.PathLike) -> bool:
+    """Whether the engine can be given `path` as it is, if only to say that it does not exist."""
+    text = os.fspath(path)
+    if store.is_url(text) or text.startswith("file:") or text.endswith(".metadata.json"):
+        return False
+    if not os.path.exists(text):
+        return not re.search(r"[*?\[]|@v\d+$", text)
+    return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
+
+
+def _copy_input(
+    path: str | os.PathLike, columns: Sequence[str], keep: Sequence[str], spool: Path
+) -> list[Path]:
+    import pyarrow.parquet as pq
+
+    from kestrel.io.lake import pinning
+
+    def copy(file: pinning.PinnedFile) -> Path | None:
+        url = file.object.url
+        if not pinned.is_table and not store.is_url(url):
+            return Path(url)
+        if ".." in url.split("/"):
+            raise InputError(f"{url} has '..' in its name; rename it")
+        target = spool / url.lstrip("/")
+        if not pinned.is_table:
+            return _copy(file.object, target)
+        if not (live := pinning.ParquetRows(file)).rows:
+            return None
+        # Without the column `id`, rows are numbered.
+        live.require([] if id_column == "id" else [id_column], "id")
+        live.require(vector_columns, "vector")
+        # `verify` asks for a key by the name that a result gives it.
+        live.require_kept([name for name in keep if name not in ("id", "key")])
+        # A partition's value stays in the name of its folder.
+        names = [name for name in dict.fromkeys([id_column, *vector_columns, *keep]) if name in live.types]
+        target.parent.mkdir(parents=True, exist_ok=True)
+        with contextlib.ExitStack() as stack:
+            writer = None
+            for batch in live.batches(names, 0, live.rows):
+                writer = writer or stack.enter_context(
+                    pq.ParquetWriter(target, batch.schema, compression="none", use_dictionary=False)
+                )
+                writer.write_batch(batch)
+        return target
+
+    pinned, (id_column, *vector_columns) = pinning.pin(path), pinning.column_names(columns)
+    if not (copies := list(filter(None, in_parallel(copy, pinned.files)))):
+        raise InputError(f"{pinned.name} has no rows; give at least one point")
+    return copies
+
+
+def _copy(found: store.Object, target: Path) -> Path:
+    target.parent.mkdir(parents=True, exist_ok=True)
+    if not store.is_url(found.url):
+        target.symlink_to(found.url)
+        return target
+    with open(target, "wb") as file:
+        shutil.copyfileobj(store.Reader(found), file, _COPY_BYTES)
+    return target

@@ -1,0 +1,352 @@
+"""The few operations that Kestrel needs of S3, GCS, Azure or a disk, by URL or path.
+
+Buckets are reached through `obstore`, which takes endpoints and credentials from each cloud's usual settings.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import fcntl
+import functools
+import io
+import os
+import re
+import secrets
+import time
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+from pathlib import Path
+from typing import NamedTuple
+
+from kestrel.core import extras
+from kestrel.core.files import sync
+from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
+
+_URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
+#: The most that one request moves. With the limit on a request's time, it allows a link of about 0.5 MB/s.
+_REQUEST_BYTES_MAX = 32 << 20
+_REQUEST_TIME_MAX = timedelta(seconds=60)
+#: A request that fails is repeated for about a minute, which outlasts throttling and a server's restart.
+_RETRIES = {
+    "max_retries": 24,
+    "retry_timeout": timedelta(seconds=90),
+    "backoff": {"init_backoff": timedelta(seconds=0.1), "max_backoff": timedelta(seconds=5), "base": 3},
+}
+
+
+class Object(NamedTuple):
+    """One version of a file."""
+
+    url: str
+    size: int
+    #: The ETag, or a disk file's time of modification.
+    version: str
+
+    def changed(self) -> InputError:
+        """The error for finding another version, or none."""
+        return InputError(f"{self.url} was changed or removed while it was in use; start again")
+
+
+def is_url(path: object) -> bool:
+    """Whether `path` names something in a bucket."""
+    return isinstance(path, str) and _URL.fullmatch(path) is not None
+
+
+def locate(path: str | os.PathLike) -> str:
+    """The form of a URL or path that means the same on every machine."""
+    return path.rstrip("/") if is_url(path) else os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
+
+
+def head(url: str) -> Object | None:
+    """The object of exactly this name, if there is one."""
+    return _backend(url).head(url)
+
+
+def below(url: str) -> list[Object]:
+    """Every object under this folder, at any depth, in the order of their paths."""
+    return sorted(_backend(url).below(url), key=lambda found: found.url.split("/"))
+
+
+def read(found: Object, start: int = 0, stop: int | None = None) -> bytes:
+    """Some bytes of that very version. Raises `InputError` if it has changed."""
+    stop, backend = found.size if stop is None else min(stop, found.size), _backend(found.url)
+    starts = range(start, stop, _REQUEST_BYTES_MAX)
+    return b"".join(backend.read(found, at, min(stop, at + _REQUEST_BYTES_MAX)) for at in starts)
+
+
+def put(url: str, data: bytes | Path) -> None:
+    """Writes an object durably. It appears whole or not at all."""
+    _backend(url).write(url, data, may_replace=True)
+
+
+def create(url: str, data: bytes | Path) -> bool:
+    """Like `put`, but only if the name is free. Of several writers that race, one succeeds.
+
+    False may also mean that this very call succeeded, and was repeated because the answer was lost.
+    """
+    return _persistently(lambda: _backend(url).write(url, data, may_replace=False))
+
+
+def replace(found: Object, data: bytes) -> bool:
+    """Like `create`, but only if the name still holds that very version: a compare-and-swap."""
+    return _persistently(lambda: _backend(found.url).replace(found, data))
+
+
+def delete(url: str) -> None:
+    """Removes an object, if it exists."""
+    _persistently(lambda: _backend(url).delete(url))
+
+
+def _persistently(request: Callable):
+    """Repeats a request that times out. The library will not do that for one whose repeat may get another answer."""
+    deadline = time.monotonic() + _RETRIES["retry_timeout"].total_seconds()
+    while True:
+        try:
+            return request()
+        except UnavailableError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(1.0)
+
+
+class Reader(io.RawIOBase):
+    """A seekable file over one version of an object. Each read is a request."""
+
+    def __init__(self, found: Object):
+        self._object, self._at = found, 0
+
+    def readable(self) -> bool:
+        """True, as the file protocol asks."""
+        return True
+
+    def seekable(self) -> bool:
+        """True: each read is a request for a range."""
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        """Moves the position, without any request to the store."""
+        self._at = offset + {os.SEEK_SET: 0, os.SEEK_CUR: self._at, os.SEEK_END: self._object.size}[whence]
+        return self._at
+
+    def read(self, size: int = -1) -> bytes:
+        """Reads `size` bytes of the pinned version, or all that are left."""
+        data = read(self._object, self._at, None if size < 0 else self._at + size)
+        self._at += len(data)
+        return data
+
+
+def _backend(url: str) -> _Bucket | _Disk:
+    return _bucket(_URL.fullmatch(url)[1], _cloud_settings()) if is_url(url) else _Disk()
+
+
+def _cloud_settings() -> frozenset:
+    return frozenset(item for item in os.environ.items() if item[0].startswith(("AWS_", "GOOGLE_", "AZURE_")))
+
+
+@functools.lru_cache(maxsize=16)
+def _bucket(root: str, _settings: frozenset) -> _Bucket:
+    """Keeps a bucket's connections for as long as the settings that they were made with hold."""
+    extras.require("cloud", root)
+    return _Bucket(root)
+
+
+class _Bucket:
+    def __init__(self, root: str):
+        from obstore.store import from_url
+
+        # Plain HTTP is used only if the user's endpoint asks for it.
+        client = {"allow_http": True, "timeout": _REQUEST_TIME_MAX}
+        settings = _aws_settings(root) if root.startswith("s3") else {}
+        self._root = root
+        with _explained(root):
+            self._store = from_url(root, client_options=client, retry_config=_RETRIES, **settings)
+
+    def _key(self, url: str) -> str:
+        return url[len(self._root) + 1 :]
+
+    def _object(self, meta: dict) -> Object:
+        # Azure quotes an ETag in one kind of answer and not in another.
+        return Object(f"{self._root}/{meta['path']}", meta["size"], (meta["e_tag"] or "").strip('"'))
+
+    def head(self, url: str) -> Object | None:
+        with contextlib.suppress(NotFoundError), _explained(url):
+            return self._object(self._store.head(self._key(url))) if self._key(url) else None
+
+    def below(self, url: str) -> list[Object]:
+        with _explained(url):
+            return [self._object(meta) for meta in self._store.list(self._key(url) or None).collect()]
+
+    def read(self, found: Object, start: int, stop: int) -> bytes:
+        from obstore.exceptions import PreconditionError
+
+        options = {"range": (start, stop), "if_match": f'"{found.version}"'}
+        try:
+            with _explained(found.url, PreconditionError):
+                answer = self._store.get(self._key(found.url), options=options)
+                # Not every server obeys the condition, but all say which version they send.
+                if self._object(answer.meta).version == found.version:
+                    return answer.bytes()
+        except (PreconditionError, NotFoundError):
+            pass
+        except UnavailableError:
+            # A range beyond the end of a shorter version is refused in other words.
+            if self.head(found.url) == found:
+                raise
+        raise found.changed()
+
+    def write(self, url: str, data: bytes | Path, may_replace: bool) -> bool:
+        from obstore.exceptions import AlreadyExistsError
+
+        size = data.stat().st_size if isinstance(data, Path) else len(data)
+        with contextlib.suppress(AlreadyExistsError), _explained(url, AlreadyExistsError):
+            self._store.put(
+                self._key(url),
+                data,
+                mode="overwrite" if may_replace else "create",
+                use_multipart=may_replace and size > _REQUEST_BYTES_MAX,
+                chunk_size=_REQUEST_BYTES_MAX // 4,
+                max_concurrency=4,
+            )
+            return True
+        return False
+
+    def replace(self, found: Object, data: bytes) -> bool:
+        from obstore.exceptions import PreconditionError
+
+        key = self._key(found.url)
+        with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
+            # GCS compares generations and not ETags, so the condition is made from the store's own description.
+            if self._object(meta := self._store.head(key)) == found:
+                condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
+                self._store.put(key, data, mode=condition, use_multipart=False)
+                return True
+        return False
+
+    def delete(self, url: str) -> None:
+        with contextlib.suppress(NotFoundError), _explained(url):
+            self._store.delete(self._key(url))
+
+
+def _aws_settings(root: str) -> dict:
+    """What `obstore` does not find by itself: profiles and single sign-on, and the bucket's region."""
+    settings, variables = {}, os.environ.keys()
+    if not variables & {"AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE"}:
+        import botocore.exceptions
+        import botocore.session
+        from obstore.auth.boto3 import Boto3CredentialProvider
+
+        try:
+            # The AWS library renews a credential at least ten minutes before it expires.
+            provider = Boto3CredentialProvider(botocore.session.Session(), ttl=timedelta(minutes=10))
+        except (ValueError, botocore.exceptions.BotoCoreError):
+            raise AccessDeniedError(
+                f"{root}: there is no AWS credential; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or "
+                "AWS_PROFILE, or give the machine a role"
+            ) from None
+        settings["credential_provider"] = provider
+    if not any(name.startswith("AWS_ENDPOINT") for name in variables):
+        from pyarrow import fs
+
+        with contextlib.suppress(OSError):
+            settings["region"] = fs.resolve_s3_region(root.partition("://")[2])
+    return settings
+
+
+@contextlib.contextmanager
+def _explained(url: str, *expected: type[Exception]) -> Iterator[None]:
+    """Turns the library's errors, but for the `expected` ones, into one line with a remedy."""
+    from obstore import exceptions
+
+    try:
+        yield
+    except expected:
+        raise
+    except (exceptions.BaseError, FileNotFoundError, ValueError) as error:
+        text = str(error).partition("\n\nDebug source")[0]
+        code = re.search(r"<Code>(\w+)</Code>", text)
+        reason = code[1] if code else " ".join(text.split())
+        status = re.search(r"status code: (\d+)", text)
+        status = int(status[1]) if status else None
+        if isinstance(error, FileNotFoundError | exceptions.NotFoundError) or status == 404:
+            raise NotFoundError(f"{url}: there is no such bucket or object; check its name") from None
+        refusals = exceptions.PermissionDeniedError | exceptions.UnauthenticatedError
+        if isinstance(error, refusals) or status in (401, 403) or "token request" in text:
+            raise AccessDeniedError(
+                f"{url}: access is denied ({reason}); check the credential and what it may do"
+            ) from None
+        if isinstance(error, ValueError | exceptions.InvalidPathError):
+            raise InputError(f"cannot use {url}: {reason}") from None
+        raise UnavailableError(f"{url}: {reason}; check the store's endpoint and the network") from None
+
+
+class _Disk:
+    def head(self, url: str) -> Object | None:
+        with self._explained(url), contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            return None if os.path.isdir(url) else self._object(url, os.stat(url))
+
+    def _object(self, url: str, stat: os.stat_result) -> Object:
+        return Object(url, stat.st_size, str(stat.st_mtime_ns))
+
+    def below(self, url: str) -> list[Object]:
+        def complain(error: OSError) -> None:
+            # Passing over a folder that cannot be read would silently leave its points out.
+            if not isinstance(error, FileNotFoundError | NotADirectoryError):
+                raise error
+
+        with self._explained(url):
+            folders = os.walk(url, onerror=complain, followlinks=True)
+            paths = [f"{folder}/{name}" for folder, _, names in folders for name in names]
+        return list(filter(None, map(self.head, paths)))
+
+    def read(self, found: Object, start: int, stop: int) -> bytes:
+        with (
+            self._explained(found.url),
+            contextlib.suppress(FileNotFoundError),
+            open(found.url, "rb") as file,
+        ):
+            file.seek(start)
+            data = file.read(stop - start)
+            if self._object(found.url, os.fstat(file.fileno())) == found:
+                return data
+        raise found.changed()
+
+    def write(self, url: str, data: bytes | Path, may_replace: bool) -> bool:
+        path = Path(url)
+        draft = path.with_name(f".{path.name}.{secrets.token_hex(4)}")
+        with self._explained(url):
+            try:
+                if not path.parent.exists():
+                    path.parent.mkdir(parents=True, exist_ok=True)
+                    sync(path.parent.parent)
+                draft.write_bytes(data.read_bytes() if isinstance(data, Path) else data)
+                sync(draft)
+                (os.replace if may_replace else os.link)(draft, path)
+                return True
+            except FileExistsError:
+                return False
+            finally:
+                with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                    draft.unlink(missing_ok=True)
+                    sync(path.parent)
+
+    def replace(self, found: Object, data: bytes) -> bool:
+        url = found.url
+        with self._explained(url), contextlib.suppress(FileNotFoundError), open(url, "r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            # The lock's last holder may have given the name to a new file.
+            stat = os.stat(url)
+            if os.path.samestat(stat, os.fstat(file.fileno())) and self._object(url, stat) == found:
+                return self.write(url, data, may_replace=True)
+        return False
+
+    def delete(self, url: str) -> None:
+        with self._explained(url):
+            Path(url).unlink(missing_ok=True)
+
+    @contextlib.contextmanager
+    def _explained(self, url: str) -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            kind = AccessDeniedError if isinstance(error, PermissionError) else StorageError
+            raise kind(f"{error.filename or url}: {error.strerror}") from None

@@ -1,0 +1,128 @@
+"""The live files and deleted rows of one snapshot of a Delta Lake or Iceberg table, as its own library tells them."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import json
+import os
+import re
+import urllib.parse
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from kestrel.errors import InputError, KestrelError
+from kestrel.io.lake import store
+
+#: The features of Delta Lake that change nothing about a file's ids and vectors, or are dealt with here.
+_DELTA_FEATURES = {
+    "columnMapping",
+    "deletionVectors",
+    "timestampNtz",
+    "typeWidening",
+    "v2Checkpoint",
+    "vacuumProtocolCheck",
+    "variantType",
+}
+
+
+class Column(NamedTuple):
+    """How to find a column in a Parquet file: by its field id if both have one, and otherwise by its name."""
+
+    name: str
+    field_id: int | None = None
+
+
+class TableSnapshot(NamedTuple):
+    """What is needed to read a table as it was at one moment."""
+
+    #: A name that reads the same snapshot again.
+    name: str
+    #: Each live file, and the positions of its deleted rows, ascending.
+    files: dict[str, np.ndarray | None]
+    #: Where its files have each column, by the name that the table gives it.
+    columns: dict[str, Column]
+
+
+def snapshot(url: str) -> TableSnapshot | None:
+    """The table that `url` names, or None if it names none.
+
+    A Delta table is named by its folder, which `@v12` may follow. An Iceberg table is named by a metadata file,
+    or by its folder if that has a version hint.
+    """
+    if url.endswith(".metadata.json") or store.head(f"{url}/metadata/version-hint.text"):
+        with _reading(url, "Iceberg", "iceberg"):
+            return _iceberg(url)
+    root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
+    if store.below(f"{root}/_delta_log"):
+        with _reading(root, "Delta Lake", "delta"):
+            return _delta(root, version and int(version))
+    return None
+
+
+@contextlib.contextmanager
+def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
+    try:
+        yield
+    except ImportError:
+        raise InputError(f"{url} is a table of {kind}: install kestrel-knn[{extra}] to read it") from None
+    except KestrelError:
+        raise
+    except Exception as error:  # noqa: BLE001 - Neither library has one class for its errors.
+        raise InputError(f"{url} is a table of {kind} that cannot be read: {error}") from None
+
+
+def _delta(root: str, version: int | None) -> TableSnapshot:
+    import pyarrow as pa
+    from deltalake import DeltaTable
+
+    table = DeltaTable(root, version, storage_options={"allow_http": "true"})
+    features = set(table.protocol().reader_features or [])
+    if unknown := features - _DELTA_FEATURES:
+        raise ValueError(f"it uses the feature {min(unknown)}")
+    fields = {field["name"]: field["metadata"] for field in json.loads(table.schema().to_json())["fields"]}
+    stored = {name: Column(fields[name].get("delta.columnMapping.physicalName", name)) for name in fields}
+    # The log percent-encodes its paths, which are relative to the table unless it is a shallow clone.
+    paths = map(urllib.parse.unquote, pa.table(table.get_add_actions())["path"].to_pylist())
+    files = dict.fromkeys(store.locate(path if ":/" in path else f"{root}/{path}") for path in paths)
+    for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors()):
+        for uri, is_live in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
+            if (url := store.locate(urllib.parse.unquote(uri))) not in files:
+                raise ValueError(f"it has deletes for {url}, which is not among its files")
+            files[url] = np.flatnonzero(~is_live.values.to_numpy(zero_copy_only=False))
+    return TableSnapshot(f"{root}@v{table.version()}", files, stored)
+
+
+def _iceberg(url: str) -> TableSnapshot:
+    import pyarrow.compute as pc
+    import pyarrow.parquet as pq
+    from pyiceberg.manifest import DataFileContent, FileFormat
+    from pyiceberg.table import StaticTable
+    from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
+    from pyiceberg.table.puffin import PuffinFile
+
+    endpoint = os.environ.get("AWS_ENDPOINT_URL")
+    table = StaticTable.from_metadata(url, {"s3.endpoint": endpoint} if endpoint else {})
+
+    @functools.lru_cache(maxsize=64)
+    def deletes_in(path: str, file_format: FileFormat) -> dict:
+        with table.io.new_input(path).open() as file:
+            if file_format == FileFormat.PUFFIN:
+                vectors = deletion_vectors_from_puffin_file(PuffinFile(file.read()))
+                return {vector.referenced_data_file: vector.to_vector() for vector in vectors}
+            rows = pq.read_table(file, columns=["file_path", "pos"])
+        targets = set(rows["file_path"].to_pylist())
+        return {target: rows.filter(pc.field("file_path") == target)["pos"] for target in targets}
+
+    files = {}
+    for task in table.scan().plan_files():
+        if any(each.content != DataFileContent.POSITION_DELETES for each in task.delete_files):
+            raise ValueError("it has equality deletes; compact it first")
+        path = task.file.file_path
+        found = (deletes_in(each.file_path, each.file_format).get(path) for each in task.delete_files)
+        positions = [each.to_numpy() for each in found if each is not None]
+        files[store.locate(path)] = np.unique(np.concatenate(positions)) if positions else None
+    stored = {field.name: Column(field.name, field.field_id) for field in table.schema().fields}
+    return TableSnapshot(table.metadata_location, files, stored)

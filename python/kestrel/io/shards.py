@@ -1,0 +1,270 @@
+"""Cuts a pinned input into shards, which workers read straight from the store. The driver reads no vector but the first."""
+
+from __future__ import annotations
+
+import bisect
+import contextlib
+import hashlib
+import itertools
+import os
+import struct
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+from numpy.lib import format as npy
+
+from kestrel import _native
+from kestrel.core.options import JobOptions
+from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import joint_id_type
+from kestrel.errors import InputError
+from kestrel.io import inputs
+from kestrel.io.kept import KeptColumns, is_key
+from kestrel.io.lake import pinning, store
+from kestrel.io.lake.pinning import MATRIX_SUFFIXES, RAW_TYPES, REQUESTS_AT_ONCE, PinnedFile
+from kestrel.io.lake.tables import Column
+from kestrel.io.sharding import shard_bounds
+from kestrel.io.source import Reading
+
+
+class _MatrixRows:
+    """The rows of a pinned .npy, .fvecs or .fbin file, or one of their kin. Opening reads the header."""
+
+    def __init__(self, pinned: PinnedFile, suffix: str):
+        self._object, self._is_fortran = pinned.object, False
+        try:
+            self._read_header(store.Reader(pinned.object), suffix)
+            if self._offset + self.rows * self._row.itemsize != self._object.size:
+                raise ValueError(f"{self._object.size} bytes are not {self.rows} rows of {self._dim} values")
+        except (ValueError, struct.error) as error:
+            raise InputError(f"{self._object.url} is not a whole matrix: {error}") from None
+
+    def _read_header(self, reader: store.Reader, suffix: str) -> None:
+        if suffix.endswith("vecs"):
+            # Each row starts with its own length.
+            (self._dim,), self._offset = struct.unpack("<I", reader.read(4)), 0
+            self._row = np.dtype([("dim", "<u4"), ("vector", RAW_TYPES[suffix], (self._dim,))])
+            self.rows = self._object.size // self._row.itemsize
+            return
+        if suffix == ".npy":
+            is_first_version = npy.read_magic(reader) == (1, 0)
+            read_header = npy.read_array_header_1_0 if is_first_version else npy.read_array_header_2_0
+            (self.rows, self._dim), self._is_fortran, number = read_header(reader)
+        else:
+            (self.rows, self._dim), number = struct.unpack("<II", reader.read(8)), RAW_TYPES[suffix]
+        self._row, self._offset = np.dtype([("vector", number, (self._dim,))]), reader.tell()
+
+    def matrix(self, start: int, stop: int) -> np.ndarray:
+        if self._is_fortran:
+            number, firsts = self._row["vector"].base, range(0, self.rows * self._dim, self.rows)
+            return np.column_stack([self._items(number, first + start, first + stop) for first in firsts])
+        rows = self._items(self._row, start, stop)
+        if "dim" in self._row.names and (rows["dim"] != self._dim).any():
+            raise InputError(
+                f"{self._object.url} has vectors of several lengths; give all the same dimension"
+            )
+        return rows["vector"]
+
+    def _items(self, kind: np.dtype, *bounds: int) -> np.ndarray:
+        start, stop = (self._offset + bound * kind.itemsize for bound in bounds)
+        return np.frombuffer(store.read(self._object, start, stop), kind)
+
+
+def _open(file: PinnedFile) -> _MatrixRows | pinning.ParquetRows:
+    suffix = os.path.splitext(file.object.url)[1].lower()
+    return _MatrixRows(file, suffix) if suffix in MATRIX_SUFFIXES else pinning.ParquetRows(file)
+
+
+class _Ids(NamedTuple):
+    """Where a file's ids come from, by the rule of the engine's reader."""
+
+    type: str = "uint64"
+    is_numbered: bool = True
+    has_key: bool = False
+
+    @staticmethod
+    def of(rows: pinning.ParquetRows, column: str, url: str) -> _Ids:
+        if column == "id" and column not in rows.types:
+            return _Ids()
+        rows.require([column], "id")
+        if is_key(kind := rows.types[column]):
+            return _Ids(has_key=True)
+        kind = kind.value_type if pa.types.is_dictionary(kind) else kind
+        if not pa.types.is_integer(kind):
+            raise InputError(f"{url}: column {column!r} is {kind}; cast it to an integer or a string")
+        return _Ids(str(kind), is_numbered=False)
+
+
+class _Slice(NamedTuple):
+    """Some consecutive live rows of one file."""
+
+    file: PinnedFile
+    start: int
+    stop: int
+    #: The number of row `start` within the whole input, which is its id if the file has none.
+    first_row: int
+
+    def __str__(self) -> str:
+        return f"{self.file.object.url} (rows {self.start} to {self.stop - 1})"
+
+
+class PinnedInput:
+    """Fixed versions of the input's files, as one sequence of rows. It can be sent to workers."""
+
+    def __init__(self, paths: Sequence[str | os.PathLike], reading: Reading):
+        def measure(file: PinnedFile) -> tuple[PinnedFile, int, _Ids | None]:
+            if isinstance(opened := _open(file), _MatrixRows) or not opened.rows:
+                return file, opened.rows, None
+            opened.require(self._columns[1:], "vector")
+            return file, opened.rows, _Ids.of(opened, reading.id_column, file.object.url)
+
+        self._columns, pinned = pinning.column_names(reading[:2]), list(map(pinning.pin, paths))
+        #: The paths, each table's with its snapshot.
+        self.names = [each.name for each in pinned]
+        measured = in_parallel(measure, [file for each in pinned for file in each.files], REQUESTS_AT_ONCE)
+        if not (with_rows := [each for each in measured if each[1]]):
+            raise InputError(f"{', '.join(self.names)} has no rows; give at least one point")
+        self.files, counts, ids = zip(*with_rows, strict=True)
+        kinds = {(each.is_numbered, each.has_key): file.object.url for file, _, each in with_rows if each}
+        if len(kinds) > 1:
+            raise InputError(
+                f"column {reading.id_column!r} is not of one kind in {' and '.join(kinds.values())}; "
+                "give every file integer ids, or keys, or neither"
+            )
+        #: Whether it has tables without integer ids, and whether they have a key instead.
+        self.is_numbered, self._has_key = next(iter(kinds), (False, False))
+        self._file_edges = [0, *itertools.accumulate(counts)]
+        self._options = {"round_float64": reading.round_float64, "metric": reading.metric}
+        self.rows: int = self._file_edges[-1]
+        self.id_type: str = _native.common_id_type([(each or _Ids()).type for each in ids])
+        # Reading one row finds a wrong type or dimension before any worker is asked for.
+        first = _Slice(self.files[0], 0, 1, 0)
+        matrix, ids = self._read(first)
+        with _naming([first]):
+            sample = inputs.from_memory(matrix, ids, **self._options)
+        self.dim, self.metric = sample.dim, sample.metric
+        self._shard_rows_max, self._shard_edges = sample.shard_rows, [0, self.rows]
+
+    def fingerprint(self) -> str:
+        """Equal for two inputs only if they are the same rows of the same versions of the same files, read alike."""
+        digest = hashlib.sha256(repr(self._options).encode())
+        for found, stored, deleted in self.files:
+            columns = tuple((stored or {}).get(name, Column(name)) for name in self._columns)
+            digest.update(repr((found, columns, None if deleted is None else deleted.tolist())).encode())
+        return digest.hexdigest()
+
+    def kept(self, keep: Sequence[str]) -> KeptColumns | None:
+        """Its key and the columns to `keep`, which are read from the same versions as the vectors."""
+        if not self._has_key and not set(keep) - {"id"}:
+            return None
+        ids = self._columns[0], self.is_numbered, self._has_key
+        return KeptColumns.of_pinned(self.files, self._file_edges[:-1], *ids, keep)
+
+    def cut(self, workers: int) -> list[int]:
+        """Cuts the rows as an ingest on so many nodes would, and returns the size of each shard."""
+        self._shard_edges = shard_bounds(self.rows, self._shard_rows_max, self.rows, workers)
+        return np.diff(self._shard_edges).tolist()
+
+    def describe(self, shard: int) -> str:
+        """The files and rows of a shard, for an error's message."""
+        return " and ".join(map(str, self._slices(shard)))
+
+    def load(self, shard: int) -> _native.Blob:
+        """Reads and checks a shard, and encodes it as a cluster stores one."""
+        slices = self._slices(shard)
+        matrices, ids = zip(*map(self._read, slices), strict=True)
+        for piece, matrix in zip(slices, matrices, strict=True):
+            if matrix.shape[1] != self.dim:
+                raise InputError(
+                    f"{piece} has vectors of {matrix.shape[1]} values, but the input's first has {self.dim}; "
+                    "give all the same dimension"
+                )
+        with _naming(slices):
+            points = inputs.from_memory(np.concatenate(matrices), np.concatenate(ids), **self._options)
+            return points.shard(0, points.rows)
+
+    def require_unchanged(self) -> None:
+        """Raises `InputError` if any file is no longer the version that was pinned."""
+        pinned = [file.object for file in self.files]
+        current = in_parallel(store.head, [each.url for each in pinned], REQUESTS_AT_ONCE)
+        for before, now in zip(pinned, current, strict=True):
+            if before != now:
+                raise before.changed()
+
+    def _slices(self, shard: int) -> list[_Slice]:
+        (start, stop), edges, slices = self._shard_edges[shard : shard + 2], self._file_edges, []
+        while start < stop:
+            index = bisect.bisect_right(edges, start) - 1
+            end = min(stop, edges[index + 1])
+            slices.append(_Slice(self.files[index], start - edges[index], end - edges[index], start))
+            start = end
+        return slices
+
+    def _read(self, piece: _Slice) -> tuple[np.ndarray, np.ndarray]:
+        opened = _open(piece.file)
+        ids = np.arange(piece.first_row, piece.first_row + piece.stop - piece.start)
+        if isinstance(opened, _MatrixRows):
+            points = opened.matrix(piece.start, piece.stop)
+        else:
+            names = self._columns[self.is_numbered :]
+            batches = opened.batches(names, piece.start, piece.stop)
+            points = pa.Table.from_batches(_as_points(batch, self.is_numbered) for batch in batches)
+            ids = ids if self.is_numbered else None
+        with _naming([piece]):
+            matrix, (ids, _) = inputs.to_arrays(points, ids)
+        return matrix, ids
+
+
+def _as_points(batch: pa.RecordBatch, is_numbered: bool) -> pa.RecordBatch:
+    """Names the columns as `inputs` expects: any ids, and then the vectors or a column for each feature."""
+    columns = [getattr(column, "storage", column) for column in batch.columns]
+    ids = [] if is_numbered else ["id"]
+    features = [f"feature {at + 1}" for at in range(len(columns) - len(ids))]
+    has_lists = len(features) == 1 and pa.types.is_nested(columns[-1].type)
+    return pa.record_batch(columns, names=ids + (["vector"] if has_lists else features))
+
+
+class JobInput:
+    """A job's points and any queries, cut into one sequence of shards with the queries' last."""
+
+    def __init__(self, points: PinnedInput, queries: PinnedInput | None, options: JobOptions):
+        self.points, self.queries, self.inputs = points, queries, [points, *filter(None, [queries])]
+        self.id_type: str = joint_id_type(points, queries, options) if queries else points.id_type
+        #: Each shard's input, and its number there.
+        self._shards: list[tuple[PinnedInput, int]] = []
+        #: The size of each shard.
+        self.shard_rows: list[int] = []
+
+    def cut(self, workers: int) -> None:
+        """Chooses the shards. Call it once, before the input is sent to the workers."""
+        for each in self.inputs:
+            sizes = each.cut(workers)
+            self._shards += [(each, number) for number in range(len(sizes))]
+            self.shard_rows += sizes
+
+    def spec(self) -> dict:
+        """Its part of the job's specification."""
+        first_shard = sum(each is self.points for each, _ in self._shards)
+        queries = self.queries and {"rows": self.queries.rows, "first_shard": first_shard}
+        sizes = {"dim": self.points.dim, "points": self.points.rows, "shards": len(self._shards)}
+        return sizes | {"metric": self.points.metric, "queries": queries}
+
+    def load(self, shard: int) -> _native.Blob:
+        """See `PinnedInput.load`."""
+        return PinnedInput.load(*self._shards[shard])
+
+    def describe(self, shard: int) -> str:
+        """See `PinnedInput.describe`."""
+        return PinnedInput.describe(*self._shards[shard])
+
+
+@contextlib.contextmanager
+def _naming(slices: Sequence[_Slice]) -> Iterator[None]:
+    """Says which rows an error about rows in memory was counting."""
+    try:
+        yield
+    except InputError as error:
+        reason = str(error).removeprefix("the input: ")
+        raise InputError(f"in {' and '.join(map(str, slices))}: {reason}") from None

@@ -1,0 +1,307 @@
+"""The points with the highest outlier scores, from any result: in memory, in a folder or on a cluster."""
+
+import uuid
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any, Protocol
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import id_type_of
+from kestrel.errors import InputError, NotFoundError
+
+#: The ids that pass a filter are held if there are no more than this. They take 8 bytes each.
+SELECTED_MAX = 16 << 20
+#: A search for a cutoff holds up to this many scores. Beyond it, every row's id is looked at instead.
+CONTENDERS_MAX = 4 << 20
+
+
+class RowReader(Protocol):
+    """What the ranking needs of a result. Its rows lie in `part_count` parts, such as files."""
+
+    report: dict
+    #: What to call it in errors.
+    name: str
+    part_count: int
+
+    def scores_in(self, part: int) -> pa.Table:
+        """The columns `score` and `reason`."""
+
+    def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
+        """Positions ascend, here and below."""
+
+    def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:
+        """The columns `id`, `neighbors` and `distances`."""
+
+    def find(self, part: int, ids: np.ndarray) -> np.ndarray:
+        """The positions of those of `ids` that are in this part."""
+
+    def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
+        """`id` and these kept columns, for every point of one batch or of all."""
+
+
+def row_schema(report: dict) -> pa.Schema:
+    """The columns of the result that `report` describes, without its scores."""
+    ids = pa.type_for_alias(id_type_of(report))
+    return pa.schema({"id": ids, "neighbors": pa.list_(ids), "distances": pa.list_(pa.float32())})
+
+
+def kept_names(report: dict) -> list[str]:
+    """The columns that were kept from the input."""
+    return list(report.get("kept", ()))
+
+
+def scores_of(rows: pa.Table | pa.RecordBatch) -> tuple[np.ndarray, np.ndarray]:
+    """Each row's score, and whether its reason is "local"."""
+    return rows["score"].to_numpy(), np.asarray(pc.is_in(rows["reason"], pa.array(["local"])))
+
+
+def reasons(is_local: np.ndarray) -> pa.Array:
+    """The column `reason`."""
+    return pc.if_else(is_local, "local", "far")
+
+
+def require_scores(result: RowReader) -> None:
+    """Raises `InputError` unless the result has scores that this release can rank."""
+    if not result.report["scores"]:
+        raise InputError(f"{result.name} has no outlier scores; run it again with --scores")
+    if "duplicate_groups" not in result.report:
+        raise InputError(
+            f"{result.name} was scored by an earlier version: read its export's column lof, or run it again"
+        )
+
+
+def rank(
+    result: RowReader, top: int, where: Mapping[str, Any] | None, batch: str | None, by: str | None
+) -> pa.Table:
+    """Does what `kestrel.outliers` describes. It reads every score, but only the ids, columns and lists that it must."""
+    require_scores(result)
+    where, names, points = dict(where or {}), kept_names(result.report), result.report["points"]
+    if top < 1:
+        raise InputError(f"top is {top}: ask for at least one point")
+    for name in [*where, *([by] if by else [])]:
+        if name not in names:
+            kept = f"it keeps {', '.join(names)}" if names else "name it in --keep, at `ingest` or `knn`"
+            raise InputError(f"{result.name} has no kept column {name!r}; {kept}")
+    if batch is not None and batch not in result.report.get("batches", ()):
+        raise NotFoundError(
+            f"{result.name} has no batch {batch}; `batches` in its report lists those that it has"
+        )
+
+    selected, eligible = _select(result, where, batch) if where or batch else (None, points)
+    # Unless the ids are at hand, points that do not pass the filter are weeded out only after they are chosen.
+    pool = points if selected is None else eligible
+    wanted = (2 if by or pool > eligible else 1) * top * pool // max(eligible, 1)
+    while True:
+        wanted = min(wanted, pool)
+        leaders = _leaders(result, wanted, selected)
+        if names or pool > eligible:
+            leaders = with_kept_columns(result, leaders, where, batch)
+        listed, is_whole = _first_of_each(leaders, by, top) if by else (leaders[:top], len(leaders) >= top)
+        if is_whole or wanted == pool:
+            break
+        wanted *= 8
+
+    rows = _lists(result, listed)
+    distances = (
+        pc.list_flatten(rows["distances"]).to_numpy().reshape(len(rows), min(result.report["k"], points - 1))
+    )
+    columns = {"id": rows["id"], "score": listed["score"]}
+    if by:
+        columns = {
+            by: listed[_KEPT + by],
+            "score": listed["score"],
+            count_name(names): listed["count"],
+        } | columns
+    columns |= {name: listed[_KEPT + name] for name in names}
+    columns |= {"reason": reasons(listed["is_local"]), "k_distance": distances.max(axis=1, initial=0)}
+    return pa.table(columns | {name: rows[name] for name in ("neighbors", "distances")}).combine_chunks()
+
+
+def count_name(kept: Sequence[str]) -> str:
+    """What `by` calls its count, which must not hide a kept column."""
+    return next(name for name in ("count" + "_" * more for more in range(len(kept) + 1)) if name not in kept)
+
+
+#: Precedes a kept column's name in the tables below, so that it cannot clash with theirs.
+_KEPT = "kept:"
+
+
+def _select(result: RowReader, where: dict, batch: str | None) -> tuple[np.ndarray | None, int]:
+    """The ids that pass the filter, ascending, unless they are too many; and their count."""
+    parts, count = [], 0
+    for piece in result.kept(list(where), batch):
+        ids = _matching(piece, where)["id"].to_numpy().astype(np.uint64)
+        count += len(ids)
+        parts = [*parts, ids] if count <= SELECTED_MAX else []
+    if count > SELECTED_MAX:
+        return None, count
+    selected = np.concatenate(parts)
+    selected.sort()
+    return selected, count
+
+
+def _matching(piece: pa.Table, where: dict) -> pa.Table:
+    for name, given in where.items():
+        kind, values = piece[name].type, list(given) if isinstance(given, list | tuple | set) else [given]
+        try:
+            values = [uuid.UUID(str(value)).bytes for value in values] if kind == pa.uuid() else values
+            column = _comparable(piece[name])
+            piece = piece.filter(pc.is_in(column, pa.array(values).cast(column.type)))
+        except (pa.ArrowException, ValueError):
+            raise InputError(f"column {name!r} is {kind}, and cannot be compared with {given!r}") from None
+    return piece
+
+
+def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    return column.cast(column.type.storage_type) if isinstance(column.type, pa.BaseExtensionType) else column
+
+
+def _leaders(result: RowReader, count: int, selected: np.ndarray | None) -> pa.Table:
+    """The first `count` rows, of those whose ids are `selected` if any are: `id`, `score`, `is_local` and their places."""
+    points = result.report["points"]
+    # The cutoff is placed as if the selected points scored like the others, and lowered if too few reach it.
+    depth = count if selected is None else 2 * count * points // max(len(selected), 1)
+
+    def named(contender: tuple) -> pa.Table:
+        part, positions, scores, is_local = contender
+        ids = result.ids_at(part, positions).astype(np.uint64)
+        table = pa.table({"id": ids, "score": scores, "is_local": is_local, "position": positions})
+        if selected is not None:
+            table = table.filter(selected[np.searchsorted(selected, ids).clip(max=len(selected) - 1)] == ids)
+        return _best(table, count).append_column("part", pa.repeat(part, min(count, len(table))))
+
+    best = named((0, np.zeros(0, np.intp), np.zeros(0, np.float32), np.zeros(0, bool)))
+    while len(best) < count:
+        tables = [best[:0]]
+        for table in in_parallel(named, _contenders(result, depth)):
+            tables.append(table)
+            # Ties may be millions, so they are cut down as they arrive.
+            if sum(map(len, tables)) > 2 * count:
+                tables = [_best(pa.concat_tables(tables), count)]
+        best = _best(pa.concat_tables(tables), count)
+        if depth >= points or depth > CONTENDERS_MAX:
+            break
+        depth *= 8
+    return best
+
+
+def _contenders(result: RowReader, depth: int) -> Iterator[tuple]:
+    """For each part: its number, and the positions, scores and reasons of at least its share of the `depth` highest."""
+
+    def read(part: int) -> tuple:
+        scores, is_local = scores_of(result.scores_in(part))
+        positions = np.flatnonzero(scores >= cutoff)
+        return part, positions, scores[positions], is_local[positions]
+
+    def pruned(contender: tuple) -> tuple:
+        return contender[0], *(column[contender[2] >= cutoff] for column in contender[1:])
+
+    cutoff, held, size, limit = np.float32(-np.inf), [], 0, 2 * depth
+    for part, contender in enumerate(in_parallel(read, range(result.part_count)), 1):
+        if depth > CONTENDERS_MAX:
+            yield contender
+            continue
+        held.append(contender)
+        size += len(contender[1])
+        if size > limit or (part == result.part_count and size > depth):
+            cutoff = np.partition(np.concatenate([each[2] for each in held]), -depth)[-depth]
+            held = list(map(pruned, held))
+            limit = 2 * (size := sum(len(each[1]) for each in held))
+    yield from (contender for contender in held if len(contender[1]))
+
+
+def _best(rows: pa.Table, count: int) -> pa.Table:
+    return rows.take(np.lexsort((rows["id"].to_numpy(), -rows["score"].to_numpy()))[:count])
+
+
+def columns_of(
+    result: RowReader, ids: pa.Array, where: dict | None = None, batch: str | None = None
+) -> pa.Table:
+    """`id` as uint64 and the kept columns, in no order, for those of `ids` that pass the filter."""
+
+    def among(piece: pa.Table) -> pa.Table:
+        piece = piece.set_column(0, "id", piece["id"].cast(pa.uint64()))
+        return _matching(piece.filter(pc.is_in(piece["id"], ids)), where or {})
+
+    return pa.concat_tables(in_parallel(among, result.kept(kept_names(result.report), batch), 4))
+
+
+def with_kept_columns(result: RowReader, leaders: pa.Table, where: dict, batch: str | None) -> pa.Table:
+    """Those of `leaders` that pass the filter, in their order, with their kept columns."""
+    found = columns_of(result, leaders["id"].combine_chunks(), where, batch)
+    places = pc.index_in(leaders["id"], found["id"].combine_chunks())
+    leaders, found = leaders.filter(places.is_valid()), found.take(places.drop_null())
+    for name in found.column_names[1:]:
+        leaders = leaders.append_column(_KEPT + name, found[name])
+    return leaders
+
+
+def _first_of_each(leaders: pa.Table, by: str, top: int) -> tuple[pa.Table, bool]:
+    """The first row for each of the first `top` values of `by`, with its count; and whether more rows could change none."""
+    column, scores = _comparable(leaders[_KEPT + by]).combine_chunks(), leaders["score"].to_numpy()
+    if pa.types.is_nested(column.type):
+        raise InputError(f"column {by!r} is {column.type}; group by a column of single values")
+    # Values are numbered in the order in which they first appear.
+    numbers = pc.dictionary_encode(column, null_encoding="encode").indices.to_numpy()
+    firsts = np.unique(numbers, return_index=True)[1][:top]
+    is_counted = scores >= scores[firsts].min(initial=np.inf)
+    counts = np.bincount(numbers[is_counted], minlength=len(firsts))[: len(firsts)]
+    return leaders.take(firsts).append_column("count", pa.array(counts)), len(
+        firsts
+    ) == top and not is_counted.all()
+
+
+def _lists(result: RowReader, listed: pa.Table) -> pa.Table:
+    """The rows at the places that `listed` gives, in its order."""
+    parts, positions, schema = (
+        listed["part"].to_numpy(),
+        listed["position"].to_numpy(),
+        row_schema(result.report),
+    )
+    order = np.lexsort((positions, parts))
+    runs = np.split(order, np.flatnonzero(np.diff(parts[order])) + 1) if len(order) else []
+    tables = in_parallel(lambda run: result.rows_at(int(parts[run[0]]), positions[run]).cast(schema), runs)
+    return pa.concat_tables([schema.empty_table(), *tables]).take(np.argsort(order))
+
+
+def rows_of(result: RowReader, ids: np.ndarray) -> pa.Table:
+    """The rows of a few `ids`, in no order."""
+
+    def read(part: int) -> pa.Table:
+        positions = result.find(part, ids)
+        return result.rows_at(part, positions).cast(schema) if len(positions) else schema.empty_table()
+
+    schema = row_schema(result.report)
+    return pa.concat_tables(in_parallel(read, range(result.part_count)))
+
+
+class TableRows:
+    """The `RowReader` of a result in memory."""
+
+    name, part_count = "this result", 1
+
+    def __init__(self, table: pa.Table, report: dict):
+        self._table, self.report = table, report
+
+    def scores_in(self, part: int) -> pa.Table:
+        """Every `score` and `reason`, since the table is one part."""
+        return self._table.select(["score", "reason"])
+
+    def ids_at(self, part: int, positions: np.ndarray) -> np.ndarray:
+        """The ids at those positions."""
+        return self._table["id"].to_numpy()[positions]
+
+    def rows_at(self, part: int, positions: np.ndarray) -> pa.Table:
+        """The rows at those positions, without scores or kept columns."""
+        return self._table.select(row_schema(self.report).names).take(positions)
+
+    def find(self, part: int, ids: np.ndarray) -> np.ndarray:
+        """The positions of those of `ids` that are in the table."""
+        return np.flatnonzero(np.isin(self._table["id"].to_numpy().astype(np.uint64), ids))
+
+    def kept(self, names: Sequence[str], batch: str | None = None) -> Iterator[pa.Table]:
+        """`id` and these kept columns, in one piece."""
+        yield self._table.select(["id", *names])

@@ -1,0 +1,270 @@
+"""Connects a job's schedule to the world: its actions become calls to Ray and to the stores, and their
+answers become its events. Every decision is the schedule's (`crates/scheduler/src`)."""
+
+from __future__ import annotations
+
+import contextlib
+import json
+import logging
+import queue
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple
+
+from kestrel import _native
+from kestrel.runtime.failure_detector import FailureDetector, LiveNode
+from kestrel.runtime.member import Member
+
+log = logging.getLogger(__name__)
+
+#: Of a node's memory, what is left for tasks beside Python, Ray and the store.
+TASK_MEMORY_SHARE = 0.8
+#: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
+ATTEMPTS_PER_TURN = 10**7
+_TICK_SECONDS = 0.05
+_POLL_SECONDS = 0.5
+_POLLS_PER_SECOND_MAX = 200
+_STORE_CALLS_MAX = 128
+_INHERIT_SECONDS = 5.0
+#: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
+_OPERATION_SECONDS = 600.0
+_RECEIPT_PREFIX = "receipt-"
+
+
+class Excluded(NamedTuple):
+    """The nodes that are to get no tasks, and those that are to get no files. All may still be read."""
+
+    tasks: set[str]
+    files: set[str]
+
+
+def describe_hosts(nodes: Iterable[Member]) -> dict:
+    """The fields of a job's spec that say how its nodes are spread over hosts."""
+    counts = Counter(node.host for node in nodes)
+    return {"hosts": len(counts), "host_workers_max": max(counts.values(), default=0)}
+
+
+class Driver:
+    """Drives one schedule, on the thread that iterates over `steps`.
+
+    `record` is given the job's spec when the schedule adds to it. It returns true once every later schedule of the
+    job is sure to be set up with that spec, and false if this one's turn is over.
+    """
+
+    def __init__(
+        self,
+        detector: FailureDetector,
+        setup: dict,
+        seconds_before: float,
+        excluded: Excluded,
+        record: Callable[[dict], bool],
+    ) -> None:
+        self._spec, self._record = setup["spec"], record
+        self._detector, self._folder, self._excluded = detector, setup["folder"], excluded
+        self._store = detector.store.impatient(timeout=_OPERATION_SECONDS)
+        self._zero = time.monotonic() - seconds_before
+        self._poll_seconds = max(_POLL_SECONDS, setup["spec"]["workers"] / _POLLS_PER_SECOND_MAX)
+        self.schedule = _native.Schedule(
+            json.dumps(setup | {"poll_seconds": self._poll_seconds}), seconds_before
+        )
+        #: Events as JSON. None only wakes the loop.
+        self._events: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self._pool = ThreadPoolExecutor(_STORE_CALLS_MAX, "store call")
+        self._live_nodes: dict[str, LiveNode] = {}
+        #: The actor of each attempt in flight.
+        self._actors: dict[int, object] = {}
+        self._verdicts: list[tuple[str, str, bool]] = []
+        self._poll_at = self.now() + _POLL_SECONDS
+        #: The schedule's last action, if that was to commit or to fail.
+        self.ending: dict | None = None
+
+    def now(self) -> float:
+        """The job's age in seconds, which is the schedule's clock. It goes on from an earlier turn's."""
+        return time.monotonic() - self._zero
+
+    def tell(self, event: str, body: object) -> None:
+        """From any thread."""
+        self._events.put(json.dumps({event: body}))
+
+    def member(self, node: str) -> Member:
+        """The node as the schedule knows it, which is as it was when it confirmed its files."""
+        return self._live_nodes[node].member
+
+    def in_background(self, work: Callable[[], None]) -> None:
+        """Runs `work` on another thread, so that no step waits for it."""
+        self._pool.submit(work)
+
+    def steps(self) -> Iterator[None]:
+        """Yields after each step, until there is an `ending`. Closing it stops what still runs."""
+        try:
+            with self._detector.listening(partial(self._events.put, None)):
+                self._events.put(None)
+                while self.ending is None:
+                    events = self._gather()
+                    runs, others = self.schedule.step(self.now(), self._detector_events() + events)
+                    for node, attempt, assignment in runs:
+                        self._run(node, attempt, assignment)
+                    for action in json.loads(others):
+                        self._act(action)
+                    self._spread_verdicts()
+                    self._poll_cpu()
+                    yield
+        finally:
+            self._pool.shutdown(wait=False, cancel_futures=True)
+            for attempt in list(self._actors):
+                self._cancel(attempt)
+            for live in self._live_nodes.values():
+                if live.actor:
+                    live.actor.release.remote(self._folder)
+
+    def _gather(self) -> list[str]:
+        events = []
+        with contextlib.suppress(queue.Empty):
+            events.append(self._events.get(timeout=_TICK_SECONDS))
+            while True:
+                events.append(self._events.get_nowait())
+        return [event for event in events if event]
+
+    def _detector_events(self) -> list[str]:
+        old, new = self._live_nodes, self._detector.live_nodes()
+        if new is old:
+            return []
+        self._live_nodes = new
+        events = [{"down": name} for name in old.keys() - new.keys()]
+        for name, live in new.items():
+            if name in old and old[name].actor is not live.actor:
+                # Ray may take far longer to fail the calls to a worker that has been replaced.
+                orphans = [
+                    attempt for attempt, actor in self._actors.copy().items() if actor is old[name].actor
+                ]
+                events += [
+                    {"crashed": {"attempt": each, "reason": "its worker was lost"}} for each in orphans
+                ]
+            if old.get(name) != live:
+                member, works = live.member, live.actor is not None and name not in self._excluded.tasks
+                place = {"name": name, "host": member.host, "address": member.endpoint}
+                duties = {"works": works, "stores": name not in self._excluded.files}
+                events.append({"up": {**place, "incarnation": member.incarnation, **duties}})
+        return [json.dumps(event) for event in events]
+
+    def _run(self, node: str, attempt: int, assignment: str) -> None:
+        actor = self._actors[attempt] = self._live_nodes[node].actor
+        actor.run.remote(assignment).future().add_done_callback(partial(self._on_reply, attempt))
+
+    def _on_reply(self, attempt: int, reply: Future) -> None:
+        self._actors.pop(attempt, None)
+        if error := reply.exception():
+            reason = str(getattr(error, "cause", None) or "its worker died or cannot be reached")
+            log.warning("attempt %d: %s", attempt, error)
+            self.tell("crashed", {"attempt": attempt, "reason": reason})
+            self._detector.ping_now()
+        else:
+            self._events.put(f'{{"receipt":{reply.result()}}}')
+
+    def _cancel(self, attempt: int) -> None:
+        if actor := self._actors.get(attempt):
+            actor.cancel.remote(self._folder, attempt)
+
+    def _act(self, action: dict) -> None:
+        store = self._store
+        match action:
+            case {"do": "cancel", "attempt": attempt}:
+                self._cancel(attempt)
+            case {"do": "lend", "node": node, "threads": threads, "time": since}:
+                if actor := self._live_nodes[node].actor:
+                    actor.lend.remote(self._folder, threads, since)
+            case {"do": "give-up", "node": node, "address": address, "is_down": is_down}:
+                self._verdicts.append((node, address, is_down))
+            case {"do": "record", "pace": pace}:
+                if self._record(self._spec | {"pace": pace}):
+                    self.tell("recorded", pace)
+            case {"do": "delete", "node": node, "paths": paths}:
+                # What this misses is collected with the rest of the folder.
+                self._pool.submit(store.delete, self._peer(node), paths)
+            case {"do": "confirm", "operation": operation, "node": node, "files": files}:
+                confirm = partial(store.confirm, self._peer(node), [tuple(file) for file in files])
+                self._pool.submit(self._operate, operation, confirm)
+            case {"do": "copy", "operation": operation, "node": node, "source": source}:
+                peers = self._peer(node), self._peer(source)
+                self._pool.submit(self._operate, operation, partial(self._copy, *peers, action))
+            case _:
+                self.ending = action
+
+    def _busy_actors(self) -> dict[str, object]:
+        busy = {id(actor) for actor in self._actors.copy().values()}
+        return {name: live.actor for name, live in self._live_nodes.items() if id(live.actor) in busy}
+
+    def _spread_verdicts(self) -> None:
+        if self._verdicts:
+            for actor in self._busy_actors().values():
+                actor.give_up_on.remote(self._verdicts)
+            self._verdicts = []
+
+    def _poll_cpu(self) -> None:
+        if self.now() >= self._poll_at:
+            self._poll_at = self.now() + self._poll_seconds
+            for node, actor in self._busy_actors().items():
+                actor.meters.remote().future().add_done_callback(partial(self._on_cpu, node))
+
+    def _on_cpu(self, node: str, reply: Future) -> None:
+        if not reply.exception():
+            self.tell("cpu", {"node": node, **reply.result()})
+
+    def _peer(self, node: str) -> tuple[str, str]:
+        return self.member(node).peer
+
+    def _copy(self, target: tuple[str, str], source: tuple[str, str], action: dict) -> list[str]:
+        try:
+            self._store.copy(
+                target, action["path"], action["checksum"], [source], durable=action["is_durable"]
+            )
+        except _native.StoreError as error:
+            if error.kind in ("missing", "corrupt"):
+                return [action["path"]]
+            raise
+        return []
+
+    def _operate(self, operation: int, work: Callable[[], list[str]]) -> None:
+        try:
+            self.tell("operation-done", {"operation": operation, "absent": work()})
+        except Exception as error:  # noqa: BLE001 - The schedule must hear of every operation.
+            unreachable = getattr(error, "kind", None) in ("unreachable", "not-serving")
+            self.tell(
+                "operation-failed", {"operation": operation, "unreachable": unreachable, "reason": str(error)}
+            )
+
+    def inherit(self) -> None:
+        """Stops what an earlier coordinator started, and learns what it finished. A node that does not
+        answer is passed over: what it alone knew is done again."""
+        live_nodes = self._detector.live_nodes()
+        store = self._detector.store.impatient(timeout=_INHERIT_SECONDS)
+        for live in live_nodes.values():
+            if live.actor:
+                live.actor.cancel.remote(self._folder, None)
+        listings = {
+            name: self._pool.submit(store.list, live.member.peer, self._folder)
+            for name, live in live_nodes.items()
+        }
+        files, receipt_holders = [], {}
+        for name, listing in listings.items():
+            stored = [] if listing.exception() else listing.result()
+            files.append((name, [(file.name, file.checksum) for file in stored]))
+            for file in stored:
+                if file.name.startswith(f"{self._folder}/{_RECEIPT_PREFIX}"):
+                    receipt_holders.setdefault(file.name, []).append(live_nodes[name].member.peer)
+        fetches = [self._pool.submit(store.get, peers, path) for path, peers in receipt_holders.items()]
+        receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
+        self.tell("inherited", {"receipts": receipts, "files": files})
+
+
+def explain(failure: dict) -> str:
+    """Words a failure of the schedule that concerns no shard in particular."""
+    match failure:
+        case {"task": {"Malformed": what}}:
+            return f"a task met a malformed {what}; this is a bug"
+        case {"task": {"BadInput": reason}} | {"stuck": reason}:
+            return reason
+    return json.dumps(failure)

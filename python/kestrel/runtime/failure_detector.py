@@ -1,0 +1,230 @@
+"""The nodes that answer the coordinator, and their actors.
+
+A lease takes seconds to expire, and a job would stand still for all of them. So the coordinator pings
+every store itself. A wrong verdict costs only repeated work: the files of a node that answers again
+are used again.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, Protocol
+
+from ray.actor import ActorHandle
+
+from kestrel import _native
+from kestrel.runtime.member import Member
+
+log = logging.getLogger(__name__)
+
+#: A store that takes this long to answer counts as down. The limit doubles whenever one that was written
+#: off answers after all, as happens on overloaded machines, and then shrinks again.
+_SILENCE_SECONDS = 1.0
+_SILENCE_SECONDS_MAX = 16.0
+_SILENCE_HALF_LIFE_SECONDS = 60.0
+#: More whole hosts than this falling silent together is likelier to be load than failure.
+_HOSTS_LOST_AT_ONCE = 2
+#: Nodes whose silence does not look like a failure are asked again, and given this much longer.
+#: Syncing results can stall a dozen hosts at once, and redoing their work costs more than waiting.
+_DOUBT_SECONDS = 4.0
+_PING_INTERVAL_SECONDS = 0.1
+_PINGS_PER_SECOND_MAX = 1500
+#: Late in a job every task soon waits for a lost node, so a mistake costs less than a delay.
+_SILENCE_SECONDS_LATE = 0.4
+#: But the longer a job has run, the more a mistake throws away, and the less a second matters.
+_SILENCE_SHARE_OF_JOB = 0.015
+_SILENCE_SECONDS_LONG_JOB = 4.0
+#: Between jobs, pings only keep the connections open.
+_IDLE_INTERVAL_SECONDS = 2.0
+
+
+class MemberSource(Protocol):
+    """Who should be alive: etcd's word on a managed cluster, and Ray's on the user's."""
+
+    def members(self) -> dict[str, Member]:
+        """By name."""
+
+    def close(self) -> None:
+        """Stops watching."""
+
+
+class ActorSource(Protocol):
+    """Where the members' actors are found."""
+
+    def current(self) -> dict[str, tuple[Member, ActorHandle]]:
+        """Every node that can take a task now, by name."""
+
+
+class LiveNode(NamedTuple):
+    """A member whose store answers pings, and its actor."""
+
+    member: Member
+    #: None while it has no worker.
+    actor: ActorHandle | None
+
+
+def _in_doubt(silent: list[Member], members: list[Member]) -> list[Member]:
+    """What fails is a node, or a whole host or two. A burst of work makes nodes late here and there."""
+    names = {member.name for member in silent}
+    heard_hosts = {member.host for member in members if member.name not in names}
+    scattered = [member for member in silent if member.host in heard_hosts]
+    if len({member.host for member in silent} - heard_hosts) > _HOSTS_LOST_AT_ONCE:
+        return silent
+    return scattered if len(silent) > 1 else []
+
+
+class FailureDetector:
+    """Pings every member's store on threads of its own, and keeps the list of those that answer."""
+
+    def __init__(
+        self,
+        store: _native.StoreClient,
+        watch_members: Callable[[Callable[[], None]], MemberSource],
+        find_workers: Callable[[MemberSource], ActorSource],
+    ) -> None:
+        """`watch_members` is given what to call at each change. The detector closes what it returns."""
+        self.store, self._find_workers = store, find_workers
+        self._lock = threading.Lock()
+        self._members_changed, self._ping_now = threading.Event(), threading.Event()
+        self._closed = False
+        self._usual_silence = _SILENCE_SECONDS
+        self._listeners: list[Callable[[], None]] = []
+        self._actors: dict[str, ActorHandle] = {}
+        #: As (name, incarnation), so that a node that has come back starts with a clean record.
+        self._silent: set[tuple[str, int]] = set()
+        self._live_nodes: dict[str, LiveNode] = {}
+        self._cut_off_at: float | None = None
+        #: A limit on silence, and when it was set.
+        self._raised = (0.0, 0.0)
+        self._membership: MemberSource | None = None
+        self._membership = watch_members(self._on_members)
+        self._on_members()
+        for loop in (self._find_actors, self._ping_the_answering, self._ping_the_silent):
+            threading.Thread(target=loop, name=loop.__name__, daemon=True).start()
+
+    def live_nodes(self) -> dict[str, LiveNode]:
+        """By name. The dictionary is replaced at each change, never altered."""
+        return self._live_nodes
+
+    def seconds_cut_off(self) -> float:
+        """How long most members have not answered, which suggests that the fault is here."""
+        since = self._cut_off_at
+        return 0.0 if since is None else time.monotonic() - since
+
+    def adapt_timeout(self, job_round: int, job_seconds: float) -> None:
+        """Suits the limit on silence to how far the running job has come."""
+        least = _SILENCE_SECONDS_LATE if job_round >= 2 else _SILENCE_SECONDS
+        self._usual_silence = min(max(least, _SILENCE_SHARE_OF_JOB * job_seconds), _SILENCE_SECONDS_LONG_JOB)
+
+    def ping_now(self) -> None:
+        """Pings without waiting for the interval, as when a call to a worker has just failed."""
+        self._ping_now.set()
+
+    @contextlib.contextmanager
+    def listening(self, on_change: Callable[[], None]) -> Iterator[None]:
+        """Calls `on_change` after each change of `live_nodes`, and pings often, until the block ends."""
+        self._listeners.append(on_change)
+        self.ping_now()
+        try:
+            yield
+        finally:
+            self._listeners.remove(on_change)
+            self._usual_silence = _SILENCE_SECONDS
+
+    def close(self) -> None:
+        """Ends its threads, and closes its source of members."""
+        self._closed = True
+        self._membership.close()
+        self._members_changed.set()
+
+    def _on_members(self) -> None:
+        if self._membership:
+            self._members_changed.set()
+            self._publish()
+
+    def _publish(self) -> None:
+        with self._lock:
+            live_nodes = {
+                name: LiveNode(member, self._actors.get(member.worker))
+                for name, member in self._membership.members().items()
+                if (name, member.incarnation) not in self._silent
+            }
+            if live_nodes == self._live_nodes:
+                return
+            self._live_nodes = live_nodes
+        for listener in list(self._listeners):
+            listener()
+
+    def _find_actors(self) -> None:
+        """On a thread of its own, since Ray blocks while its head is away."""
+        workers = self._find_workers(self._membership)
+        while not self._closed:
+            self._members_changed.wait(_IDLE_INTERVAL_SECONDS)
+            self._members_changed.clear()
+            try:
+                actors = {member.worker: actor for member, actor in workers.current().values()}
+                for name in actors.keys() - self._actors.keys():
+                    actors[name].cancel.remote("warm-up", None)  # Opens the connection ahead of any job.
+            except Exception:
+                log.exception("cannot find the workers")
+                continue
+            self._actors = actors
+            self._publish()
+
+    def _silence_seconds(self) -> float:
+        limit, since = self._raised
+        decayed = limit * 0.5 ** ((time.monotonic() - since) / _SILENCE_HALF_LIFE_SECONDS)
+        return max(self._usual_silence, decayed)
+
+    def _ping(self, members: list[Member], extra_seconds: float = 0.0) -> set[tuple[str, int]]:
+        """Those that did not answer."""
+        answers = self.store.ping(
+            [member.peer for member in members], self._silence_seconds() + extra_seconds
+        )
+        return {(m.name, m.incarnation) for m, answered in zip(members, answers, strict=True) if not answered}
+
+    def _write_off(self, silent: set[tuple[str, int]]) -> None:
+        if silent:
+            log.warning("no answer from %s", " ".join(sorted(name for name, _ in silent)))
+            with self._lock:
+                self._silent |= silent
+            self._publish()
+
+    def _ping_the_answering(self) -> None:
+        while not self._closed:
+            members = [live.member for live in self._live_nodes.values()]
+            started = time.monotonic()
+            silent = self._ping(members)
+            # If this process was paused, or is starved, the silence says nothing about the others.
+            if time.monotonic() - started > 1.5 * self._silence_seconds() or 2 * len(silent) > len(members):
+                silent = self._ping([m for m in members if (m.name, m.incarnation) in silent])
+            suspects = [m for m in members if (m.name, m.incarnation) in silent]
+            doubted = _in_doubt(suspects, members)
+            self._write_off(silent - {(m.name, m.incarnation) for m in doubted})
+            if doubted:
+                self._write_off(self._ping(doubted, extra_seconds=_DOUBT_SECONDS))
+            if 2 * len(self._live_nodes) >= len(self._membership.members()):
+                self._cut_off_at = None
+            elif self._cut_off_at is None:
+                self._cut_off_at = started
+            time.sleep(len(members) / _PINGS_PER_SECOND_MAX)
+            self._ping_now.wait(_PING_INTERVAL_SECONDS if self._listeners else _IDLE_INTERVAL_SECONDS)
+            self._ping_now.clear()
+
+    def _ping_the_silent(self) -> None:
+        """Apart from the others, whose next ping would otherwise wait for these to time out."""
+        while not self._closed:
+            time.sleep(3 * _PING_INTERVAL_SECONDS)
+            asked = set(self._silent)
+            if asked:
+                members = [m for m in self._membership.members().values() if (m.name, m.incarnation) in asked]
+                cleared = asked - self._ping(members)
+                if cleared & {(m.name, m.incarnation) for m in members}:
+                    self._raised = min(2 * self._silence_seconds(), _SILENCE_SECONDS_MAX), time.monotonic()
+                with self._lock:
+                    self._silent -= cleared
+                self._publish()

@@ -1,0 +1,77 @@
+"""A job in this process, from an opened input to a folder of results."""
+
+import dataclasses
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from kestrel import _native
+from kestrel.core import units
+from kestrel.core.options import JobOptions
+from kestrel.core.parallel import in_parallel
+from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, joint_id_type
+from kestrel.core.system import usable_memory
+from kestrel.errors import InputError
+
+if TYPE_CHECKING:
+    from kestrel.io.kept import KeptColumns
+
+MEMORY_MIN = 64 << 20
+THREADS_MAX = 4096
+
+
+def run_job(
+    points: _native.Input,
+    folder: Path,
+    options: JobOptions,
+    *,
+    queries: _native.Input | None = None,
+    arrays: tuple | None = None,
+    threads: int | None = None,
+    memory: int | None = None,
+    shard_rows: int | None = None,
+    kept: "KeptColumns | None" = None,
+    observe: Callable[[dict], None] = lambda event: None,
+) -> dict:
+    """Writes the result and its report into the empty `folder`, and returns the report.
+
+    With `queries`, the rows are theirs. `arrays` are the rows' ids as uint64, and matrices of uint64 and float32
+    whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
+    `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
+    In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
+    Raises `InputError` if an input's files have changed since it was opened.
+    """
+    threads = _native.usable_cores() if threads is None else threads
+    memory = usable_memory() // 2 if memory is None else memory
+    if not 1 <= threads <= THREADS_MAX:
+        raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
+    if memory < MEMORY_MIN:
+        raise InputError(
+            f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
+        )
+    id_type = points.id_type if queries is None else joint_id_type(points, queries, options)
+    settings = dataclasses.asdict(options) | {
+        "threads": threads,
+        "memory_bytes": memory,
+        "disk_bytes": shutil.disk_usage(folder).free,
+        "shard_rows": shard_rows,
+    }
+    tell = lambda event: observe(json.loads(event))
+    report = _native.run_local(points, json.dumps(settings), folder, tell, queries, arrays)
+    report = json.loads(report) | {"id_type": id_type}
+    if arrays is None and id_type != ENGINE_ID_TYPE:
+        files = list(folder.glob("*.parquet"))
+        list(in_parallel(lambda file: _native.cast_ids_in_place(file, id_type), files, threads))
+    if kept:
+        from kestrel.io.kept import add_to_folder, types_of
+
+        _native.failpoint("knn.before_kept")
+        add_to_folder(folder, kept)
+        report["kept"] = types_of(kept.schema)
+    for source in filter(None, (points, queries)):
+        source.check_unchanged()
+    if arrays is None:
+        (folder / REPORT_NAME).write_text(json.dumps(report) + "\n")
+    return report

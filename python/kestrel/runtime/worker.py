@@ -1,0 +1,66 @@
+"""The calls that every worker answers, on a managed cluster and on the user's Ray."""
+
+from __future__ import annotations
+
+import os
+import time
+
+import ray
+
+from kestrel import _native
+from kestrel.core.system import Process
+
+#: The scheduler sends about two tasks at a time. The rest is room for cancelled ones to wind down.
+CALLS_MAX = 4
+TRIM_SECONDS = 1.0
+
+
+class TaskRunner:
+    """What a schedule's driver calls on a worker of any kind. Its actor needs the concurrency group `control`."""
+
+    _worker: _native.Worker
+
+    def _trim(self, memory: int) -> None:
+        """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
+        self._worker.trim(at_once=_is_short_of_memory(memory))
+        if _is_short_of_memory(memory):
+            self._worker.release(None)
+
+    def run(self, assignment: str) -> str:
+        """Runs one task, from its assignment to its receipt, both in JSON."""
+        return self._worker.run(assignment)
+
+    @ray.method(concurrency_group="control")
+    def cancel(self, folder: str, attempt: int | None = None) -> None:
+        """Stops one attempt of the job in `folder`, or all of them."""
+        self._worker.cancel(folder, attempt)
+
+    @ray.method(concurrency_group="control")
+    def lend(self, folder: str, threads: int, time: float) -> None:
+        """Lets tasks use this many threads beyond the node's own, because other nodes of its host are idle."""
+        self._worker.lend(folder, threads, time)
+
+    @ray.method(concurrency_group="control")
+    def release(self, folder: str) -> None:
+        """Frees the memory that was kept for the job in `folder`."""
+        self._worker.release(folder)
+
+    @ray.method(concurrency_group="control")
+    def give_up_on(self, peers: list[tuple[str, str, bool]]) -> None:
+        """Frees the tasks that wait for these nodes: (name, address, whether down or only slow)."""
+        for peer in peers:
+            self._worker.give_up_on(*peer)
+
+    @ray.method(concurrency_group="control")
+    def meters(self) -> dict[str, float]:
+        """The CPU time that it has had so far, the time for which its tasks have wanted it, and whether one
+        of them is waiting for another node."""
+        return {
+            "cpu_seconds": time.process_time(),
+            "computing_seconds": self._worker.computing_seconds(),
+            "is_waiting": self._worker.is_waiting(),
+        }
+
+
+def _is_short_of_memory(memory: int) -> bool:
+    return Process.of(os.getpid()).private_bytes > memory / 2

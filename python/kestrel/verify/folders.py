@@ -1,0 +1,295 @@
+"""Checks a folder of results against input files, in this process."""
+
+import dataclasses
+import json
+import os
+import tempfile
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import unquote
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.io import kept_files
+from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
+from kestrel.io.lake.pinning import RAW_TYPES, SUFFIXES
+from kestrel.io.source import Reading, open_files
+from kestrel.verify.brute_force import unit_vectors
+from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
+from kestrel.verify.kept import check_kept
+from kestrel.verify.links import check_links, check_neighbors_exist
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, vectors_of
+from kestrel.verify.shuffle import LocalScratch
+
+_PIECE_ROWS = 1 << 18
+#: A batch has about this many values at most, however long its vectors are.
+_BATCH_VALUES = 1 << 23
+
+
+@dataclass(frozen=True)
+class _RowGroups:
+    path: Path
+    groups: list[int]
+    columns: Sequence[str]
+    rows: int
+    #: Of the first column.
+    id_type: pa.DataType | None
+    #: Where rows are numbered in place of ids, the number of the first.
+    first_id: int | None = None
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        with pq.ParquetFile(self.path) as file:
+            group = file.metadata.row_group(self.groups[0])
+            values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
+            size = min(1 << 16, 1 + _BATCH_VALUES * (group.num_rows + 1) // (values + 1))
+            start = self.first_id
+            for batch in file.iter_batches(size, self.groups, self.columns, use_threads=False):
+                if start is None:
+                    yield batch.select(self.columns)
+                else:
+                    yield batch.select(self.columns).add_column(
+                        0, "id", pa.array(np.arange(start, start := start + len(batch), dtype="u8"))
+                    )
+
+
+@dataclass(frozen=True)
+class _KeptValues:
+    """The ids of a piece, and then some other columns of its file."""
+
+    piece: _RowGroups
+    names: Sequence[str]
+
+    @property
+    def rows(self) -> int:
+        return self.piece.rows
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        piece, stored = self.piece, pq.read_schema(self.piece.path).names
+        # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
+        folders = dict(part.split("=", 1) for part in piece.path.absolute().parent.parts if "=" in part)
+        if absent := [name for name in self.names if name not in stored and name not in folders]:
+            raise WrongResultError(f"{piece.path} has no column {absent[0]!r}, which the result keeps")
+        ids = piece.columns[:1] if piece.first_id is None else []
+        wanted = list(dict.fromkeys([*ids, *(name for name in self.names if name in stored)]))
+        for batch in dataclasses.replace(piece, columns=wanted).batches():
+            # A key may itself be called "id", like the row numbers before it, so columns go by position.
+            own = dict(zip(wanted, batch.columns[not ids :], strict=True))
+            values = [
+                own[name] if name in own else pa.repeat(unquote(folders[name]), len(batch))
+                for name in self.names
+            ]
+            yield pa.record_batch([batch.column(0), *values], ["id", *self.names])
+
+
+@dataclass(frozen=True)
+class _MatrixRows:
+    matrix: np.ndarray
+    first_id: int
+    #: Row numbers came in no type.
+    id_type = None
+
+    @property
+    def rows(self) -> int:
+        return len(self.matrix)
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        yield _batch(np.arange(self.first_id, self.first_id + self.rows, dtype=np.uint64), self.matrix)
+
+
+@dataclass(frozen=True)
+class _Prepared:
+    """A piece of the input as the search sees it: with its features' columns joined, and for cosine, as unit vectors."""
+
+    piece: _RowGroups | _MatrixRows
+    metric: str
+
+    @property
+    def rows(self) -> int:
+        return self.piece.rows
+
+    def batches(self) -> Iterator[pa.RecordBatch]:
+        for batch in self.piece.batches():
+            if batch.num_columns > 2:
+                features = [
+                    column.to_numpy(zero_copy_only=False).astype(np.float32) for column in batch.columns[1:]
+                ]
+                batch = _batch(batch.column(0), np.column_stack(features))
+            if self.metric == "cosine":
+                batch = _batch(batch.column(0), unit_vectors(vectors_of(batch)))
+            yield batch
+
+
+def _batch(ids, matrix: np.ndarray) -> pa.RecordBatch:
+    values = np.ascontiguousarray(matrix, np.float32).reshape(-1)
+    return pa.record_batch({"id": ids, "vector": pa.FixedSizeListArray.from_arrays(values, matrix.shape[1])})
+
+
+def check_folder(
+    inputs: Sequence[str | os.PathLike],
+    out: str | os.PathLike,
+    k: int | None,
+    effort: Effort,
+    columns: Sequence[str] = ("id", "vector"),
+    queries: Sequence[str | os.PathLike] = (),
+) -> Verdict:
+    """Without `k`, the lists' own length is taken for it, unless `out` has a report.
+
+    Only a report says what the digest is and how scores were computed, so without one neither is checked,
+    and distances are taken to be Euclidean.
+    """
+    results, report = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS), _report(out)
+    if report:
+        claims = Claims.of(report)
+    else:
+        claims = Claims(
+            next((len(batch["neighbors"][0]) for piece in results for batch in piece.batches()), 0)
+        )
+    claims = claims if k is None else dataclasses.replace(claims, k=k)
+    if report and claims.has_queries != bool(queries):
+        raise InputError(
+            f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
+        )
+    claims = dataclasses.replace(claims, has_queries=bool(queries))
+    points, asked = _pieces(inputs, list(columns)), _pieces(queries, list(columns))
+    if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
+        points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
+    _check_id_types(points + asked, results)
+    rows = asked or points
+    points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
+    verdict = check(points, results, claims, effort, spread_on_threads, asked)
+    if names := _kept_sources(rows, columns[0], _other_columns(out), report):
+        sides = (rows, list(names.values())), (results, list(names))
+        check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))
+    if not effort.quick and asked:
+        check_neighbors_exist(results, points, verdict.k)
+    elif not effort.quick:
+        with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+            check_links(
+                results, verdict.k, verdict.scoring, claims.metric, spread_on_threads, LocalScratch(folder)
+            )
+    return dataclasses.replace(verdict, kept=tuple(names))
+
+
+def kept_names(out: str | os.PathLike) -> list[str]:
+    """The columns that a result's report says it keeps."""
+    return list(_report(out).get("kept", ()))
+
+
+def _other_columns(out: str | os.PathLike) -> list[str]:
+    """Those, and any others that its files have beside their own."""
+    names = kept_names(out)
+    for path in _files(Path(out)):
+        names += pq.read_schema(path).names
+    return [name for name in dict.fromkeys(names) if name not in RESERVED_NAMES]
+
+
+def _report(out: str | os.PathLike) -> dict:
+    path = Path(out, "_report.json")
+    return json.loads(path.read_text()) if path.exists() else {}
+
+
+def _kept_sources(rows: list[Piece], id_column: str, names: list[str], report: dict) -> dict[str, str]:
+    """Each column to check, with its name in the input. One that neither report nor input names is the user's own."""
+    if not rows or not all(isinstance(piece, _RowGroups) for piece in rows):
+        if report.get("kept"):
+            raise WrongResultError("the result keeps columns, but the input is not all Parquet, and has none")
+        return {}
+    schema, sources = pq.read_schema(rows[0].path), {}
+    if id_column in schema.names and is_key(schema.field(id_column).type):
+        sources[KEY_NAME if id_column in RESERVED_NAMES else id_column] = id_column
+    known = {*report.get("kept", ()), *schema.names, *sources}
+    return {name: sources.get(name, name) for name in [*(sources if report else ()), *names] if name in known}
+
+
+def _numbered_as_batches(
+    inputs: Sequence[str | os.PathLike], columns: Sequence[str], count: int, metric: str
+) -> list[Piece]:
+    """The pieces of an export's input, with the row numbers that `ingest` gave to each of `count` batches."""
+    if count not in (1, len(inputs)):
+        raise InputError(f"the job numbered the rows of {count} batches; give one file or folder for each")
+    pieces = []
+    for paths in [inputs] if count == 1 else ([path] for path in inputs):
+        source = open_files(paths, Reading(*columns, round_float64=True, metric=metric))
+        first_id = kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
+        pieces += _pieces(paths, list(columns), first_id=first_id * source.is_numbered)
+    return pieces
+
+
+def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
+    given, answered = ({piece.id_type for piece in pieces if piece.rows} for pieces in (points, results))
+    if len(given) == 1 and None not in given and (others := answered - given):
+        raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the result")
+
+
+def _pieces(
+    paths: Sequence[str | os.PathLike], columns: list[str], *optional: str, first_id: int = 0
+) -> list[Piece]:
+    pieces, rows = [], first_id
+    for path in (file for given in paths for file in _files(Path(given))):
+        with open(path, "rb") as file:
+            is_npy = file.read(6) == b"\x93NUMPY"
+        is_matrix = is_npy or path.suffix.lower() in RAW_TYPES
+        try:
+            found = list(
+                _matrix_pieces(path, rows) if is_matrix else _parquet_pieces(path, columns, optional, rows)
+            )
+        except (pa.ArrowException, ValueError) as error:
+            raise InputError(f"cannot read {path}: {error}") from None
+        pieces += found
+        rows += sum(piece.rows for piece in found)
+    return pieces
+
+
+def _files(path: Path) -> Iterator[Path]:
+    if not path.exists():
+        raise NotFoundError(f"{path} does not exist; check the path")
+    if not path.is_dir():
+        yield path
+        return
+    for child in sorted(path.iterdir()):
+        if child.name[0] not in "._" and (child.is_dir() or child.suffix.lower() in SUFFIXES):
+            yield from _files(child)
+
+
+def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
+    if (dtype := RAW_TYPES.get(path.suffix.lower())) is None:
+        matrix = np.load(path, mmap_mode="r")
+    elif path.suffix.lower().endswith("vecs"):
+        (dim,) = np.fromfile(path, "<u4", 1).tolist()
+        matrix = np.memmap(path, [("dim", "<u4"), ("vector", dtype, (dim,))], "r")["vector"]
+    else:
+        matrix = np.memmap(path, dtype, "r", 8, tuple(np.fromfile(path, "<u4", 2).tolist()))
+    step = min(_PIECE_ROWS, 1 + _BATCH_VALUES // max(matrix.shape[-1], 1))
+    for start in range(0, len(matrix), step):
+        yield _MatrixRows(matrix[start : start + step], first_id + start)
+
+
+def _parquet_pieces(
+    path: Path, columns: list[str], optional: Sequence[str], first_id: int
+) -> Iterator[Piece]:
+    with pq.ParquetFile(path) as file:
+        schema = file.schema_arrow
+        # Only an input can be without integer ids.
+        is_numbered = not optional and (
+            is_key(schema.field(columns[0]).type) if columns[0] in schema.names else columns[0] == "id"
+        )
+        columns = columns[is_numbered:]
+        if columns[-1] not in file.schema_arrow.names:
+            columns = [*columns[:-1], *columns[-1].split(",")]
+        if absent := [name for name in columns if name not in file.schema_arrow.names]:
+            raise ValueError(f"it has no column {absent[0]!r}")
+        columns = columns + [name for name in optional if name in file.schema_arrow.names]
+        id_type = file.schema_arrow.field(columns[0]).type
+        if pa.types.is_dictionary(id_type):
+            id_type = id_type.value_type
+        sizes = [file.metadata.row_group(group).num_rows for group in range(file.num_row_groups)]
+    groups, rows = [], 0
+    for group, size in enumerate(sizes):
+        groups, rows = [*groups, group], rows + size
+        if rows >= _PIECE_ROWS or group == len(sizes) - 1:
+            yield _RowGroups(path, groups, columns, rows, *((None, first_id) if is_numbered else (id_type,)))
+            groups, rows, first_id = [], 0, first_id + rows

@@ -1,0 +1,328 @@
+"""The checks that join each row to its neighbours' rows: that those exist, and that its score and reason follow.
+
+A neighbour may be in any file. So the files are dealt into *shares*, which are read where they lie, and what a row
+needs to know of its neighbours goes through a `shuffle`. The result is read up to three times.
+"""
+
+import os
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import NamedTuple, Self
+
+import numpy as np
+import pyarrow as pa
+
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import WrongResultError
+from kestrel.verify import shuffle
+from kestrel.verify.check import Spread
+from kestrel.verify.scans import REASONS, THREADS, Piece, Rows, result_rows
+
+#: scikit-learn adds this to every mean reachability distance, so that no density is infinite.
+_DISTANCE_FLOOR = 1e-10
+#: Scores are rounded to float32 twice on their way, and sums may be taken in any order.
+_SCORE_TOLERANCE = 1e-5
+_MOVED_AT_ONCE = 1 << 20
+#: A share takes about 100 bytes a row in memory. Smaller ones would have more of their neighbours elsewhere.
+_SHARE_ROWS = 1 << 21
+#: What a share offers for an id that has no row there. Every real value is greater.
+_ELSEWHERE = -1
+_FLOAT32 = np.finfo(np.float32)
+
+
+class _Places(NamedTuple):
+    """Where some rows, and their neighbours, are among some ids in ascending order."""
+
+    own: np.ndarray
+    #: Of each distinct neighbour. `slots` says which of them each entry of the lists is.
+    distinct: np.ndarray
+    slots: np.ndarray
+
+    def of_neighbors(self, values: np.ndarray) -> np.ndarray:
+        return values[self.distinct][self.slots]
+
+
+@dataclass(frozen=True)
+class _Share:
+    """Some pieces of the result, and the handles of what earlier steps left for them."""
+
+    number: int
+    pieces: Sequence[Piece]
+    nodes: Sequence[str]
+    scratch: shuffle.Scratch
+    #: The ids of its rows and of their neighbours, ascending. Its other arrays have a value for each of these.
+    ids: object = None
+    #: From each bucket of the last join.
+    replies: Sequence = ()
+    measures: object = None
+
+    @property
+    def rows(self) -> int:
+        return sum(piece.rows for piece in self.pieces)
+
+    def at(self, access: object) -> Self:
+        return replace(
+            self, pieces=[piece.at(access) for piece in self.pieces], scratch=self.scratch.at(access)
+        )
+
+    def known_ids(self) -> np.ndarray:
+        return shuffle.load(self.scratch, self.ids, is_last_use=False)[0]
+
+
+class _Job(NamedTuple):
+    """What every step is told."""
+
+    k: int
+    scoring: str | None
+    #: Distances go as this power of a length.
+    power: int
+    points: int
+
+    def rows(self, share: _Share) -> Iterator[Rows]:
+        return (rows for piece in share.pieces for rows in result_rows(piece, self.k, bool(self.scoring)))
+
+    def offer(self, share: _Share, name: str, ids: np.ndarray, values: np.ndarray) -> list:
+        buckets = shuffle.bucket_count(self.points)
+        return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, buckets)
+
+
+class _Step(NamedTuple):
+    """What one step returns for one share."""
+
+    number: int
+    #: The fields of the share that have changed.
+    handles: dict
+    offers: Sequence = ()
+    histograms: np.ndarray | int = 0
+
+
+def check_links(
+    results: Sequence[Piece],
+    k: int,
+    scoring: str | None,
+    metric: str,
+    spread: Spread,
+    scratch: shuffle.Scratch,
+) -> None:
+    """Raises `WrongResultError` if a list names an id that has no row, or a score or a reason does not
+    follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
+    job = _Job(k, scoring, 2 if metric == "cosine" else 1, sum(piece.rows for piece in results))
+    shares = _deal([piece for piece in results if piece.rows], job.points, scratch)
+
+    def run(step: Callable[..., _Step], *arguments) -> np.ndarray:
+        """Runs a step on every share, joins what it offers, and returns the sum of its histograms."""
+        steps = sorted(spread(step, shares, job, *arguments), key=lambda step: step.number)
+        offers = enumerate(zip(*(step.offers for step in steps), strict=True))
+        buckets = [shuffle.Bucket(f"reply{step.__name__}-{number}", scratch, some) for number, some in offers]
+        replies = dict(spread(shuffle.join, buckets))
+        for at, done in enumerate(steps):
+            shares[at] = replace(shares[at], replies=[replies[b.name][at] for b in buckets], **done.handles)
+        return sum(step.histograms for step in steps)
+
+    run(_measure, run(_offer_k_distances))
+    if k and scoring == "combined":
+        run(_compare_combined, run(_drop_vouched))
+    elif k and scoring == "lof":
+        run(_compare_lof)
+
+
+def _deal(pieces: Sequence[Piece], points: int, scratch: shuffle.Scratch) -> list[_Share]:
+    """Shares whose pieces have a holder in common, and enough of them for every thread."""
+    by_holder, rows_max = defaultdict(lambda: [[]]), min(_SHARE_ROWS, points // THREADS + 1)
+    for piece in pieces:
+        groups = by_holder[tuple(getattr(piece, "nodes", ())[:1])]
+        if sum(other.rows for other in groups[-1]) >= rows_max:
+            groups.append([])
+        groups[-1].append(piece)
+    groups = [(group, nodes) for nodes, groups in by_holder.items() for group in groups]
+    return [_Share(number, group, nodes, scratch) for number, (group, nodes) in enumerate(groups)]
+
+
+def _offer_k_distances(share: _Share, job: _Job) -> _Step:
+    own, k_distances, named = [], [], []
+    for rows in job.rows(share):
+        own.append(rows.ids.copy())
+        k_distances.append(rows.distances.max(axis=1, initial=0).clip(max=_FLOAT32.max))
+        named.append(pa.array(rows.neighbors.reshape(-1)).unique().to_numpy())
+    ids, k_distances = np.sort(np.concatenate(own + named)), np.concatenate(k_distances)
+    ids = ids[np.r_[True, ids[1:] != ids[:-1]]]
+    values = np.full(len(ids), _ELSEWHERE, np.float32)
+    values[_search(ids, np.concatenate(own))] = k_distances
+    handles = {"ids": shuffle.save(share.scratch, f"ids-{share.number}", ids)}
+    return _Step(share.number, handles, job.offer(share, "k-distances", ids, values), _histogram(k_distances))
+
+
+def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
+    """Checks that every neighbour has a row. Then offers what the lists say that other shares' scores need."""
+    ids = share.known_ids()
+    k_distances = shuffle.receive(share.scratch, ids, share.replies)
+    if (k_distances == _ELSEWHERE).any():
+        for rows in job.rows(share):
+            _locate(rows, ids[k_distances != _ELSEWHERE])
+    lists = ((rows, _locate(rows, ids)) for rows in job.rows(share))
+    if job.k and job.scoring == "combined":
+        far, local, is_vouched = _combined_measures(k_distances, lists, counts, job.power)
+        handles = {"measures": shuffle.save(share.scratch, f"measures-{share.number}", far, local)}
+        return _Step(share.number, handles, job.offer(share, "vouched", ids, is_vouched))
+    if job.k and job.scoring == "lof":
+        return _Step(share.number, {}, job.offer(share, "reaches", ids, _mean_reaches(k_distances, lists)))
+    scores = k_distances if job.scoring == "k-distance" else np.ones(len(ids), np.float32)
+    for rows, places in lists if job.scoring else ():
+        _compare(rows, scores[places.own], np.full(len(rows.ids), job.scoring == "lof"))
+    return _Step(share.number, {})
+
+
+def _drop_vouched(share: _Share, _: _Job) -> _Step:
+    far, local = shuffle.load(share.scratch, share.measures)
+    local[shuffle.receive(share.scratch, share.known_ids(), share.replies) > 0] = 0
+    handles = {"measures": shuffle.save(share.scratch, f"final-{share.number}", far, local)}
+    return _Step(share.number, handles, histograms=np.array([_histogram(far), _histogram(local)]))
+
+
+def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
+    ids, (far, local) = share.known_ids(), shuffle.load(share.scratch, share.measures)
+    for rows in job.rows(share):
+        own = _search(ids, rows.ids)
+        as_far = np.maximum(0.75 * job.points / _ranks(far[own], counts[0]), 1)
+        as_local = 0.25 * job.points / _ranks(local[own], counts[1])
+        _compare(rows, np.maximum(as_far, as_local).astype(np.float32), as_local > as_far)
+    return _Step(share.number, {})
+
+
+def _compare_lof(share: _Share, job: _Job) -> _Step:
+    """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
+    ids = share.known_ids()
+    reaches = shuffle.receive(share.scratch, ids, share.replies).astype(np.float64) + _DISTANCE_FLOOR
+    for rows in job.rows(share):
+        places = _locate(rows, ids)
+        ratios = reaches[places.own, None] / places.of_neighbors(reaches)
+        _compare(rows, ratios.mean(axis=1), np.ones(len(rows.ids), bool))
+    return _Step(share.number, {})
+
+
+def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: int) -> None:
+    """What `check_links` is to a result of queries, whose lists name `points` that have no rows."""
+    ids, start = scratch(sum(piece.rows for piece in points), np.uint64), 0
+    for batch in (batch for piece in points for batch in piece.batches()):
+        ids[start : start + len(batch)] = batch.column(0).cast(pa.uint64()).to_numpy()
+        start += len(batch)
+    ids.sort()
+
+    def read(piece: Piece) -> None:
+        for rows in result_rows(piece, k, False):
+            _locate(rows, ids)
+
+    list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
+
+
+def _compare(rows: Rows, scores: np.ndarray, is_local: np.ndarray) -> None:
+    true, reasons = np.minimum(scores, _FLOAT32.max), is_local.astype(int)
+    wrong = np.flatnonzero(~np.isclose(rows.scores, true, rtol=_SCORE_TOLERANCE, atol=_FLOAT32.tiny))
+    if len(wrong):
+        raise WrongResultError(
+            f"the score of id {rows.ids[wrong[0]]} is given as {rows.scores[wrong[0]]:.7g}, "
+            f"but the lists make it {true[wrong[0]]:.7g}"
+        )
+    if len(wrong := np.flatnonzero(rows.reasons != reasons)):
+        raise WrongResultError(
+            f"the reason of id {rows.ids[wrong[0]]} is given as {REASONS[rows.reasons[wrong[0]]]}, "
+            f"but the lists make it {REASONS[reasons[wrong[0]]]}"
+        )
+
+
+def _mean_reaches(k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]]) -> np.ndarray:
+    means = np.full(len(k_distances), _ELSEWHERE, np.float32)
+    for rows, places in lists:
+        reaches = np.maximum(rows.distances, places.of_neighbors(k_distances)).clip(max=_FLOAT32.max)
+        means[places.own] = reaches.mean(axis=1, dtype=np.float64).clip(max=_FLOAT32.max)
+    return means
+
+
+def _combined_measures(
+    k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]], counts: np.ndarray, power: int
+) -> np.ndarray:
+    """The far and the local measure of each row, and whether a list here vouches for each id, as docs/scores.md
+    defines them. One changed bit in a measure can change a rank, so sums are taken in order."""
+    far, local, is_vouched = measures = np.zeros((3, len(k_distances)), np.float32)
+    usual = (np.flatnonzero(_above(counts) * 10 <= counts.sum())[0].astype(np.uint32) << 16).view(np.float32)
+    for rows, places in lists:
+        own, theirs = k_distances[places.own], _rounded(k_distances[places.distinct])[places.slots]
+        is_vouched[places.distinct[places.slots[rows.distances > theirs / 2**power]]] = True
+        stand_in = np.minimum(own, usual)[:, None]
+        counted = np.where(32**power * theirs.astype(np.float64) < stand_in, stand_in, theirs)
+        mean = counted.cumsum(axis=1, dtype=np.float64)[:, -1] / counted.shape[1]
+        far[places.own] = (2 * own.astype(np.float64) - np.maximum(mean, stand_in[:, 0])).clip(
+            0, _FLOAT32.max
+        )
+        may_be_odd = (32**power * _rounded(own).astype(np.float64) > usual) & (own > mean)
+        with np.errstate(divide="ignore", invalid="ignore"):
+            local[places.own] = np.where(may_be_odd, own / mean, 0).clip(max=_FLOAT32.max)
+    return measures
+
+
+def _rounded(k_distances: np.ndarray) -> np.ndarray:
+    """To four bits of fraction, as a neighbour's k-distance is."""
+    leading = k_distances.view(np.uint32) >> 19
+    return np.where(leading, leading << 19 | 1 << 18, 0).astype(np.uint32).view(np.float32)
+
+
+def _histogram(values: np.ndarray) -> np.ndarray:
+    """For each value of a float's leading 16 bits, how many positive values have it."""
+    return np.bincount(values[values > 0].view(np.uint32) >> 16, minlength=1 << 15)
+
+
+def _above(counts: np.ndarray) -> np.ndarray:
+    return counts.sum() - counts.cumsum()
+
+
+def _ranks(values: np.ndarray, counts: np.ndarray) -> np.ndarray:
+    bins, within = np.divmod(values.view(np.uint32), 1 << 16)
+    ranks = _above(counts)[bins] + 1 + (counts[bins] - 1) * (1 - within / (1 << 16))
+    return np.where(values > 0, ranks, np.inf)
+
+
+def _slices(count: int) -> Iterator[slice]:
+    return (slice(start, start + _MOVED_AT_ONCE) for start in range(0, count, _MOVED_AT_ONCE))
+
+
+def _locate(rows: Rows, ids: np.ndarray) -> _Places:
+    # Adjacent rows share most of their neighbours, so each distinct one is looked up once.
+    encoded = pa.array(rows.neighbors.reshape(-1)).dictionary_encode()
+    wanted, slots = encoded.dictionary.to_numpy(), encoded.indices.to_numpy().reshape(rows.neighbors.shape)
+    distinct = _search(ids, wanted)
+    if (is_absent := ids[distinct] != wanted).any():
+        row, rank = np.argwhere(is_absent[slots])[0]
+        raise WrongResultError(
+            f"id {rows.ids[row]} lists {rows.neighbors[row, rank]}, which is not in the input"
+        )
+    return _Places(_search(ids, rows.ids), distinct, slots)
+
+
+def _search(ids: np.ndarray, wanted: np.ndarray) -> np.ndarray:
+    """Where each wanted id is in the ascending `ids`, if it is there. Searching in order spares the cache."""
+    order, places = np.argsort(wanted), np.empty(len(wanted), np.intp)
+    places[order] = np.searchsorted(ids, wanted[order]).clip(max=len(ids) - 1)
+    return places
+
+
+def sort_by_id(ids: np.ndarray, values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Needs no permutation of all points in memory, as `argsort` would."""
+    sorted_ids, sorted_values = scratch(len(ids), ids.dtype), scratch(len(ids), values.dtype)
+    sorted_ids[:] = ids
+    sorted_ids.sort()
+
+    def move(some: slice) -> None:
+        sorted_values[_search(sorted_ids, ids[some])] = values[some]
+
+    list(in_parallel(move, _slices(len(ids)), THREADS))
+    return sorted_ids, sorted_values
+
+
+def scratch(count: int, dtype) -> np.ndarray:
+    """An array in a nameless temporary file. Its space is taken now, so that a full disk is a plain error."""
+    with tempfile.TemporaryFile(prefix="kestrel-") as file:
+        if hasattr(os, "posix_fallocate"):  # macOS has none, and there `memmap` only lengthens the file.
+            os.posix_fallocate(file.fileno(), 0, count * np.dtype(dtype).itemsize)
+        return np.asarray(np.memmap(file, dtype, "r+", shape=count))

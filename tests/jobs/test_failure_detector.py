@@ -1,0 +1,22 @@
+"""Which silent nodes the coordinator writes off at once, and which it asks again."""
+
+import pytest
+from kestrel.runtime.failure_detector import _in_doubt
+from kestrel.runtime.member import Member
+
+MEMBERS = [Member(f"{host}{n}", host, "", 0, "", 1, 0, "", 1, "", 0) for host in "abcde" for n in (0, 1)]
+
+
+@pytest.mark.parametrize(
+    ("silent", "doubted"),
+    [
+        ("a0", ""),
+        ("a0 a1 b0 b1", ""),
+        ("a0 b1", "a0 b1"),
+        ("a0 a1 c1", "c1"),
+        ("a0 a1 b0 b1 c0 c1", "a0 a1 b0 b1 c0 c1"),
+    ],
+)
+def test_only_a_node_or_a_whole_host_or_two_is_written_off_at_once(silent, doubted):
+    suspects = [member for member in MEMBERS if member.name in silent.split()]
+    assert [member.name for member in _in_doubt(suspects, MEMBERS)] == doubted.split()
