@@ -176,3 +176,13 @@ def test_a_bad_column_gets_one_line_and_leaves_nothing(tmp_path, capsys, spoil, 
     assert knn(tmp_path, transactions()[10:], "--keep", keep) == errors.InputError.exit_code
     (line,) = capsys.readouterr().err.splitlines()
     assert message in line and [path.name for path in tmp_path.iterdir()] == ["in"]
+
+
+@pytest.mark.parametrize("end", ["\r", "\n", "\r\n", '"\r', "\x85", "\u2028"], ids=repr)
+def test_a_kept_value_cannot_add_a_row_to_the_csv(tmp_path, end):
+    name = f"a shop{end}card-123"
+    table = transactions()[:100].append_column("shop", pa.repeat(name, 100))
+    assert knn(tmp_path, table, "--keep=card,shop") == 0
+    assert cli.main(["outliers", str(tmp_path / "out"), "--top=3", f"--output={tmp_path}/top.csv"]) == 0
+    lines = (tmp_path / "top.csv").read_bytes().decode().splitlines(keepends=True)
+    assert [row["shop"] for row in csv.DictReader(lines)] == [name] * 3

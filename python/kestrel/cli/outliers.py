@@ -1,7 +1,6 @@
 """`kestrel outliers`: the points with the highest scores, and the groups of near-duplicates."""
 
 import contextlib
-import csv
 import sys
 
 from kestrel.cli import arguments as shared
@@ -55,7 +54,14 @@ def _print_csv(found) -> None:
 
     columns = {name: texts(found[name]) for name in found.column_names[:-2]}
     columns["neighbors"] = (" ".join(map(str, ids)) for ids in found["neighbors"].to_pylist())
-    csv.writer(sys.stdout, lineterminator="\n").writerows([columns, *zip(*columns.values(), strict=True)])
+    for row in [columns, *zip(*columns.values(), strict=True)]:
+        print(",".join(map(_csv_field, row)))
+
+
+def _csv_field(text: str) -> str:
+    """Quotes whatever any reader might take for the end of a row. The `csv` module may leave a carriage return bare."""
+    is_plain = text.isprintable() and "," not in text and '"' not in text
+    return text if is_plain else '"' + text.replace('"', '""') + '"'
 
 
 def _print_table(found) -> None:
