@@ -136,7 +136,7 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
-| [lost-neighbour](lost-neighbour.md) | Why did two runs differ in one row of 390 million? | An argument about exact distances was applied to sketches. | Yes; it is mended. |
+| [bug-lost-neighbour](bug-lost-neighbour.md) | Why did two runs differ in one row of 390 million? | An argument about exact distances was applied to sketches. | Yes; it is mended. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
 | [silent-wrong-answers](silent-wrong-answers.md) | Can exact lists still mislead? | Yes: by hashes, by the type of ids, and by a lenient `verify`. All are mended. | Yes. |
 

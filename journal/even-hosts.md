@@ -48,7 +48,7 @@ The same regression showed the home search priced at half its cost, and a margin
 | | | | a node, destroyed in round three | 653 | 1.99 | 1.78 | | 39% | 1.65 | the same digest |
 | 390M, 901 | 130, on 26 | `6ea3dbd`, before | nothing | 308 | 1.81 | | 1.57 | 71% | 1.26 | the digest of three others |
 | | | the first draft | nothing | 304 | 1.86 | 1.65 | 1.62 | 72% | 1.24 | that digest |
-| | | the second | nothing | 304, 303*, 318* | 1.87, 1.88 | 1.67 | 1.59 | 70 to 72% | 1.24, 1.30 | **[one row was wrong](lost-neighbour.md)** |
+| | | the second | nothing | 304, 303*, 318* | 1.87, 1.88 | 1.67 | 1.59 | 70 to 72% | 1.24, 1.30 | **[one row was wrong](bug-lost-neighbour.md)** |
 | | | with that mended* | a host, unbidden, in round one | 307 | 1.92 | | 1.59 | 71% | 1.26 | that digest |
 
 The aims were 480 s at the full load, 160 s on 1,000 nodes, and on about 128 machines 75% busy, a straggler ratio of 1.25 and 10% for a lost node. The full load's earlier runs, on another seed, took 543 and 686 s.

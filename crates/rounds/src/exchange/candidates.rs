@@ -79,6 +79,10 @@ impl Finding<'_> {
     ///
     /// It is not enough that k points come before the missing ones. They do so only for the sketch, and for the
     /// point itself a missing one may come first.
+    ///
+    /// It is enough that a listed one is within the horizon. Levels never fall as the distance from the sketch grows, so the
+    /// lowest that is told is then at most that of any missing candidate. If one of those is a neighbour, its level is
+    /// in reach, and so is the lowest. The point then comes whole, and since it has no shortlist, is searched for again.
     pub fn has_nearest(&self) -> bool {
         match self.extent {
             Extent::All => true,
