@@ -66,7 +66,7 @@ def test_regions_change_no_bit_of_a_score_and_no_group(scoring):
     for many in others:
         np.testing.assert_array_equal(one.scores, many.scores)
         np.testing.assert_array_equal(one.is_local, many.is_local)
-        assert one.report["duplicate_groups"][:20] == many.report["duplicate_groups"][:20]
+        assert one.report["duplicate_groups"] == many.report["duplicate_groups"]
 
 
 def test_the_bot_is_the_first_group_and_is_counted_whole():
@@ -79,6 +79,27 @@ def test_the_bot_is_the_first_group_and_is_counted_whole():
     labels = connected_components(edges, directed=False)[1]
     assert (bot["id"], bot["points"]) == (26_000, (labels == labels[26_000]).sum())
     assert {group["points"] for group in others} == {31}
+
+
+def replayed(spread: float, copies: int) -> np.ndarray:
+    """A cloud, and 600 vectors that are repeated about so often. With little spread they are parts of one bot."""
+    random, vectors = np.random.default_rng(0), 50 + spread * cloud(600, 8, seed=1)
+    bot = 50 + 1e-4 * cloud(3000, 8, seed=2)
+    return random.permutation(np.vstack([cloud(40_000, 8), bot, random.choice(vectors, 600 * copies)]))
+
+
+@pytest.mark.parametrize("regions", [1, 7])
+@pytest.mark.parametrize(("spread", "copies"), [(1e-4, 40), (100, 40), (100, 6)])
+def test_hundreds_of_repeated_vectors_are_counted_whole(spread, copies, regions):
+    found = kestrel.knn(replayed(spread, copies), 3, scores=True, regions=regions)
+    count, is_near = len(found.ids), found.distances[:, -1] < 0.01
+    rows, listed = np.repeat(np.arange(count), 3), found.neighbors.ravel().astype(int)
+    links = is_near[rows] & is_near[listed]
+    edges = csr_array((np.ones(links.sum()), (rows[links], listed[links])), shape=(count, count))
+    labels = connected_components(edges, directed=False)[1]
+    _, lowest_ids, sizes = np.unique(labels, return_index=True, return_counts=True)
+    expected = sorted((-size, id) for size, id in zip(sizes, lowest_ids, strict=True) if size > 3)[:200]
+    assert [(-group["points"], group["id"]) for group in found.report["duplicate_groups"]] == expected
 
 
 def test_equal_points_are_one_group_wherever_their_copies_lie():

@@ -6,11 +6,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// How many groups a job reports. Each task passes on at most twice as many.
+/// How many groups a job reports.
 const GROUPS_MAX: usize = 200;
-
-/// How many other ids one part may pass on. The lowest are kept, since a larger set tends to have a lower least id.
-const JOINS_MAX: usize = 256;
 
 /// Which score a job stores with each row. `CONTRIBUTING.md` says how to add one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +41,8 @@ pub struct DuplicatePart {
     pub points: u64,
     /// The largest k-distance of any of them.
     pub k_distance: f32,
-    /// The ids by which other tasks know parts of the same group. A part that others will name lists its own id.
+    /// The ids by which other tasks know parts of the same group. A part that others may name lists its own id.
+    /// So a part without any is a whole group.
     pub joins: Vec<u64>,
 }
 
@@ -54,23 +52,23 @@ impl DuplicatePart {
         Self { id, points, k_distance: 0.0, joins: Vec::new() }
     }
 
-    /// The parts that a task passes on: the largest, and the largest of those that continue elsewhere.
-    /// So where there are hundreds of groups, the counts of the smaller ones may be short.
-    pub fn worth_passing_on(mut parts: Vec<Self>) -> Vec<Self> {
-        parts.sort_unstable_by_key(|part| (Reverse(part.points), part.id));
-        let rest = parts.split_off(parts.len().min(GROUPS_MAX));
-        parts.extend(rest.into_iter().filter(|part| !part.joins.is_empty()).take(GROUPS_MAX));
+    /// Those of a segment's parts that the report may need: all that continue elsewhere, however small, and the
+    /// largest whole groups. Any other has as many groups before it as a job reports, in the order of [`DuplicateGroup::largest`].
+    pub fn worth_passing_on(parts: Vec<Self>) -> Vec<Self> {
+        let (mut parts, mut whole): (Vec<_>, Vec<_>) =
+            parts.into_iter().partition(|part| !part.joins.is_empty());
         for part in &mut parts {
             part.joins.sort_unstable();
             part.joins.dedup();
-            part.joins.truncate(JOINS_MAX);
         }
+        whole.sort_unstable_by_key(|part| (Reverse(part.points), part.id));
+        parts.extend(whole.into_iter().take(GROUPS_MAX));
         parts
     }
 }
 
 impl DuplicateGroup {
-    /// Joins all tasks' parts, and returns the largest groups of more than `k` points, largest first.
+    /// Joins all tasks' parts, and returns the largest groups of more than `k` points, largest first, and then by id.
     pub fn largest(parts: &[DuplicatePart], k: usize) -> Vec<Self> {
         let mut lower = BTreeMap::new();
         for part in parts {

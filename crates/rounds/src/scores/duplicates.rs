@@ -56,7 +56,7 @@ pub struct Parts {
 
 impl Parts {
     /// `representatives` are the points with the lowest id among more than k equal ones. The copies that stayed
-    /// in their shards are reported under those ids.
+    /// in their shards are reported under those ids, so their parts may continue.
     pub fn gather(
         components: &Components,
         own: &OwnKDistances,
@@ -79,8 +79,7 @@ impl Parts {
             }
         }
         for &number in representatives {
-            let (part, id) = (&mut parts[part_of[number as usize] as usize], own.ids[number as usize]);
-            part.joins.extend((id != part.id).then_some(id));
+            parts[part_of[number as usize] as usize].joins.push(own.ids[number as usize]);
         }
         Self { parts, part_of }
     }

@@ -128,8 +128,8 @@ pub fn score_excess(
     };
     let groups = Vec::from_iter(lengths.map(|length| vec![score; length]));
     write_scores(context, Kind::RepeatRows, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
-    let parts = copies.map(|(id, count)| DuplicatePart::new(id, count as u64));
-    Ok(DuplicatePart::worth_passing_on(parts.collect()))
+    // None of them is a whole group, so even the smallest may belong to the largest.
+    Ok(copies.map(|(id, count)| DuplicatePart::new(id, count as u64)).collect())
 }
 
 /// Stores the scores of the result file `rows`, a list for each of its row groups.
