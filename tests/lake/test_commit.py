@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import kestrel
@@ -109,7 +110,7 @@ def test_one_process_fails_if_its_output_is_cleared_and_a_repeat_mends_it(s3, tm
     before_report(monkeypatch, lambda: clear(out))
     assert cli.main(command) == errors.UnavailableError.exit_code
     assert "were removed" in capsys.readouterr().err
-    with pytest.raises(errors.NotFoundError, match="run the job again"):
+    with pytest.raises(errors.WrongResultError, match="run the job again"):
         kestrel.outliers(out)
     assert not cli.main(command)
     assert not cli.main(["verify", command[1], out])
@@ -149,3 +150,66 @@ def test_a_paused_sweeper_spares_a_run_that_has_since_mended_the_result(
     monkeypatch.setattr(Output, "_delete", pause_and_delete)
     Output(out).committed("same")
     assert all(report["files"].keys() <= names(out) for report in reported)
+
+
+@pytest.mark.parametrize("requests_before_the_pause", range(8))
+def test_a_paused_sweeper_never_deletes_what_a_paused_run_goes_on_to_commit(
+    out, monkeypatch, requests_before_the_pause
+):
+    """The late run is about to write its manifest. The winner's is removed before one of the sweeper's changes."""
+    winner, its_sizes = upload(out)
+    late, sizes = upload(out)
+    is_paused, may_go_on, requests, reported = threading.Event(), threading.Event(), itertools.count(), []
+    before_report(monkeypatch, lambda: (is_paused.set(), may_go_on.wait()))
+
+    def commit_late():
+        with contextlib.suppress(errors.UnavailableError):
+            reported.append(late.commit({"job_key": "same"}, sizes))
+
+    def interpose(change):
+        def wrapped(*arguments):
+            if not may_go_on.is_set() and next(requests) == requests_before_the_pause:
+                delete(f"{out}/_report.json")
+                may_go_on.set()
+                thread.join()
+            return change(*arguments)
+
+        return wrapped
+
+    thread, delete = threading.Thread(target=commit_late), store.delete
+    thread.start()
+    is_paused.wait()
+    monkeypatch.setattr(manifest, "in_parallel", map)
+    for name in ("delete", "replace"):
+        monkeypatch.setattr(store, name, interpose(getattr(store, name)))
+    try:
+        with contextlib.suppress(errors.UnavailableError):
+            winner.commit({"job_key": "same"}, its_sizes)
+    finally:
+        may_go_on.set()
+        thread.join()
+    assert all(report["files"].keys() <= names(out) for report in reported)
+
+
+@pytest.mark.parametrize("error", [errors.StorageError("the disk is full"), KeyboardInterrupt()])
+def test_a_commit_that_is_broken_off_deletes_its_rows(out, monkeypatch, error):
+    def fail():
+        raise error
+
+    before_report(monkeypatch, fail)
+    with pytest.raises(type(error)):
+        commit(out, "ours")
+    assert not names(out)
+
+
+def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
+    def create_and_fail(url, data, create=store.create):
+        create(url, data)
+        raise KeyboardInterrupt
+
+    run, sizes = upload(out)
+    monkeypatch.setattr(store, "create", create_and_fail)
+    with pytest.raises(KeyboardInterrupt):
+        run.commit({"job_key": "ours"}, sizes)
+    assert Output(out).committed("ours")["files"] == sizes
+    assert names(out) == {"_report.json", *sizes}

@@ -35,7 +35,7 @@ mod _native {
     use crate::local::{run_local, usable_cores};
     #[pymodule_export]
     use crate::results::{
-        attach_columns, attach_columns_in_place, cast_ids, cast_ids_in_place, common_id_type,
+        attach_columns, attach_columns_in_place, cast_ids, cast_ids_in_place, common_id_type, count_rows,
     };
     #[pymodule_export]
     use crate::schedule::Schedule;

@@ -49,6 +49,12 @@ pub fn cast_ids_in_place(py: Python<'_>, path: PathBuf, id_type: &str) -> PyResu
     Ok(py.detach(|| kestrel_tables::cast_ids_in_place(&path, id_type))?)
 }
 
+/// How many rows the result file at `path` has.
+#[pyfunction]
+pub fn count_rows(py: Python<'_>, path: PathBuf) -> PyResult<i64> {
+    Ok(py.detach(|| kestrel_tables::count_rows(&path))?)
+}
+
 /// The narrowest type that holds the ids of all these types.
 #[pyfunction]
 pub fn common_id_type(names: Vec<String>) -> PyResult<String> {

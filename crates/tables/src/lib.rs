@@ -16,5 +16,6 @@ pub use id_type::IdType;
 pub use read::{DIM_MAX, Element, IdSource, Input, InputOptions, decode_shard_head};
 pub use write::{EncodedGroup, ResultWriter, Rows, Written, encode_group, encode_shard, shard_head_bytes};
 pub use write::{
-    Reason, Score, StoredRows, attach_columns, cast_ids, cast_ids_in_place, fill_scores, write_scores,
+    Reason, Score, StoredRows, attach_columns, cast_ids, cast_ids_in_place, count_rows, fill_scores,
+    write_scores,
 };

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 
 from kestrel.core import units
 from kestrel.core.options import JobOptions
+from kestrel.io.lake import store
 from kestrel.io.source import Reading
 from kestrel.ray.job import run_job
 from kestrel.ray.pool import Resources
@@ -86,7 +87,7 @@ def knn_on_ray(
     )
     if warning := report["plan"]["warning"]:
         warnings.warn(warning, stacklevel=2)
-    return FolderResult(out)
+    return FolderResult(store.destination(out), is_trusted=True)
 
 
 def _listed(paths: Paths) -> Sequence[str | os.PathLike]:

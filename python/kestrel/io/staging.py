@@ -1,54 +1,140 @@
-"""A folder of results appears whole or not at all."""
+"""A folder of results appears whole or not at all.
+
+It is written in a stage beside its final name. Others may clear or change the folder that holds both, so each run
+has a stage of its own, which only its user can enter, reaches it through a descriptor, and counts its rows at the end.
+"""
 
 import contextlib
 import errno
 import fcntl
 import hashlib
+import json
 import os
-import shutil
+import re
+import secrets
+import stat
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
+from kestrel import _native
 from kestrel.core.files import sync
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import ConflictError, StorageError
-from kestrel.io.lake import manifest, store
+from kestrel.core.private_folder import PrivateFolder
+from kestrel.core.result_format import REPORT_NAME
+from kestrel.errors import ConflictError, KestrelError, StorageError, UnavailableError
+from kestrel.io.lake import integrity, manifest, store
+
+#: Marks a stage as one, since a stranger could give a stage's name to any folder beside it.
+_MARK = ".stage"
 
 
 @contextlib.contextmanager
 def staged_folder(out: str | os.PathLike, fsync: bool = False) -> Iterator[Path]:
-    """Yields a hidden folder beside `out`, which becomes `out` if the block succeeds and is removed if not.
+    """Yields a hidden folder for a result and its report, which becomes `out` if the block succeeds, or is removed.
 
     It is locked while in use, so what a killed process left is told apart from another's work, and cleared.
     That holds against any end of the process; with `fsync`, against a power cut too.
     """
-    if store.is_url(out):
-        yield from _stage_for_bucket(out)
-        return
-    out = Path(out)
-    _refuse_existing(out)
-    stage = out.with_name(f".{out.name}.partial")
+    place = store.destination(out)
     try:
-        stage.mkdir(parents=True, exist_ok=True)
-        with _locked(stage, out):
-            try:
-                for leftover in stage.iterdir():
-                    (shutil.rmtree if leftover.is_dir() else os.remove)(leftover)
-                yield stage
-                if fsync:
-                    sync(*stage.iterdir(), stage)
-                _refuse_existing(out)
-                stage.rename(out)
-                if fsync:
-                    sync(out.parent)
-            except BaseException:
-                shutil.rmtree(stage, ignore_errors=True)
-                raise
+        yield from _stage_for_bucket(place) if store.is_url(place) else _stage_beside(Path(place), fsync)
     except OSError as error:
         if error.errno not in (errno.ENOSPC, errno.EDQUOT):
             raise
         raise StorageError(f"{out}: the disk is full; free some space, or write elsewhere") from error
+
+
+def _stage_beside(out: Path, fsync: bool) -> Iterator[Path]:
+    _refuse_existing(out)
+    out.parent.mkdir(parents=True, exist_ok=True)
+    _clear_leftovers(out)
+    name = out.with_name(f".{out.name}.partial-{secrets.token_hex(4)}")
+    name.mkdir(0o700)
+    if not (stage := PrivateFolder.open(name, is_new=True)):
+        raise _disturbed(out)
+    with contextlib.closing(stage):
+        try:
+            fcntl.flock(stage.descriptor, fcntl.LOCK_EX)
+            (stage.path / _MARK).touch()
+            yield stage.path
+            if not _has_all_rows(stage.path):
+                raise _disturbed(out)
+            _list_checksums(stage.path)
+            _publish(stage, out, fsync)
+        except BaseException as error:
+            is_in_place = stage.is_at(name)
+            if not stage.is_at(out):
+                stage.remove()
+                if isinstance(error, Exception) and not is_in_place:
+                    raise _disturbed(out) from error
+            if isinstance(error, KestrelError):
+                error.args = (str(error).replace(str(stage.path), str(name)),)
+            raise
+
+
+def _clear_leftovers(out: Path) -> None:
+    """Removes the stages that this user's killed runs have left. Raises `ConflictError` if one is in use."""
+    try:
+        names = os.listdir(out.parent)
+    except PermissionError:
+        return
+    for name in filter(re.compile(rf"\.{re.escape(out.name)}\.partial-[0-9a-f]{{8}}").fullmatch, names):
+        if not (stage := PrivateFolder.open(out.with_name(name))):
+            continue
+        with contextlib.closing(stage):
+            if not (stage.path / _MARK).exists():
+                continue
+            try:
+                fcntl.flock(stage.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise ConflictError(
+                    f"another process is writing {out}; wait, or choose another name"
+                ) from None
+            # Its last holder may have made a result of it between our opening and locking it.
+            if (stage.path / _MARK).exists():
+                stage.remove()
+
+
+def _has_all_rows(stage: Path) -> bool:
+    try:
+        owed = integrity.rows_owed(json.loads((stage / REPORT_NAME).read_bytes()))
+        return sum(in_parallel(_native.count_rows, stage.glob("*.parquet"))) == owed
+    except FileNotFoundError:
+        return False
+
+
+def _list_checksums(stage: Path) -> None:
+    report, files = json.loads((stage / REPORT_NAME).read_bytes()), sorted(stage.glob("*.parquet"))
+    checksums = dict(zip((file.name for file in files), in_parallel(integrity.checksum, files), strict=True))
+    (stage / REPORT_NAME).write_text(json.dumps(report | {"checksums": checksums}) + "\n")
+
+
+def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:
+    # A new folder shows the rights that the umask, or the parent's default, would have given the result.
+    (sample := stage.path / ".rights").mkdir()
+    rights = stat.S_IMODE(sample.stat().st_mode)
+    sample.rmdir()
+    if fsync:
+        sync(*stage.path.iterdir())
+    _native.failpoint("stage.before_rename")
+    _refuse_existing(out)
+    if not (stage.is_at(stage.name) and _has_all_rows(stage.path)):
+        raise _disturbed(out)
+    (stage.path / _MARK).unlink(missing_ok=True)
+    if rights != stat.S_IMODE(stage.path.stat().st_mode):
+        stage.path.chmod(rights)
+    if fsync:
+        sync(stage.path)
+    try:
+        stage.name.rename(out)
+    except OSError:
+        _refuse_existing(out)
+        raise
+    if not stage.is_at(out):
+        raise _disturbed(out)
+    if fsync:
+        sync(out.parent)
 
 
 def _stage_for_bucket(url: str) -> Iterator[Path]:
@@ -56,10 +142,13 @@ def _stage_for_bucket(url: str) -> Iterator[Path]:
     manifest.refuse_existing(url)
     with tempfile.TemporaryDirectory(prefix="kestrel-") as stage:
         yield Path(stage)
-        rows = sorted(Path(stage).glob("[!_]*"))
+        files = sorted(Path(stage).iterdir())
+        if not _has_all_rows(Path(stage)):
+            raise _disturbed(url)
+        rows = [file for file in files if file.name != REPORT_NAME]
         contents = hashlib.sha256("".join(in_parallel(_describe, rows)).encode()).hexdigest()[:32]
         with manifest.new_result(url, contents) as put:
-            list(in_parallel(lambda path: put(path.name, path), sorted(Path(stage).iterdir())))
+            list(in_parallel(lambda path: put(path.name, path), files))
 
 
 def _describe(path: Path) -> str:
@@ -72,16 +161,7 @@ def _refuse_existing(out: Path) -> None:
         raise ConflictError(f"{out} already exists; remove it, or choose another name")
 
 
-@contextlib.contextmanager
-def _locked(stage: Path, out: Path) -> Iterator[None]:
-    descriptor = os.open(stage, os.O_RDONLY)
-    try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise ConflictError(f"another process is writing {out}; wait, or choose another name") from None
-        # Its last holder may have renamed the folder between our opening and locking it.
-        _refuse_existing(out)
-        yield
-    finally:
-        os.close(descriptor)
+def _disturbed(out: Path | str) -> UnavailableError:
+    return UnavailableError(
+        f"files were removed or moved while {out} was being written; run the command again"
+    )

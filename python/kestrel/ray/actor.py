@@ -20,7 +20,7 @@ from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import InputError
 from kestrel.io.kept import attached
-from kestrel.io.lake import store
+from kestrel.io.lake import integrity, store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import JobInput
 from kestrel.runtime.member import SERVER_NAME
@@ -73,6 +73,13 @@ class ScratchFile(NamedTuple):
     path: str
     checksum: str
     holders: list[tuple[str, str]]
+
+
+class Stored(NamedTuple):
+    """A file of the result that is in the store."""
+
+    size: int
+    checksum: str
 
 
 @ray.remote(
@@ -132,8 +139,8 @@ class JobWorker(TaskRunner):
         threading.Event().wait()
 
     @ray.method(concurrency_group="uploads")
-    def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> int:
-        """Writes a file of the result to the store, as its readers want it. Returns its size.
+    def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> Stored:
+        """Writes a file of the result to the store, as its readers want it.
 
         `kept` is an Arrow stream of its rows' kept columns.
         """
@@ -146,7 +153,7 @@ class JobWorker(TaskRunner):
             data = attached(data, pa.ipc.open_stream(kept).read_all())
         _native.failpoint("upload.before")
         store.put(f"{self._config.output.url}/{name}", data)
-        return len(data)
+        return Stored(len(data), integrity.checksum(data))
 
     def _fetch(self, file: ScratchFile) -> bytes:
         try:

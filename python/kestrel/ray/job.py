@@ -21,7 +21,7 @@ from kestrel.io.lake import store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import JobInput, PinnedInput
 from kestrel.io.source import Reading, remark_on_numbering
-from kestrel.ray.actor import Credential, WorkerConfig
+from kestrel.ray.actor import Credential, Stored, WorkerConfig
 from kestrel.ray.pool import Pool, Resources, Shape, worker_name
 from kestrel.ray.uploads import join_kept, upload_results
 from kestrel.runtime.driver import (
@@ -57,12 +57,12 @@ def run_job(
 
     `observe` is given `{"note": text}` now and then, and often `{"progress": state}`, as a cluster publishes it.
     """
-    started = time.monotonic()
+    started, destination = time.monotonic(), store.destination(out)
     source = JobInput(
         PinnedInput(paths, reading), PinnedInput(queries, reading) if queries else None, options
     )
     # The rows of a result are the queries', if there are any, and so are its kept columns.
-    kept, output = source.inputs[-1].kept(keep), Output(store.locate(out))
+    kept, output = source.inputs[-1].kept(keep), Output(destination)
     for each in source.inputs:
         if each.is_numbered:
             observe({"note": remark_on_numbering(kept if each is source.inputs[-1] else None)})
@@ -90,13 +90,15 @@ def run_job(
             return report
         output.abandon()
         raise output.removed()
-    report, sizes = finished
+    report, stored = finished
+    sizes = {name: file.size for name, file in stored.items()}
     details = {
         "job_key": job_key,
         "inputs": [name for each in source.inputs for name in each.names],
         "id_type": source.id_type,
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
+        "checksums": {name: file.checksum for name, file in sorted(stored.items())},
     } | ({"kept": types_of(kept.schema)} if kept else {})
     return output.commit(report | details | {"seconds": time.monotonic() - started}, sizes)
 
@@ -115,7 +117,7 @@ class _Run:
     started: float
 
     def compute(self, options: JobOptions, is_needless: Callable[[], bool]) -> tuple[dict, dict] | None:
-        """The report and the size of each file that is in the store, or None if another run committed first."""
+        """The report and each file that is in the store, or None if another run committed first."""
         shape, credential = self.shape, Credential.new(self.output.run)
         self.source.cut(shape.workers)
         # Twice as many names cover the replacements too. A store that lacks a name merely does not relay for it.
@@ -161,7 +163,7 @@ class _Run:
     ) -> tuple[dict, dict]:
         """Runs the schedule, and has the results uploaded. If some are lost before that, a new schedule reads
         the workers' receipts, as a new coordinator would, and makes only what is missing."""
-        uploaded: dict[str, int] = {}
+        uploaded: dict[str, Stored] = {}
 
         def record(spec: dict) -> bool:
             setup["spec"] = spec
@@ -178,10 +180,10 @@ class _Run:
             files = self._drive(driver, detector)
             if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
                 continue
-            if sizes := upload_results(
+            if stored := upload_results(
                 detector, self.output, files, uploaded, self.resources.wait_seconds, kept
             ):
-                return json.loads(driver.schedule.report(driver.now())), sizes
+                return json.loads(driver.schedule.report(driver.now())), stored
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
 
     def _drive(self, driver: Driver, detector: FailureDetector) -> list[dict]:

@@ -20,7 +20,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import KestrelError, UnavailableError
 from kestrel.io.kept import Aligned, KeptColumns
 from kestrel.io.lake.manifest import Output
-from kestrel.ray.actor import UPLOADS_MAX, ScratchFile
+from kestrel.ray.actor import UPLOADS_MAX, ScratchFile, Stored
 from kestrel.runtime.failure_detector import FailureDetector
 
 log = logging.getLogger(__name__)
@@ -79,25 +79,25 @@ def upload_results(
     detector: FailureDetector,
     output: Output,
     files: list[dict],
-    sizes: dict[str, int],
+    stored: dict[str, Stored],
     wait_seconds: float,
     kept: dict[str, ray.ObjectRef],
 ) -> dict | None:
-    """Uploads those of the schedule's `files` that are not yet in `sizes`, with any `kept` columns, and adds them to it.
+    """Uploads those of the schedule's `files` that are not yet in `stored`, with any `kept` columns, and adds them to it.
 
-    Returns the size of each file by its name in the store, or None if a file's holders were all lost first.
+    Returns the size and checksum of each file by its name in the store, or None if a file's holders were all lost first.
     Raises `UnavailableError` if no file is stored for `wait_seconds`.
     """
-    uploads = _Uploads(output, files, sizes, wait_seconds, kept)
+    uploads = _Uploads(output, files, stored, wait_seconds, kept)
     # Listening keeps the failure detector at a job's pace.
     with detector.listening(lambda: None):
-        while waiting := sorted(uploads.rows.keys() - sizes.keys()):
+        while waiting := sorted(uploads.rows.keys() - stored.keys()):
             if not uploads.launch(
                 waiting, {node: live for node, live in detector.live_nodes().items() if live.actor}
             ):
                 return None
             uploads.collect(waiting)
-    return {name: sizes[name] for name in uploads.rows}
+    return {name: stored[name] for name in uploads.rows}
 
 
 class _Attempt(NamedTuple):
@@ -115,9 +115,9 @@ class _Uploads:
     """
 
     def __init__(
-        self, output: Output, files: list[dict], sizes: dict[str, int], wait_seconds: float, kept: dict
+        self, output: Output, files: list[dict], stored: dict[str, Stored], wait_seconds: float, kept: dict
     ):
-        self._output, self._sizes, self._wait_seconds, self._kept = output, sizes, wait_seconds, kept
+        self._output, self._stored, self._wait_seconds, self._kept = output, stored, wait_seconds, kept
         self._by_path = {file["path"]: file for file in files}
         #: The files of rows, by their names in the store.
         self.rows = {
@@ -208,10 +208,10 @@ class _Uploads:
         seconds, self._answered_at[node] = now - self._running_since(attempt), now
         self._running[name].remove(attempt)
         self._pending[node] -= 1
-        if name in self._sizes:
+        if name in self._stored:
             return
         if not (error := reply.exception()):
-            self._sizes[name], self._stored_at = reply.result(), now
+            self._stored[name], self._stored_at = reply.result(), now
             bisect.insort(self._durations, seconds)
             return
         log.warning("%s did not store %s: %s", node, name, error)

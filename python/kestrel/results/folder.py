@@ -2,17 +2,15 @@
 
 import os
 from collections.abc import Iterator, Mapping, Sequence
-from functools import cached_property
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io.lake import manifest, store
+from kestrel.io.lake import integrity, manifest, store
 from kestrel.results.ranking import rank, row_schema
 from kestrel.results.row import NeighborList
 
@@ -44,46 +42,35 @@ def outliers(
     return FolderResult(folder).outliers(top, where=where, by=by)
 
 
-def _open(file: store.Object, footer: pq.FileMetaData | None = None) -> pq.ParquetFile:
-    return pq.ParquetFile(store.Reader(file) if store.is_url(file.url) else file.url, metadata=footer)
-
-
 class FolderResult:
     """A folder or a bucket's prefix that `knn` or `export` wrote, read as a `JobResult` is.
 
-    It is its own `RowReader`, whose parts are runs of row groups.
+    It is its own `RowReader`, whose parts are runs of row groups. It raises `WrongResultError` if the result is damaged.
+    To find out, it first reads every file through, unless the caller has just written or checked them: `is_trusted`.
     """
 
     _PART_GROUPS = 16
 
-    def __init__(self, folder: str | os.PathLike):
+    def __init__(self, folder: str | os.PathLike, *, is_trusted: bool = False):
         self.name, self.rows, url = str(folder), self, store.locate(folder)
         #: What `_report.json` holds.
         self.report: dict = manifest.read_report(url)
         if self.report is None:
             raise NotFoundError(f"{folder} has no {REPORT_NAME}; name a folder that `knn` or `export` wrote")
+        if absent := [name for name in ("points", "k", "scores") if name not in self.report]:
+            raise WrongResultError(f"the report of {folder} lacks {absent[0]!r}; {integrity.REMEDY}")
         self._files = manifest.result_files(url, self.report)
         #: The paths or URLs of its Parquet files, for any other reader.
         self.files = [file.url for file in self._files]
-        if "files" not in self.report:
-            self._check_row_count()
-
-    def _check_row_count(self) -> None:
-        """Without a manifest, only the count shows that a file is missing, and its outliers with it."""
-        found = sum(footer.row_group(at).num_rows for _, footer, groups in self._parts for at in groups)
-        if found != (owed := self.report.get("queries", self.report["points"])):
-            raise WrongResultError(
-                f"{self.name} has {found:,} rows, but its report says {owed:,}; copy it again, or run the job again"
-            )
-
-    @cached_property
-    def _parts(self) -> list[tuple[store.Object, pq.FileMetaData, range]]:
-        def cut(file: store.Object) -> list:
-            with _open(file) as opened:
-                groups, step = range(opened.num_row_groups), self._PART_GROUPS
-                return [(file, opened.metadata, groups[at : at + step]) for at in groups[::step]]
-
-        return [part for parts in in_parallel(cut, self._files) for part in parts]
+        footers = list(in_parallel(integrity.read_footer, self._files))
+        integrity.require_rows(self.name, self.report, footers)
+        if not is_trusted:
+            integrity.require_checksums(url, self.report, self._files)
+        self._parts = [
+            (file, footer, range(footer.num_row_groups)[at : at + self._PART_GROUPS])
+            for file, footer in zip(self._files, footers, strict=True)
+            for at in range(0, footer.num_row_groups, self._PART_GROUPS)
+        ]
 
     @property
     def part_count(self) -> int:
@@ -92,7 +79,12 @@ class FolderResult:
 
     def to_arrow(self) -> pa.Table:
         """All rows, in memory."""
-        return pa.concat_tables(in_parallel(lambda file: _open(file).read(), self._files))
+
+        def read(file: store.Object) -> pa.Table:
+            with integrity.opened(file) as rows:
+                return rows.read()
+
+        return pa.concat_tables(in_parallel(read, self._files))
 
     def outliers(
         self, top: int = 5000, *, where=None, batch: str | None = None, by: str | None = None
@@ -118,7 +110,7 @@ class FolderResult:
 
     def _read(self, part: int, names: list[str], positions: np.ndarray | None = None) -> pa.Table:
         path, footer, groups = self._parts[part]
-        with _open(path, footer) as file:
+        with integrity.opened(path, footer) as file:
             if positions is None:
                 return file.read_row_groups(groups, names, use_threads=False).select(names)
             tables, start = [file.schema_arrow.empty_table().select(names)], 0

@@ -48,6 +48,12 @@ pub fn cast_ids_in_place(path: &Path, id_type: IdType) -> io::Result<()> {
     fs::rename(draft, path)
 }
 
+/// How many rows the footer of the result file at `path` counts.
+pub fn count_rows(path: &Path) -> io::Result<i64> {
+    let footer = ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?).map_err(io_error)?;
+    Ok(footer.file_metadata().num_rows())
+}
+
 /// The file's footer, and the schema that it is to have.
 fn open(rows: &impl ChunkReader, id_type: IdType) -> io::Result<(ParquetMetaData, SchemaDescriptor)> {
     let footer = ParquetMetaDataReader::new().parse_and_finish(rows).map_err(io_error)?;

@@ -13,8 +13,8 @@ from pathlib import Path
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
-from kestrel.errors import InputError, NotFoundError
-from kestrel.io.lake import logs, manifest, store
+from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.io.lake import integrity, logs, manifest, store
 
 _COPY_BYTES = 16 << 20
 
@@ -46,18 +46,38 @@ def of_inputs(
 
 @contextlib.contextmanager
 def of_result(path: str) -> Iterator[str]:
-    """The result at `path` as a local folder that holds its files, its report and nothing else."""
+    """The result at `path` as a local folder that holds its files, its report and nothing else.
+
+    Raises `WrongResultError` if it is damaged. Its checksums are compared last, since the block can say more of a wrong row.
+    """
     url = store.locate(path)
-    if not store.is_url(url) and not glob.glob("run-*.parquet", root_dir=url):
-        yield path
-        return
+    is_plain = not store.is_url(url) and not glob.glob("run-*.parquet", root_dir=url)
     report = manifest.read_report(url)
-    if not (files := manifest.result_files(url, report)):
+    if not (files := manifest.result_files(url, report)) and not is_plain:
+        if report:
+            integrity.require_rows(url, report, [])
         raise NotFoundError(f"{url} holds no complete result; check the path, or run the job again")
-    with tempfile.TemporaryDirectory(prefix="kestrel-result-") as spool:
-        files += [store.head(f"{url}/{REPORT_NAME}")] if report else []
-        list(in_parallel(lambda file: _copy(file, Path(spool + file.url[len(url) :])), files))
-        yield spool
+    list(in_parallel(integrity.read_footer, files))
+    # Rows that the user has written again, under other names, are judged by their values alone.
+    listed = [file for file in files if file.url[len(url) + 1 :] in (report or {}).get("checksums", ())]
+    with (
+        contextlib.nullcontext()
+        if is_plain
+        else tempfile.TemporaryDirectory(prefix="kestrel-result-") as spool
+    ):
+        if spool:
+            wanted = [*files, store.head(f"{url}/{REPORT_NAME}")] if report else files
+            list(in_parallel(lambda file: _copy(file, Path(spool + file.url[len(url) :])), wanted))
+        try:
+            yield spool or (url if path.startswith("file:") else path)
+        except WrongResultError:
+            raise
+        except Exception:
+            # Whatever went wrong, damage may be its cause.
+            integrity.require_checksums(url, report or {}, listed)
+            list(in_parallel(integrity.decode, files if not listed else []))
+            raise
+    integrity.require_checksums(url, report or {}, listed)
 
 
 def _is_plain(path: str | os.PathLike) -> bool:

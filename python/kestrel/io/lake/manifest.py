@@ -4,12 +4,14 @@ Each run of a job writes files under names of its own, and then creates `_report
 them, only if it is absent. That one write is the commit. Files that the manifest does not list belong to runs that
 have lost, so anyone may delete them; before there is a manifest, a run deletes only its own.
 
-No store can make that write depend on the files still being there, and someone may remove them at any time. So a
-manifest counts only while all its files are there. A run checks that after its write, and replaces a manifest that
+No store can make that write depend on the files still being there, and someone may remove or damage them at any time.
+So a manifest counts only while all its files are whole. A run checks that after its write, and replaces a manifest that
 fails the check by compare-and-swap, so that of several runs that mend a result only one commits.
 
-A sweeper may be paused for any time, while the result breaks and a run whose files it has listed mends it. So it first
-deletes that run's probe, without which no run writes a manifest, and only then makes sure that the result is still whole.
+A sweeper may be paused for any time, while the result goes and a run whose files it has listed writes a manifest. So
+each run has a probe, which is empty at first and is settled once, by compare-and-swap. A sweeper settles it as swept
+before it deletes any of the run's files, and whoever relies on the run's manifest first settles it as kept. A run whose
+probe is settled or gone writes no further manifest, and one that was swept has none that counts. The probe is deleted last.
 """
 
 from __future__ import annotations
@@ -27,8 +29,15 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
-from kestrel.errors import ConflictError, InputError, KestrelError, NotFoundError, UnavailableError
-from kestrel.io.lake import store
+from kestrel.errors import (
+    ConflictError,
+    InputError,
+    KestrelError,
+    NotFoundError,
+    UnavailableError,
+    WrongResultError,
+)
+from kestrel.io.lake import integrity, store
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +45,18 @@ log = logging.getLogger(__name__)
 _RUN_FILE = re.compile(r"[._]*run-([0-9a-f]{16})-[^/]+")
 #: How often a run writes its manifest. Each try after the first needs another run to have left a broken one.
 _COMMIT_TRIES_MAX = 4
+#: What a run's probe may hold.
+_OPEN, _KEPT, _SWEPT = b"", b"kept", b"swept"
+
+
+class _LostFileError(WrongResultError, NotFoundError):
+    """A result is damaged, in that a file is missing."""
 
 
 def read_report(url: str) -> dict | None:
     """The report of the result in the folder `url`, or None if no result is complete there."""
     found = store.head(f"{url}/{REPORT_NAME}")
-    return json.loads(store.read(found)) if found else None
+    return integrity.parse_report(found.url, store.read(found)) if found else None
 
 
 def result_files(url: str, report: dict | None) -> list[store.Object]:
@@ -49,7 +64,7 @@ def result_files(url: str, report: dict | None) -> list[store.Object]:
     found = _listing(url)
     if report and "files" in report:
         if lost := _lost(report["files"], found):
-            raise NotFoundError(
+            raise _LostFileError(
                 f"{url}/{lost[0]} is part of the result, and is gone or has changed; run the job again"
             )
         return [found[name] for name in report["files"]]
@@ -61,7 +76,7 @@ def refuse_existing(url: str) -> None:
     """Raises `ConflictError` unless the folder `url` is free, or holds only what a run may yet replace."""
     url = store.locate(url)
     _refuse_foreign_files(url)
-    if (standing := _standing(url)) and not standing.lost:
+    if (standing := Output(url).standing()) and standing.is_whole:
         raise _exists(url)
 
 
@@ -72,12 +87,13 @@ def new_result(url: str, job_key: str) -> Iterator[Callable[[str, bytes | Path],
     Yields `put(name, data)`, which threads may share, for each file and for the report. The end of the block
     commits them. If the block fails, they are deleted.
     """
-    output, report, sizes = Output(store.locate(url)), {}, {}
+    output, report, sizes, checksums = Output(store.locate(url)), {}, {}, {}
 
     def put(name: str, data: bytes | Path) -> None:
         if name == REPORT_NAME:
             report.update(json.loads(data.read_bytes() if isinstance(data, Path) else data))
             return
+        checksums[output.file_name(name)] = integrity.checksum(data)
         store.put(f"{output.url}/{output.file_name(name)}", data)
         sizes[output.file_name(name)] = data.stat().st_size if isinstance(data, Path) else len(data)
 
@@ -89,27 +105,25 @@ def new_result(url: str, job_key: str) -> Iterator[Callable[[str, bytes | Path],
     except BaseException:
         output.abandon()
         raise
-    output.commit(report | {"job_key": job_key}, sizes)
+    output.commit(report | {"job_key": job_key, "checksums": checksums}, sizes)
 
 
-class _Standing(NamedTuple):
+class Standing(NamedTuple):
     """The report that a folder holds."""
 
     object: store.Object
+    #: Of one that is damaged, only its `job_key`, if that can still be read.
     report: dict
-    #: The files that it lists and that are not there. It counts as a commit only if there are none.
-    lost: list[str]
+    #: Whether it counts as a commit.
+    is_whole: bool
+    #: Whether any job may replace it: nothing of its result is left to lose, or nothing says whose that is.
+    is_void: bool
 
 
-def _standing(url: str) -> _Standing | None:
-    while found := store.head(f"{url}/{REPORT_NAME}"):
-        try:
-            report = json.loads(store.read(found))
-        except InputError:
-            continue  # It was replaced or removed in between.
-        # Files are written before their manifest, so they are listed after it.
-        return _Standing(found, report, _lost(report.get("files", {}), _listing(url)))
-    return None
+def _damaged(found: store.Object, data: bytes, others: list[re.Match]) -> Standing:
+    """A report that cannot be parsed. Unless there are files of `others` beside it, it may not be Kestrel's at all."""
+    key = re.search(rb'"job_key": "(\w+)"', data)
+    return Standing(found, {"job_key": key[1].decode()} if key else {}, False, bool(others) and not key)
 
 
 def _listing(url: str) -> dict[str, store.Object]:
@@ -135,6 +149,8 @@ class Output:
 
     def __init__(self, url: str):
         self.url, self.run = url, secrets.token_hex(8)
+        #: Whether each version of a result that has been read through was intact.
+        self._verdicts: dict[tuple[store.Object, ...], bool] = {}
 
     def file_name(self, name: str) -> str:
         """What this run calls the result file that a task called `name`."""
@@ -147,15 +163,15 @@ class Output:
     def committed(self, job_key: str) -> dict | None:
         """The report, if the job with this key has a whole result here. Raises `ConflictError` if another has."""
         standing = self._inspect(job_key)
-        return standing.report if standing and not standing.lost else None
+        return standing.report if standing and standing.is_whole else None
 
     def begin(self) -> None:
         """Makes sure that the folder holds nothing but runs' files, and that the store can commit."""
         _refuse_foreign_files(self.url)
-        probe = self.probe_url("driver")
-        store.put(probe, b"")
-        # A run that has just committed may have swept the probe away.
-        if store.create(probe, b"") and not store.head(f"{self.url}/{REPORT_NAME}"):
+        store.put(self.probe_url("driver"), _OPEN)
+        store.put(trial := self.probe_url("trial"), b"")
+        # A run that has just committed may have swept the trial away.
+        if store.create(trial, b"") and not store.head(f"{self.url}/{REPORT_NAME}"):
             raise UnavailableError(
                 f"{self.url} is in a store that ignores If-None-Match, so it cannot commit safely; upgrade it"
             )
@@ -163,35 +179,57 @@ class Output:
     def commit(self, report: dict, sizes: dict[str, int]) -> dict:
         """Commits the files in `sizes`, unless another run has committed. Returns the report that stands.
 
-        All the files of that report were there after it was written. If this raises `ConflictError`, or says that
-        files were removed, the run has lost and its files are deleted.
+        All the files of that report were there after it was written. If this raises, the run's files are deleted,
+        unless its manifest may stand.
         """
-        manifest = report | {"run": self.run, "files": dict(sorted(sizes.items()))}
-        data = json.dumps(manifest).encode() + b"\n"
-        for tries in range(_COMMIT_TRIES_MAX + 1):
-            # Listed first: if a winner has swept this run's files away, its manifest is then sure to be seen.
-            lost = _lost(sizes | {self._probe_name(self.run): 0}, _listing(self.url))
-            try:
-                standing = self._inspect(report["job_key"])
-            except ConflictError:
-                self.abandon()
-                raise
-            if standing and not standing.lost:
-                return standing.report
-            if lost or tries == _COMMIT_TRIES_MAX:
-                break
-            # Asked after the manifest was seen broken: a sweeper that saw it whole had deleted the probe by then.
-            if not store.head(self.probe_url("driver")):
-                continue
-            _native.failpoint("commit.before")
-            # The answer is not trusted, since a repeated request is refused because of the first.
-            if standing:
-                store.replace(standing.object, data)
-            else:
-                store.create(f"{self.url}/{REPORT_NAME}", data)
-            _native.failpoint("commit.after")
+        try:
+            if committed := self._contend(report, sizes):
+                return committed
+        except BaseException:
+            with contextlib.suppress(KestrelError):
+                self._withdraw()
+            raise
         self.abandon()
         raise self.removed()
+
+    def _contend(self, report: dict, sizes: dict[str, int]) -> dict | None:
+        # The key comes first, so that a report that is cut short still says whose it is.
+        manifest = {"job_key": report["job_key"], "run": self.run} | report
+        data = json.dumps(manifest | {"files": dict(sorted(sizes.items()))}).encode() + b"\n"
+        has_written = False
+        for tries_left in reversed(range(_COMMIT_TRIES_MAX + 1)):
+            # Asked first: if a winner has swept this run, its manifest is then sure to be seen.
+            is_able = not _lost(sizes, _listing(self.url)) and self._probe(self.run)[1] == _OPEN
+            standing = self._inspect(report["job_key"])
+            if standing and standing.is_whole:
+                return standing.report
+            if has_written or not is_able or not tries_left:
+                break
+            if self._probe(self.run)[1] != _OPEN:
+                continue
+            _native.failpoint("commit.before")
+            # A refusal is not trusted, since a repeated request is refused because of the first.
+            if standing:
+                has_written = store.replace(standing.object, data)
+            else:
+                has_written = store.create(f"{self.url}/{REPORT_NAME}", data)
+            _native.failpoint("commit.after")
+        return None
+
+    def _withdraw(self) -> None:
+        """Abandons a commit that was broken off, unless its manifest got there."""
+
+        def is_written() -> bool:
+            found = store.head(f"{self.url}/{REPORT_NAME}")
+            return bool(found) and f'"run": "{self.run}"'.encode() in store.read(found)
+
+        if is_written():
+            return
+        # A write that is still on its way must not count. A full disk refuses this, but has no such write.
+        with contextlib.suppress(KestrelError):
+            self._settle(self.run, _SWEPT)
+        if not is_written():
+            self.abandon()
 
     def removed(self) -> UnavailableError:
         """The error for a result that went away before this run could report it."""
@@ -200,35 +238,98 @@ class Output:
     def abandon(self) -> None:
         """Deletes this run's files, as far as the store allows. It must not have committed."""
         with contextlib.suppress(KestrelError):
+            self._settle(self.run, _SWEPT)
+        with contextlib.suppress(KestrelError):
             self._delete(file[0] for file in self._run_files() if file[1] == self.run)
         if not store.is_url(self.url):
             with contextlib.suppress(OSError):
                 os.rmdir(self.url)
 
-    def _inspect(self, job_key: str) -> _Standing | None:
+    def standing(self) -> Standing | None:
+        """The report that is here. If it is found whole, no sweeper will delete its files."""
+        while found := store.head(f"{self.url}/{REPORT_NAME}"):
+            try:
+                data = store.read(found)
+            except InputError:
+                continue  # It was replaced or removed in between.
+            try:
+                report = integrity.parse_report(found.url, data)
+            except WrongResultError:
+                return _damaged(found, data, [file for file in self._run_files() if file[1] != self.run])
+            is_swept = "run" in report and self._settle(report["run"], _KEPT) == _SWEPT
+            # Files are written before their manifest and swept before their probe, so they are listed after both.
+            sizes, listing = report.get("files", {}), _listing(self.url)
+            lost = _lost(sizes, listing)
+            is_whole = not (is_swept or lost) and self._is_intact(
+                found, report, [listing[name] for name in sizes]
+            )
+            return Standing(found, report, is_whole, bool(sizes) and len(lost) == len(sizes))
+        return None
+
+    def _is_intact(self, found: store.Object, report: dict, files: list[store.Object]) -> bool:
+        """Reads another run's result through, once for each version of it."""
+        if report.get("run") == self.run or "files" not in report:
+            return True
+        if (version := (found, *files)) not in self._verdicts:
+            try:
+                integrity.require_rows(self.url, report, in_parallel(integrity.read_footer, files))
+                integrity.require_checksums(self.url, report, files)
+                if "points" in report and "checksums" not in report:
+                    list(in_parallel(integrity.decode, files))
+                self._verdicts[version] = True
+            except WrongResultError:
+                self._verdicts[version] = False
+        return self._verdicts[version]
+
+    def _inspect(self, job_key: str) -> Standing | None:
         """The report that is here. If its result is whole, all other runs' files are deleted.
 
-        Raises `ConflictError` if it is another job's, unless none of its files is left to lose.
+        Raises `ConflictError` if it is another job's, unless it is void.
         """
         # Listed first: a file that is written later may belong to a run that began after the folder was cleared.
-        listed, standing = self._run_files(), _standing(self.url)
-        if standing and not standing.lost:
-            losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
-            if losers:
-                self._delete({self._probe_name(file[1]) for file in losers})
-                standing = _standing(self.url)
-            if standing and not standing.lost:
-                self._delete(file[0] for file in losers if file[0] not in standing.report.get("files", {}))
-        if not standing:
-            return None
-        files = standing.report.get("files", {})
-        is_void = bool(files) and len(standing.lost) == len(files)
-        if standing.report.get("job_key") != job_key and not is_void:
+        listed, standing = self._run_files(), self.standing()
+        if standing and standing.is_whole:
+            files = standing.report.get("files", {})
+            if runs := {file[1] for file in listed if file[0] not in files}:
+                standing = self._sweep(runs)
+        if standing and standing.report.get("job_key") != job_key and not standing.is_void:
             raise ConflictError(
                 f"{self.url} already holds the result of other input or options; "
                 "remove it, or choose another name"
             )
         return standing
+
+    def _sweep(self, runs: set[str]) -> Standing | None:
+        """Deletes what these runs have written beside a whole result. Returns the report that stands by then."""
+        settled = set()
+        for run in runs:
+            with contextlib.suppress(KestrelError):
+                self._settle(run, _SWEPT)
+                settled.add(run)
+        # A run that was kept may have committed since the last look, but cannot after this one.
+        listed, standing = self._run_files(), self.standing()
+        if standing and standing.is_whole:
+            losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
+            self._delete(file[0] for file in losers if file[1] in settled)
+            self._complain_of([file[0] for file in losers if file[1] in runs - settled])
+        return standing
+
+    def _probe(self, run: str) -> tuple[store.Object | None, bytes | None]:
+        """A run's probe, and what it holds."""
+        while found := store.head(f"{self.url}/{self._probe_name(run)}"):
+            with contextlib.suppress(InputError):
+                return found, store.read(found)
+        return None, None
+
+    def _settle(self, run: str, verdict: bytes) -> bytes | None:
+        """Gives a run this verdict unless it has one. Returns the one that it has, or None if its probe is gone."""
+        for _ in range(_COMMIT_TRIES_MAX):
+            found, held = self._probe(run)
+            if held != _OPEN:
+                return held
+            if store.replace(found, verdict):
+                return verdict
+        raise UnavailableError(f"{self.url} is in a store that refuses If-Match, so it cannot commit safely")
 
     @staticmethod
     def _probe_name(run: str) -> str:
@@ -238,17 +339,23 @@ class Output:
         return list(filter(None, map(_RUN_FILE.fullmatch, _listing(self.url))))
 
     def _delete(self, names: Iterable[str]) -> None:
-        """Says so if rows stay behind, since a reader that lists the folder would take them for the result's."""
-        names = list(names)
+        """Deletes files of runs, and only then their probes."""
+        names = set(names)
+        probes = names & {self._probe_name(_RUN_FILE.fullmatch(name)[1]) for name in names}
         try:
-            list(in_parallel(store.delete, [f"{self.url}/{name}" for name in names]))
+            for some in (names - probes, probes):
+                list(in_parallel(store.delete, [f"{self.url}/{name}" for name in some]))
         except KestrelError:
             # A credential that may write need not be allowed to delete, so this does not fail the run.
-            if rows := [name for name in names if name[0] not in "._"]:
-                log.error(
-                    "%s has files that are no part of a result and could not be deleted, such as %s; "
-                    "read only those that %s lists, or delete the others",
-                    self.url,
-                    min(rows),
-                    REPORT_NAME,
-                )
+            self._complain_of(names)
+
+    def _complain_of(self, names: Iterable[str]) -> None:
+        """Says so if rows stay behind, since a reader that lists the folder would take them for the result's."""
+        if rows := [name for name in names if name[0] not in "._"]:
+            log.error(
+                "%s has files that are no part of a result and could not be deleted, such as %s; "
+                "read only those that %s lists, or delete the others",
+                self.url,
+                min(rows),
+                REPORT_NAME,
+            )

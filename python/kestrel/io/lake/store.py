@@ -57,6 +57,20 @@ def locate(path: str | os.PathLike) -> str:
     return path.rstrip("/") if is_url(path) else os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
 
 
+def destination(out: str | os.PathLike) -> str:
+    """Locates a place to write to. Raises `InputError` for a URL that would be taken for a relative path."""
+    text = os.fspath(out)
+    if is_url(out):
+        return locate(out)
+    if re.match(r"[A-Za-z][\w+.:-]*:/", text) and not re.match(r"file:(///|/[^/])", text):
+        raise InputError(
+            f"cannot write to {text}; give a path, or a string that begins with s3://, gs://, az:// or file:///"
+        )
+    # Only the folder that holds it is resolved, so that `link/../out` means what it does to the shell.
+    path = Path(re.sub(r"^file:(//)?", "", text))
+    return locate(path.parent.resolve() / path.name if ".." in path.parts else path)
+
+
 def head(url: str) -> Object | None:
     """The object of exactly this name, if there is one."""
     return _backend(url).head(url)

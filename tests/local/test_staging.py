@@ -1,0 +1,107 @@
+"""OUT appears whole, and where it was asked for, whatever others do in the folder that holds it."""
+
+import os
+import shutil
+import stat
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from kestrel import cli, errors
+
+OPTIONS = ["--keep=card", "--regions=3", "--quiet"]
+
+
+def points(path, seed: int = 0) -> str:
+    vectors = np.random.default_rng(seed).standard_normal((2000, 3), np.float32)
+    pq.write_table(pa.table({"id": np.arange(2000), "vector": list(vectors), "card": np.arange(2000)}), path)
+    return str(path)
+
+
+@pytest.fixture
+def held(tmp_path):
+    """Starts a run that waits with its lists written. Returns what lets it go on, and gives its exit code."""
+    runs = []
+
+    def start(given, out):
+        (failpoints := tmp_path / f"failpoints-{len(runs)}").mkdir()
+        (failpoints / "knn.before_kept").touch()
+        env = os.environ | {"KESTREL_FAILPOINTS": str(failpoints)}
+        runs.append(
+            run := subprocess.Popen([sys.executable, "-m", "kestrel", "knn", given, out, *OPTIONS], env=env)
+        )
+        while not (holds := list(failpoints.glob("knn.before_kept.*"))):
+            assert run.poll() is None
+            time.sleep(0.02)
+        return lambda: holds[0].unlink() or run.wait()
+
+    yield start
+    for run in runs:
+        run.kill()
+        run.wait()
+
+
+def test_a_run_whose_folder_was_cleared_fails_and_spares_the_next_run(tmp_path, held):
+    out, second_input = tmp_path / "night/out", points(tmp_path / "second.parquet", seed=1)
+    finish_first = held(points(tmp_path / "first.parquet"), out)
+    shutil.rmtree(out.parent)
+    finish_second = held(second_input, out)
+    assert finish_first() == errors.UnavailableError.exit_code
+    assert finish_second() == cli.main(["verify", second_input, str(out)]) == 0
+    assert list(out.parent.iterdir()) == [out]
+
+
+def test_a_run_that_has_lost_one_file_commits_nothing(tmp_path, held):
+    out = tmp_path / "night/out"
+    finish = held(points(tmp_path / "in.parquet"), out)
+    min(out.parent.glob("*/*.parquet")).unlink()
+    assert finish() == errors.UnavailableError.exit_code
+    assert not any(out.parent.iterdir())
+
+
+def test_a_link_put_in_the_place_of_a_stage_is_not_followed(tmp_path, held):
+    out, home = tmp_path / "night/out", tmp_path / "home"
+    finish = held(points(tmp_path / "in.parquet"), out)
+    (stage,) = out.parent.iterdir()
+    before = {file.name: file.read_bytes() for file in shutil.copytree(stage, home).iterdir()}
+    stage.rename(tmp_path / "aside")
+    stage.symlink_to(home)
+    assert finish() == errors.UnavailableError.exit_code and not os.path.lexists(out)
+    assert {file.name: file.read_bytes() for file in home.iterdir()} == before
+
+
+@pytest.mark.parametrize("name", [".out.partial", ".out.partial-0123abcd"])
+@pytest.mark.parametrize("plant", [os.symlink, os.rename])
+def test_what_is_planted_under_a_stages_name_is_left_alone(tmp_path, name, plant):
+    (tmp_path / "home").mkdir()
+    (tmp_path / "home/notes").write_text("the only copy")
+    plant(tmp_path / "home", tmp_path / name)
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), str(tmp_path / "out"), *OPTIONS]) == 0
+    assert os.listdir(tmp_path / name) == ["notes"]
+
+
+def test_a_result_has_the_rights_of_any_new_folder(tmp_path):
+    (tmp_path / "plain").mkdir()
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), str(tmp_path / "out"), *OPTIONS]) == 0
+    assert len({stat.S_IMODE((tmp_path / name).stat().st_mode) for name in ("plain", "out")}) == 1
+
+
+@pytest.mark.parametrize(
+    "url",
+    ["gcs://lake/out", "hdfs://name/out", "S3://lake/out", "s3:/lake/out", "dbfs:/out", "file://host/out"],
+)
+def test_an_unknown_url_is_not_taken_for_a_folder(tmp_path, monkeypatch, capsys, url):
+    monkeypatch.chdir(tmp_path)
+    assert cli.main(["knn", points("in.parquet"), url]) == errors.InputError.exit_code
+    assert url in capsys.readouterr().err and os.listdir() == ["in.parquet"]
+
+
+def test_a_file_url_names_its_path(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    given = points("in.parquet"), f"file://{tmp_path}/out"
+    assert cli.main(["knn", *given]) == cli.main(["verify", *given]) == 0
+    assert sorted(os.listdir()) == ["in.parquet", "out"]
