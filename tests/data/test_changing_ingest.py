@@ -61,3 +61,47 @@ def test_a_job_whose_kept_columns_lie_under_other_ids_fails_verification(rig, tm
     verified = rig.kestrel("verify", "shifted", check=False)
     assert verified.returncode == errors.WrongResultError.exit_code
     assert "the ids of the kept columns" in verified.stderr
+
+
+@pytest.mark.parametrize("given", ["file", "array"])
+def test_points_that_are_other_only_while_they_are_stored_add_nothing(rig, tmp_path, monkeypatch, given):
+    mapped, store = np.lib.format.open_memmap(tmp_path / "a.npy", "w+", np.float32, (600, 4)), Upload.store
+    mapped[:] = first = np.random.default_rng(0).random(mapped.shape, np.float32)
+
+    def store_other_points(*arguments):
+        mapped[:] = -first
+        files = store(*arguments)
+        mapped[:] = first
+        return files
+
+    monkeypatch.setattr(Upload, "store", store_other_points)
+    with pytest.raises(errors.InputError, match="start again once nothing writes to"):
+        rig.client.ingest(name := f"mapped-{given}", tmp_path if given == "file" else mapped)
+    assert name not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]
+
+
+def test_keyed_rows_in_another_order_are_the_same_batch(rig):
+    table, reading = (
+        cards(rig).append_column("amount", [np.arange(600)]),
+        {"id_column": "card", "keep": "amount"},
+    )
+    first, backwards = rig.client.ingest("reordered", table, **reading), table[::-1]
+    assert rig.client.ingest("reordered", backwards, **reading).folder == first.folder
+    with pytest.raises(errors.ConflictError, match="already batch"):
+        rig.client.ingest("reordered", backwards, batch="again", **reading)
+    with pytest.raises(errors.ConflictError, match="has other values of amount"):
+        rig.client.ingest("reordered", backwards.set_column(2, "amount", table["amount"]), **reading)
+    assert len(rig.client.batches("reordered")) == 1
+
+
+def test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_it(rig):
+    with pytest.raises(errors.InputError, match="the key 'card-00599' appears twice"):
+        rig.client.ingest("repeats", pa.concat_tables([cards(rig), cards(rig, 599)]), id_column="card")
+    for name, first in {"monday": 0, "tuesday": 599, "wednesday": 2000}.items():
+        rig.client.ingest("repeats", cards(rig, first), batch=name, id_column="card")
+    with pytest.raises(
+        errors.JobFailedError, match="'card-00599' appears in both batch monday and batch tuesday.*--keep"
+    ):
+        rig.client.run("repeats", "repeats")
+    rig.client.drop("repeats", "tuesday")
+    assert len(rig.client.run("repeats", "mended")) == 1200

@@ -8,7 +8,7 @@ import kestrel
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
-from kestrel import errors
+from kestrel import cli, errors
 
 K, DUPLICATES = 5, 6000
 
@@ -87,3 +87,27 @@ def test_a_lone_point_has_no_neighbours_in_any_reader(rig):
     assert result.outliers()["neighbors"].to_pylist() == [[]]
     assert result.to_sparse().data.tolist() == [0]
     rig.kestrel("verify", "lone")
+
+
+def test_an_old_export_does_not_answer_for_the_job_of_its_name(rig, tmp_path, monkeypatch, capsys):
+    def run(fraud: int) -> None:
+        points = np.random.default_rng(0).random((500, 2), np.float32)
+        points[fraud] = 100
+        rig.client.ingest(f"fraud-{fraud}", points)
+        rig.client.run(f"fraud-{fraud}", "night", K, scores=True)
+
+    def top(*source: str) -> tuple[str, str]:
+        code, printed = cli.main(["outliers", *source, "--top=1"]), capsys.readouterr()
+        return code or printed.out.splitlines()[1].partition(",")[0], printed.err
+
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("KESTREL_CLUSTER", str(rig.cluster.file))
+    run(11)
+    rig.kestrel("export", "night", tmp_path / "night")
+    assert top("night") == ("11", "")
+    rig.kestrel("delete", "night")
+    assert top("night") == ("11", "note: there is no job night, so this is from the folder ./night\n")
+    run(22)
+    code, message = top("night")
+    assert code == errors.InputError.exit_code and "both a job and a folder" in message
+    assert (top("./night")[0], top("night", f"--cluster={rig.cluster.file}")[0]) == ("11", "22")

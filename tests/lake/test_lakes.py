@@ -1,6 +1,8 @@
 """Globs, Delta Lake and Iceberg tables, and what a commit needs of a store. Ray plays no part here."""
 
+import datetime
 import json
+import os
 import signal
 import struct
 import threading
@@ -15,8 +17,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from deltalake import DeltaTable, write_deltalake
-from kestrel import errors
+from deltalake import DeltaTable, convert_to_deltalake, write_deltalake
+from kestrel import cli, errors
 from kestrel.io.lake import store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import PinnedInput
@@ -259,3 +261,128 @@ def test_an_iceberg_tables_keys_and_renamed_columns_skip_its_deleted_rows(tmp_pa
     assert kept.to_pydict() == {"id": loaded["id"].to_pylist(), **expected}
     with pytest.raises(errors.InputError, match="has no column 'old' to keep"):
         kestrel.knn(table.metadata_location, 3, keep=["old"])
+
+
+def iceberg_table(folder: Path, schema: pa.Schema):
+    catalog = InMemoryCatalog("lake", warehouse=f"file://{folder}")
+    catalog.create_namespace("bank")
+    return catalog.create_table("bank.cards", schema)
+
+
+def test_imported_files_of_an_iceberg_table_are_read_through_its_name_mapping(tmp_path):
+    given = rows(0, 300).rename_columns(["id", "new"]).append_column("vector", rows(300, 600)["vector"])
+    pq.write_table(given, tmp_path / "imported.parquet")
+    table = iceberg_table(tmp_path, given.schema)
+    table.add_files([f"file://{tmp_path}/imported.parquet"])
+    table.update_schema().delete_column("vector").rename_column("id", "number").commit()
+    table.update_schema().rename_column("new", "embedding").commit()
+    assert_reads(table.metadata_location, range(300), id_column="number", vector_column="embedding")
+    # The mapping now gives two of the file's columns to one of the table's.
+    table.update_schema().rename_column("embedding", "vector").commit()
+    for read in (kestrel.knn, lambda path: PinnedInput([path], Reading())):
+        with pytest.raises(errors.InputError, match="may have column 'vector' as 'new' or 'vector'"):
+            read(table.metadata_location)
+
+
+@pytest.mark.parametrize("kind", ["delta", "delta, not partitioned", "iceberg", "iceberg, imported", "hive"])
+def test_a_kept_partition_has_the_tables_value(tmp_path, kind):
+    cities = ["New York", "a+b/c=%20", None, "null"] * 25
+    given, path = rows(0, 100).append_column("city", [cities]), tmp_path / "city=all/cards"
+    if kind.startswith("delta"):
+        write_deltalake(path, given, partition_by="city" if kind == "delta" else None)
+    elif kind == "hive":
+        pq.write_to_dataset(given, path, partition_cols=["city"])
+    else:
+        table = iceberg_table(path, given.schema)
+        table.update_spec().add_identity("city").commit()
+        table.append(given)
+        # A table that came from Hive has the value in its manifests alone.
+        for task in table.scan().plan_files() if "imported" in kind else ():
+            file = store.locate(task.file.file_path)
+            pq.write_table(pq.ParquetFile(file).read(["id", "vector"]), file)
+        path = table.metadata_location
+    out = str(tmp_path / "out")
+    assert cli.main(["knn", str(path), out, "--keep=city"]) == 0
+    assert cli.main(["verify", str(path), out]) == 0
+    on_ray = pa.concat_tables(PinnedInput([path], Reading()).kept(["city"]).pieces())
+    for kept in (pq.read_table(out), on_ray):
+        assert kept.sort_by("id")["city"].to_pylist() == cities
+
+
+def test_a_folder_above_a_table_is_none_of_its_columns_and_a_partition_is_text(tmp_path):
+    given = rows(0, 100).append_column("day", pa.repeat(datetime.date(2026, 3, 1), 100))
+    write_deltalake(path := tmp_path / "city=all/cards", given, partition_by="day")
+    assert kestrel.knn(path, keep="day").kept["day"].unique().to_pylist() == ["2026-03-01"]
+    with pytest.raises(errors.InputError, match="has no column 'city' to keep"):
+        PinnedInput([path], Reading()).kept(["city"])
+
+
+@pytest.mark.parametrize("damaged", [VECTORS[100].tobytes(), b"card-0070"], ids=["vector", "key"])
+def test_page_checksums_are_checked_by_every_reader(tmp_path, damaged):
+    given = rows(0, 300).set_column(0, "id", [[f"card-{row:04}" for row in range(300)]])
+    plain = {"compression": "none", "use_dictionary": False, "write_statistics": False}
+    pq.write_table(given, path := tmp_path / "a.parquet", write_page_checksum=True, **plain)
+    path.write_bytes(path.read_bytes().replace(damaged, bytes([damaged[0] ^ 1]) + damaged[1:]))
+    for name in (path, tmp_path):
+        with pytest.raises(errors.InputError, match="checksum"):
+            kestrel.knn(name)
+        with pytest.raises(errors.InputError, match="checksum"):
+            PinnedInput([name], Reading())
+        convert_to_deltalake(tmp_path, mode="ignore")
+
+
+def test_a_page_that_the_library_passes_over_is_not_overlooked(tmp_path):
+    plain = {"compression": "none", "use_dictionary": False, "data_page_size": 1, "write_batch_size": 100}
+    pq.write_table(
+        rows(0, 600).drop_columns("id"), path := tmp_path / "a.parquet", row_group_size=300, **plain
+    )
+    data, at = bytearray(path.read_bytes()), pq.read_metadata(path).row_group(0).column(0).data_page_offset
+    data[at + 1] = 2  # The page's type now says that it is an index.
+    path.write_bytes(data)
+    with pytest.raises(errors.InputError, match="is damaged"):
+        PinnedInput([path], Reading()).load(0)
+
+
+@pytest.mark.parametrize("where", ["disk", "s3"])
+def test_other_rows_of_the_same_size_and_time_are_another_input(tmp_path, request, where):
+    path = url = tmp_path / "a.npy"
+    if where == "s3":
+        # The gateway has no ETag for a file that did not come through it.
+        path, url = request.getfixturevalue("s3").folder / "lake/a.npy", "s3://lake/a.npy"
+
+    def pinned(vectors: np.ndarray) -> PinnedInput:
+        np.save(path, vectors)
+        os.utime(path, (1_700_000_000, 1_700_000_000))
+        return PinnedInput([url], Reading())
+
+    first = pinned(VECTORS)
+    assert pinned(VECTORS).fingerprint() == first.fingerprint() != pinned(-VECTORS).fingerprint()
+    with pytest.raises(errors.InputError, match="was changed or removed"):
+        first.require_unchanged()
+
+
+def test_workers_read_whatever_one_process_reads(tmp_path):
+    # Just beyond the middle between two float32, where rounding twice goes the wrong way.
+    large = 2**60 + 2**36 + 1 + np.arange(300) * 2**38
+    given = pa.table({"x": large, "y": VECTORS[:300, 0]})
+    expected = np.column_stack([large.astype(np.float32), VECTORS[:300, 0]])
+    pq.write_table(given, tmp_path / "a.parquet")
+    with open(tmp_path / "a.dat", "wb") as file:
+        np.save(file, expected)
+    reading, digest = Reading(vector_column="x,y", round_float64=True), kestrel.knn(expected).report["digest"]
+    assert kestrel.knn(given, round_float64=True).report["digest"] == digest
+    for path in (tmp_path / "a.parquet", tmp_path / "a.dat"):
+        loaded = pq.read_table(pa.BufferReader(bytes(PinnedInput([path], reading).load(0))))
+        assert np.array_equal(loaded.sort_by("id")["vector"].to_pylist(), expected)
+    with pytest.raises(errors.InputError, match="cast it to float32"):
+        PinnedInput([tmp_path / "a.parquet"], reading._replace(round_float64=False))
+
+
+def test_a_key_that_two_files_share_is_refused_before_any_worker_starts(tmp_path, publish):
+    given = rows(0, 300).set_column(0, "id", [[f"p{row}" for row in range(300)]])
+    for part in (given, given[7:8]):
+        write_deltalake(tmp_path / "t", part, mode="append")
+    url = publish(tmp_path / "t")
+    for read in (kestrel.knn, lambda path: PinnedInput([path], Reading())):
+        with pytest.raises(errors.InputError, match=f"the key 'p7' appears in both {url}/.*--keep"):
+            read(url)

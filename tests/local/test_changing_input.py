@@ -3,7 +3,8 @@
 import mmap
 import os
 import shutil
-import subprocess
+import tempfile
+from pathlib import Path
 
 import kestrel
 import numpy as np
@@ -118,10 +119,16 @@ def test_files_that_are_no_input_may_come_and_go(folder, around_search):
     assert cli.main(["knn", str(folder), str(folder / "out"), "--id-column=card"]) == 0
 
 
-def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(folder, around_search):
-    if subprocess.check_output(["stat", "-f", "-c%T", folder]).strip() == b"tmpfs":
-        pytest.skip("tmpfs has no disk to flush to, so it never stamps such a write")
-    path, backwards = write(folder / "cards.parquet"), write(folder / ".backwards.parquet", -1)
+@pytest.fixture(params=["disk", "tmpfs"])
+def anywhere(request, folder):
+    """tmpfs has no disk to flush to, so it never stamps a second write through a memory map."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if request.param == "tmpfs" else folder) as path:
+        yield Path(path)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "npy"])
+def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(anywhere, around_search, suffix):
+    path, backwards = write(anywhere / f"cards.{suffix}"), write(anywhere / f".backwards.{suffix}", -1)
     with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
         mapped[:] = path.read_bytes()  # Its pages are now dirty.
         around_search(after=lambda: mapped.write(backwards.read_bytes()))

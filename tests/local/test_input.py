@@ -9,6 +9,7 @@ import pytest
 from kestrel import cli
 from kestrel._native import Input
 from kestrel.io import inputs
+from kestrel.io.lake.listing import local_files
 
 ROWS, DIM = 3000, 7
 IDS = np.arange(ROWS, dtype=np.uint64) * 3
@@ -51,13 +52,13 @@ def assert_reads(points: Input, ids=IDS):
 def test_pyarrow_layouts(tmp_path, vector_type, compression, layout):
     points = table(vectors=VECTORS.tolist(), vector_type=vector_type)
     pq.write_table(points, tmp_path / "a.parquet", compression=compression, **layout)
-    assert_reads(Input.open([tmp_path]))
+    assert_reads(Input.open(local_files([tmp_path])))
 
 
 @pytest.mark.parametrize("id_type", [pa.int64(), pa.int32(), pa.uint32(), pa.uint16()])
 def test_narrower_ids(tmp_path, id_type):
     pq.write_table(table(id_type=id_type), tmp_path / "a.parquet")
-    assert_reads(Input.open([tmp_path]))
+    assert_reads(Input.open(local_files([tmp_path])))
 
 
 def test_other_writers(tmp_path):
@@ -76,11 +77,11 @@ def test_a_folder_is_read_in_order_without_hidden_empty_or_foreign_files(tmp_pat
         ("day=2/c.parquet", 1000, ROWS),
         ("_temporary/d.parquet", 0, 5),
         (".e.parquet", 0, 5),
-        ("notes.txt", 0, 5),
     ]:
         (tmp_path / name).parent.mkdir(exist_ok=True)
         pq.write_table(points[start:stop], tmp_path / name)
-    assert_reads(Input.open([tmp_path], "card", "embedding"))
+    (tmp_path / "notes.txt").write_text("Embeddings of cards.")
+    assert_reads(Input.open(local_files([tmp_path]), "card", "embedding"))
 
 
 @pytest.mark.parametrize("dtype", ["<f4", ">f4", "<f8", ">f8"])
@@ -88,13 +89,13 @@ def test_a_folder_is_read_in_order_without_hidden_empty_or_foreign_files(tmp_pat
 def test_npy_rows_are_numbered_across_files(tmp_path, dtype, order):
     np.save(tmp_path / "a.npy", VECTORS[:1000].astype(dtype, order))
     np.save(tmp_path / "b.npy", VECTORS[1000:].astype(dtype, order))
-    assert_reads(Input.open([tmp_path], first_id=50), np.arange(ROWS) + 50)
+    assert_reads(Input.open(local_files([tmp_path]), first_id=50), np.arange(ROWS) + 50)
 
 
 def test_the_digest_depends_on_the_rows_alone(tmp_path):
     pq.write_table(table(IDS[::-1], VECTORS[::-1]), tmp_path / "a.parquet")
     digest = inputs.from_memory(VECTORS, IDS).validate()
-    assert Input.open([tmp_path]).validate() == digest
+    assert Input.open(local_files([tmp_path])).validate() == digest
     assert inputs.from_memory(VECTORS, IDS[::-1]).validate() != digest
 
 
@@ -184,7 +185,7 @@ def test_files_that_disagree_are_both_at_hand(tmp_path, refusal):
     message = f"{second}: row 1 repeats id 5, from row 5 of {first}"
     assert message in refusal(tmp_path)
     with pytest.raises(ValueError, match=message):
-        Input.open([tmp_path]).validate()
+        Input.open(local_files([tmp_path])).validate()
     pq.write_table(table([70_000], [[2, 3]]), second)
     assert f"{second}: row 0 has 2 values, but the first vector has 1" in refusal(tmp_path)
 
@@ -214,4 +215,12 @@ def test_bad_options(tmp_path, refusal):
 
 def test_float64_is_rounded_on_request(tmp_path):
     np.save(tmp_path / "a.npy", VECTORS.astype(np.float64) * (1 + 1e-12))
-    assert_reads(Input.open([tmp_path], round_float64=True), np.arange(ROWS))
+    assert_reads(Input.open(local_files([tmp_path]), round_float64=True), np.arange(ROWS))
+
+
+def test_a_large_integer_is_rounded_once(tmp_path):
+    # Just beyond the middle between two float32, which float64 would round it to.
+    large = 2**60 + 2**36 + 1 + np.arange(ROWS) * 2**38
+    pq.write_table(pa.table({"x": large, "y": VECTORS[:, 0]}), path := tmp_path / "a.parquet")
+    expected = inputs.from_memory(np.column_stack([large.astype(np.float32), VECTORS[:, 0]]))
+    assert Input.open([path], "id", "x,y", round_float64=True).validate() == expected.validate()

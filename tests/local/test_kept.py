@@ -2,11 +2,13 @@
 
 import csv
 import datetime
+import decimal
 import io
 import uuid
 
 import kestrel
 import numpy as np
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -186,3 +188,93 @@ def test_a_kept_value_cannot_add_a_row_to_the_csv(tmp_path, end):
     assert cli.main(["outliers", str(tmp_path / "out"), "--top=3", f"--output={tmp_path}/top.csv"]) == 0
     lines = (tmp_path / "top.csv").read_bytes().decode().splitlines(keepends=True)
     assert [row["shop"] for row in csv.DictReader(lines)] == [name] * 3
+
+
+@pytest.mark.parametrize("kind", [pa.string(), pa.string_view(), pa.large_binary(), pa.uuid()], ids=str)
+def test_a_repeated_key_is_refused(tmp_path, capsys, kind):
+    column = pa.array([b"%016d" % row for row in range(ROWS - 1)] + [b"%016d" % 7], pa.binary(16))
+    column = column.cast(kind) if kind == pa.uuid() else column.cast(pa.binary()).cast(kind)
+    table = transactions().select(["vector"]).append_column("id", column)
+    assert knn(tmp_path, table) == errors.InputError.exit_code
+    (line,) = capsys.readouterr().err.splitlines()
+    assert "/in/0.parquet and " in line and "/in/5000.parquet" in line and "--keep" in line
+    for given in (
+        {"points": table},
+        {"points": table[:9], "queries": table},
+        {"points": table, "queries": table[:9]},
+    ):
+        with pytest.raises(errors.InputError, match="appears twice in the input.*--keep"):
+            kestrel.knn(**given)
+
+
+def test_keys_are_compared_on_disk_and_nulls_are_no_repeats(monkeypatch):
+    monkeypatch.setattr("kestrel.io.keys.HASHES_AT_ONCE", 500)
+    names = [None, "", None, *map(str, range(ROWS - 3))]
+    table = transactions().select(["vector"]).append_column("id", pa.array(names).dictionary_encode())
+    assert kestrel.knn(table).kept["key"].to_pylist() == names
+    for row in range(1, ROWS, 499):
+        with pytest.raises(errors.InputError, match=f"the key '{names[row]}' appears twice"):
+            kestrel.knn(pa.concat_tables([table, table[row : row + 1]]))
+
+
+def test_a_pandas_index_of_evenly_spaced_ids_is_not_renumbered(tmp_path):
+    frame = pd.DataFrame({"x": [0.0, 1.0, 9.0]}, pd.RangeIndex(100, 106, 2, name="id"))
+    assert kestrel.knn(frame, 1).neighbors.ravel().tolist() == [102, 100, 102]
+    assert kestrel.knn(frame.rename_axis("card"), 1, id_column="card").ids.tolist() == [100, 102, 104]
+    numbered = kestrel.knn(frame.rename_axis("card"), 1, keep="card")
+    assert numbered.kept["card"].to_pylist() == [100, 102, 104] and numbered.distances.max() == 8
+    with pytest.raises(errors.InputError, match="preserve_index=True"):
+        kestrel.knn(pa.table(frame)[1:], 1)
+    frame.assign(y=0.0).to_parquet(path := tmp_path / "a.parquet")
+    with pytest.raises(errors.InputError, match="write it with index=True"):
+        kestrel.knn(path, 1, vector_column="x,y")
+
+
+NUMBERS = np.arange(100)
+TYPED = {
+    "bytes": pa.array([b"\xff%d" % row for row in NUMBERS]),
+    "digest": pa.array([b"%04d" % row for row in NUMBERS], pa.binary(4)),
+    "instant": pa.array(17 * 10**17 + NUMBERS, pa.timestamp("ns")),
+    "zoned": pa.array(17 * 10**17 + NUMBERS, pa.timestamp("ns", "Asia/Tokyo")),
+    "clock": pa.array(NUMBERS * 1000, pa.time64("us")),
+    "wait": pa.array(NUMBERS, pa.duration("s")),
+    "lag": pa.array(NUMBERS, pa.duration("ns")),
+    "large": pa.array(NUMBERS.astype(np.uint64) + np.uint64(2**63)),
+    "money": pa.array([decimal.Decimal(int(row)) / 100 for row in NUMBERS], pa.decimal128(9, 2)),
+    "share": pa.array(NUMBERS / 100, pa.float32()),
+    "flag": pa.array(NUMBERS == 7),
+}
+
+
+@pytest.fixture(scope="module")
+def typed(tmp_path_factory):
+    table = pa.table({"id": NUMBERS, "vector": transactions()["vector"][:100], **TYPED})
+    folder = tmp_path_factory.mktemp("typed")
+    assert knn(folder, table, f"--keep={','.join(TYPED)}") == 0
+    return folder / "out"
+
+
+@pytest.mark.parametrize("name", TYPED)
+def test_a_value_comes_back_as_it_went_in_and_finds_its_row(typed, capsys, name):
+    assert pq.read_table(typed).sort_by("id")[name].combine_chunks() == TYPED[name]
+    assert cli.main(["outliers", str(typed), "--quiet"]) == 0
+    (listed,) = (
+        row[name] for row in csv.DictReader(io.StringIO(capsys.readouterr().out)) if row["id"] == "7"
+    )
+    for value in (listed, TYPED[name][7].as_py()):
+        assert kestrel.outliers(typed, where={name: value})["id"].to_pylist() == [7]
+
+
+def test_a_column_called_id_is_not_dropped_in_silence():
+    table = transactions().append_column("number", [np.arange(ROWS)])
+    with pytest.raises(errors.InputError, match="cannot keep column 'id'"):
+        kestrel.knn(table, id_column="number", keep="id")
+
+
+def test_rows_of_very_different_lengths_are_joined_in_small_pieces():
+    random = np.random.default_rng(0)
+    texts = [str(row) * (20_000 if row < 40 else 3) for row in range(3000)]
+    order, table = random.permutation(3000), pa.table({"id": np.arange(3000, dtype=np.uint64), "text": texts})
+    with kept.Aligned(np.array_split(order, 7), [table], 3000, memory=1 << 18) as aligned:
+        assert aligned.table["text"].to_pylist() == [texts[row] for row in order]
+        assert all(len(batch) == 1 or batch.nbytes <= 1 << 15 for batch in aligned.table.to_batches())

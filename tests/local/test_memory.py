@@ -4,9 +4,12 @@ import json
 import re
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
 
@@ -63,3 +66,26 @@ def test_too_little_memory_is_refused_with_an_amount_that_will_do(tmp_path, caps
     assert cli.main([*command, "--memory=64MiB"]) == errors.InputError.exit_code
     needed = re.search(r"need (\d+) MiB", capsys.readouterr().err)[1]
     assert not (tmp_path / "out").exists() and cli.main([*command, f"--memory={needed}MiB"]) == 0
+
+
+def test_long_kept_text_stays_within_memory_even_beyond_what_one_array_holds(tmp_path):
+    """There are 2.3 GB of it, in a dictionary, so the file's footer says nothing of its size."""
+    rows, texts = 570_000, pa.array([f"{number}" * 4000 for number in range(10)])
+    vectors = pa.FixedSizeListArray.from_arrays(cloud(rows, 2, 2).ravel(), 2)
+    text = pa.DictionaryArray.from_arrays(np.arange(rows, dtype=np.int32) % 10, texts)
+    pq.write_table(pa.table({"vector": vectors, "text": text}), tmp_path / "a.parquet", store_schema=False)
+    options = ["--k=2", "--threads=2", "--memory=256MiB", "--keep=text", "--quiet"]
+    job = subprocess.Popen(
+        [sys.executable, "-m", "kestrel", "knn", tmp_path / "a.parquet", tmp_path / "out", *options]
+    )
+    # The joined columns are mapped from disk, which the kernel's own peak would count.
+    peak = 0
+    while job.poll() is None:
+        found = re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{job.pid}/status").read_text())
+        peak = max(peak, int(found[1]) >> 10 if found else 0)
+        time.sleep(0.01)
+    assert job.returncode == 0 and peak < 256 + 128
+    found = pq.read_table(tmp_path / "out", columns=["id", "text"], read_dictionary=["text"])
+    assert len(found) == rows
+    for batch in found.to_batches(10_000):
+        assert batch["text"].dictionary_decode() == texts.take(batch["id"].to_numpy() % 10)

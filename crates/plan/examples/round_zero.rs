@@ -21,8 +21,12 @@ use support::{Planned, Source};
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let has = |word: &str| arguments.iter().any(|argument| argument == word);
-    let input =
-        Input::open(&[arguments[0].clone().into()], &InputOptions::default()).expect("a readable input");
+    let mut files = match std::fs::read_dir(&arguments[0]) {
+        Ok(entries) => entries.map(|entry| entry.expect("a readable folder").path()).collect(),
+        Err(_) => vec![arguments[0].clone().into()],
+    };
+    files.sort();
+    let input = Input::open(&files, &InputOptions::default()).expect("a readable input");
     let value = |name| arguments.iter().find_map(|argument| argument.strip_prefix(name)?.parse::<f64>().ok());
     let pretended = value("as=");
     let points = pretended.map_or(input.rows(), |points| points as u64);

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
+use kestrel_search::Points;
 use kestrel_tables::{Element, IdSource, InputOptions, Problem, TableError};
 use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
@@ -33,12 +34,14 @@ fn parse_metric(name: &str) -> Result<Metric, Failure> {
 
 /// The rows of some Parquet or .npy files, or of an array. See `kestrel.io.inputs`.
 #[pyclass(frozen, module = "kestrel._native")]
-pub struct Input(pub kestrel_tables::Input);
+pub struct Input(pub kestrel_tables::Input, Option<Py<PyAny>>);
 
 #[pymethods]
 impl Input {
+    /// `check_more` raises if the input has changed in a way that the files' sizes and times do not show.
     #[staticmethod]
-    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0, metric="euclidean"))]
+    #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
+    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0, metric="euclidean", check_more=None))]
     fn open(
         py: Python<'_>,
         paths: Vec<PathBuf>,
@@ -47,6 +50,7 @@ impl Input {
         round_float64: bool,
         first_id: u64,
         metric: &str,
+        check_more: Option<Py<PyAny>>,
     ) -> PyResult<Self> {
         let options = InputOptions {
             id_column,
@@ -57,7 +61,7 @@ impl Input {
             metric: parse_metric(metric)?,
             ..InputOptions::default()
         };
-        interruptible(py, |_| Ok(Self(kestrel_tables::Input::open(&paths, &options)?)))
+        Ok(Self(interruptible(py, |_| Ok(kestrel_tables::Input::open(&paths, &options)?))?, check_more))
     }
 
     /// Borrows `values`, the bytes of a row-major matrix, and copies `ids`, which come with the name of their first type.
@@ -79,6 +83,7 @@ impl Input {
             InputOptions { round_float64, metric: parse_metric(metric)?, ..InputOptions::default() };
         Ok(Self(
             kestrel_tables::Input::from_memory(dim, float, values, ids, &options).map_err(Failure::from)?,
+            None,
         ))
     }
 
@@ -121,11 +126,12 @@ impl Input {
     }
 
     /// Raises `InputError` if any file has been written, replaced, removed or added since the input was opened.
-    /// Given a position in `files`, it looks at that file alone.
+    /// Given a position in `files`, it looks only at that file's size and times.
     #[pyo3(signature = (file=None))]
     fn check_unchanged(&self, py: Python<'_>, file: Option<usize>) -> PyResult<()> {
         let check = || file.map_or_else(|| self.0.check_unchanged(), |at| self.0.check_file_unchanged(at));
-        Ok(py.detach(check).map_err(Failure::from)?)
+        py.detach(check).map_err(Failure::from)?;
+        self.1.iter().filter(|_| file.is_none()).try_for_each(|check_more| check_more.call0(py).map(drop))
     }
 
     /// The most rows that a shard should have.
@@ -143,6 +149,16 @@ impl Input {
         })
     }
 
+    /// What the rows from `start` on would add to the digest, if they had these ids.
+    fn digest_under(&self, py: Python<'_>, start: u64, ids: PyBuffer<u64>) -> PyResult<u128> {
+        let ids = ids.to_vec(py)?;
+        let digest = py.detach(|| {
+            let points = self.0.read(start..start + ids.len() as u64);
+            points.map(|points| kestrel_tables::digest_of(&Points { ids, ..points }))
+        });
+        Ok(digest.map_err(Failure::from)?)
+    }
+
     /// Every row's id, as little-endian uint64.
     fn ids<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyByteArray>> {
         let ids = interruptible(py, |_| Ok(self.0.ids(0..self.0.rows())?))?;
@@ -156,7 +172,7 @@ impl Input {
         if start >= stop || stop > self.0.rows() {
             return Err(PyIndexError::new_err(format!("rows {start} to {stop} of {}", self.0.rows())));
         }
-        let encode = |mut points: kestrel_search::Points| {
+        let encode = |mut points: Points| {
             points.ids.iter_mut().for_each(|id| *id = id.wrapping_add(id_offset));
             kestrel_task::lead_with_presample(&mut points);
             kestrel_tables::encode_shard(&points)
@@ -164,4 +180,27 @@ impl Input {
         let shard = py.detach(|| self.0.read(start..stop).map(encode));
         Ok(Blob(shard.map_err(Failure::from)?.into()))
     }
+}
+
+/// What a shard's rows add to the digest of their input, before `id_offset` was added to their ids.
+#[pyfunction]
+pub fn shard_digest(py: Python<'_>, shard: &Blob, id_offset: u64) -> PyResult<u128> {
+    let digest = |mut points: Points| {
+        points.ids.iter_mut().for_each(|id| *id = id.wrapping_sub(id_offset));
+        kestrel_tables::digest_of(&points)
+    };
+    let digest = py.detach(|| kestrel_tables::decode_shard_head(shard.0.clone(), u64::MAX).map(digest));
+    Ok(digest.map_err(Failure::from)?)
+}
+
+/// A little-endian uint64 for each value of an Arrow array of large binaries, given its two buffers.
+#[pyfunction]
+pub fn hash_keys(
+    py: Python<'_>,
+    bytes: PyBuffer<u8>,
+    offsets: PyBuffer<i64>,
+) -> PyResult<Bound<'_, PyByteArray>> {
+    let (bytes, offsets) = (borrowed(bytes)?, offsets.to_vec(py)?);
+    let hashes = py.detach(|| kestrel_tables::hash_keys(&bytes, &offsets));
+    Ok(PyByteArray::new(py, bytemuck::cast_slice(&hashes)))
 }

@@ -30,7 +30,7 @@ mod _native {
     #[pymodule_export]
     use crate::index::{Index, kernels};
     #[pymodule_export]
-    use crate::input::Input;
+    use crate::input::{Input, hash_keys, shard_digest};
     #[pymodule_export]
     use crate::local::{run_local, usable_cores};
     #[pymodule_export]

@@ -30,14 +30,8 @@ pub enum Problem {
     Unreadable(std::io::Error),
     #[error("was changed or removed while it was in use; start again once nothing writes to it")]
     Changed,
-    #[error("was added to the input while that was in use; start again once nothing writes to it")]
-    Added,
     #[error("cannot hold the ids while they are checked ({0}); free some space, or set TMPDIR")]
     NoRoomForIds(std::io::Error),
-    #[error(
-        "holds no .parquet or .npy files, nor any .fvecs, .fbin or the like; name the files themselves, or another folder"
-    )]
-    NoFiles,
     #[error("is {0}, which is not read; convert it to Parquet, .npy, .fvecs or .fbin")]
     Format(&'static str),
     #[error("has no rows; give at least one point")]

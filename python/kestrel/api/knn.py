@@ -120,6 +120,7 @@ def knn(
             found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
         if kept:
             columns = pa.concat_tables(kept.pieces()).drop_columns("id")
+            (source if queries is None else queries).check_unchanged()
             found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
     if warning := found.report["plan"]["warning"]:
         warnings.warn(warning, stacklevel=2)

@@ -6,7 +6,7 @@ import sys
 
 from kestrel.core import units
 from kestrel.core.options import METRICS, SCORINGS, JobOptions
-from kestrel.errors import InputError
+from kestrel.errors import InputError, NotCommittedError, UnavailableError
 
 
 def _argument_type(parse):
@@ -165,12 +165,37 @@ def open_result(arguments: argparse.Namespace):
     source = arguments.source
     has_cluster = arguments.cluster or os.environ.get("KESTREL_CLUSTER")
     # A job's id has no slash. An explicit --cluster means the job, even beside a folder of its name.
-    if (
-        "/" in source
-        or not has_cluster
-        or (not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"))
-    ):
+    if "/" in source or not has_cluster:
         return FolderResult(source)
+    if not arguments.cluster and os.path.exists(f"{source}/{REPORT_NAME}"):
+        return _job_or_folder(arguments, FolderResult(source))
     from kestrel.cluster.storage.results import JobResult
 
     return JobResult(*connect(arguments), source)
+
+
+def _job_or_folder(arguments: argparse.Namespace, folder):
+    """For the name of a folder here, which may be an export of an earlier job than the one that has the name now."""
+    from kestrel.cluster.jobs.records import JOBS
+    from kestrel.cluster.storage.results import JobResult
+
+    name = arguments.source
+    try:
+        config, etcd = connect(arguments)
+        job = JobResult(config, etcd, name)
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}; for the folder and not a job, say ./{name}") from None
+    except NotCommittedError:
+        if not etcd.get(JOBS + name):
+            print(f"note: there is no job {name}, so this is from the folder ./{name}", file=sys.stderr)
+            return folder
+    else:
+        if all(
+            job.report.get(field) == folder.report.get(field)
+            for field in ("digest", "scores", "batch_folders")
+        ):
+            return job
+    raise InputError(
+        f"{name} is both a job and a folder that holds another result; "
+        f"say ./{name} for the folder, or add --cluster {config.path} for the job"
+    )

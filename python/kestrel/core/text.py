@@ -5,7 +5,8 @@ import pyarrow as pa
 
 def texts(column: pa.ChunkedArray) -> list[str]:
     """A null is empty, bytes are in hexadecimal, and a float has just the digits that it needs."""
-    values = column.to_pylist()
+    # Python's times of day end at microseconds.
+    values = (column.cast(pa.string()) if column.type == pa.time64("ns") else column).to_pylist()
     if column.type == pa.float32():
         values = [value and number for value, number in zip(values, column.to_numpy(), strict=True)]
     return [

@@ -9,7 +9,7 @@ import numpy as np
 from kestrel._native import Input
 from kestrel.errors import InputError
 from kestrel.io.lake import copies
-from kestrel.io.source import Reading, Source, open_files
+from kestrel.io.source import Reading, Source, keeps_any, open_files
 
 
 @contextlib.contextmanager
@@ -64,7 +64,7 @@ def opened(
     points = from_memory(points, ids, **options)
     kept = (
         KeptColumns.of_table(points, table, id_column, keep, has_key)
-        if has_key or set(keep) - {"id"}
+        if has_key or keeps_any(keep, id_column)
         else None
     )
     yield Source(points, kept, is_numbered)
@@ -78,20 +78,22 @@ def from_memory(
     points, ids=None, *, id_column="id", vector_column="vector", round_float64=False, metric="euclidean"
 ) -> Input:
     """A contiguous float matrix is borrowed, and must not change while the input is in use. Without `ids`, a matrix's rows are numbered from 0."""
-    matrix, ids = to_arrays(points, ids, id_column, vector_column)
+    matrix, ids = to_arrays(points, ids, id_column, vector_column, round_float64)
     values = matrix.reshape(-1).view(np.uint8)
     return Input.from_memory(values, matrix.shape[1], matrix.dtype == np.float64, ids, round_float64, metric)
 
 
-def to_arrays(points, ids=None, id_column="id", vector_column="vector") -> tuple[np.ndarray, tuple | None]:
+def to_arrays(
+    points, ids=None, id_column="id", vector_column="vector", may_round=False
+) -> tuple[np.ndarray, tuple | None]:
     """A matrix of floats, and any ids as uint64 together with the name of the type that they came in."""
     if _is_arrow(points):
-        points, ids = _from_arrow(points, ids, id_column, vector_column)
-    matrix = _float_matrix(points)
+        points, ids = _from_arrow(points, ids, id_column, vector_column, may_round)
+    matrix = _float_matrix(points, may_round)
     return matrix, None if ids is None else _typed_ids(ids, len(matrix))
 
 
-def _float_matrix(points) -> np.ndarray:
+def _float_matrix(points, may_round: bool) -> np.ndarray:
     try:
         matrix = np.asarray(points)
     except ValueError:
@@ -112,10 +114,13 @@ def _float_matrix(points) -> np.ndarray:
         raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
     if not len(matrix):
         raise InputError("the input has no rows; give at least one point")
-    is_exact = matrix.dtype.kind in "bf" or (
-        matrix.dtype.kind in "iu" and matrix.min(initial=0) >= -(2**53) and matrix.max(initial=0) <= 2**53
-    )
-    if not is_exact or matrix.dtype.itemsize > 8:
+    if matrix.dtype.kind in "iu" and (matrix.min(initial=0) < -(2**53) or matrix.max(initial=0) > 2**53):
+        # By way of float64 these would be rounded twice.
+        rounded = matrix.astype(np.float32)
+        if not may_round and (rounded.astype(object) != matrix.astype(object)).any():
+            raise InputError(f"the input holds {matrix.dtype}; cast it to float32, or allow rounding")
+        matrix = rounded
+    if matrix.dtype.kind not in "bfiu" or matrix.dtype.itemsize > 8:
         raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
 
@@ -139,7 +144,7 @@ def _table(source, vector_column: str):
     import pyarrow as pa
 
     try:
-        return pa.table(source)
+        table = pa.table(source)
     except pa.ArrowInvalid:
         # A stream of anything but records is one column, such as a Polars series of arrays.
         return pa.table(
@@ -149,9 +154,25 @@ def _table(source, vector_column: str):
                 )
             }
         )
+    return _with_indexes(table)
 
 
-def _from_arrow(source, ids, id_column: str, vector_column: str):
+def _with_indexes(table):
+    """Makes a column of each named index that pandas has kept as a range, as it does itself of any other."""
+    from kestrel.io.lake.pinning import range_indexes
+
+    for name, values in range_indexes(table.schema).items():
+        if name in table.column_names:
+            continue
+        if len(values) != len(table):
+            raise InputError(
+                f"the table has lost its pandas index {name!r}; convert it with preserve_index=True"
+            )
+        table = table.append_column(name, [np.arange(values.start, values.stop, values.step)])
+    return table
+
+
+def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool):
     table = _table(source, vector_column)
 
     def column(name: str, role: str):
@@ -172,11 +193,12 @@ def _from_arrow(source, ids, id_column: str, vector_column: str):
     if vector_column == "vector":
         # pandas stores a frame's index as further columns.
         index = (table.schema.pandas_metadata or {}).get("index_columns", [])
+        index = [each["name"] if isinstance(each, dict) else each for each in index]
         names = [name for name in table.column_names if name != id_column and name not in index]
-    return _matrix_of_features({name: column(name, "vector") for name in names}), ids
+    return _matrix_of_features({name: column(name, "vector") for name in names}, may_round), ids
 
 
-def _matrix_of_features(columns: dict) -> np.ndarray:
+def _matrix_of_features(columns: dict, may_round: bool) -> np.ndarray:
     import pyarrow as pa
 
     kinds = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
@@ -192,7 +214,7 @@ def _matrix_of_features(columns: dict) -> np.ndarray:
             )
     if not columns:
         raise InputError("the input has no column but its ids; add the vectors")
-    return np.hstack([_float_matrix(values.to_numpy()[:, None]) for values in columns.values()])
+    return np.hstack([_float_matrix(values.to_numpy()[:, None], may_round) for values in columns.values()])
 
 
 def _matrix_of_lists(vectors, name: str) -> np.ndarray:

@@ -4,6 +4,7 @@ They never enter a job. They are read beside the vectors, as *pieces*: tables of
 join the pieces to a result's rows by id.
 """
 
+import base64
 import contextlib
 import io
 import tempfile
@@ -18,19 +19,32 @@ import pyarrow.parquet as pq
 
 from kestrel import _native
 from kestrel.core.files import sync
-from kestrel.core.parallel import in_parallel
+from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
+from kestrel.io import keys
 from kestrel.io.lake import store
-from kestrel.io.lake.pinning import MATRIX_SUFFIXES, REQUESTS_AT_ONCE, ParquetRows, PinnedFile
+from kestrel.io.lake.listing import REQUESTS_AT_ONCE
+from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
 
 #: A result's own columns, and those of its outliers.
 RESERVED_NAMES = ("id", "neighbors", "distances", "score", "reason", "k_distance")
 #: A key that is not an integer is kept under this name if its own is taken.
 KEY_NAME = "key"
+#: A piece ends once it has this many rows, or this many bytes.
 PIECE_ROWS = 1 << 19
-#: A join holds about this many rows in each of its threads, and the rest on disk.
+PIECE_BYTES = 32 << 20
+#: Columns are decoded in runs this short, since no footer tells how long the values of a dictionary are.
+_READ_ROWS = 1 << 12
+#: A join holds at most this many rows in each of its threads, and the rest on disk.
 JOIN_ROWS = 1 << 21
-_JOIN_THREADS = 4
+#: The memory of a join that is given no limit. It also keeps a thread's text far below the 2 GiB of Arrow's offsets.
+JOIN_MEMORY = 2 << 30
+#: A thread's rows may be in memory this many times, as they are read, gathered, chosen and handed on.
+_JOIN_COPIES = 8
+#: A join has another thread for each time that it has this much memory, up to the second number.
+_THREAD_MEMORY, _JOIN_THREADS = 256 << 20, 4
+#: How many files a join writes to at once.
+_OPEN_FILES_MAX = 128
 
 
 class KeptColumns:
@@ -54,9 +68,13 @@ class KeptColumns:
         try:
             files = [PinnedFile(store.head(path) or store.Object(path, 0, "")) for path in paths]
             ids = id_column, points.is_numbered, points.has_key
-            return cls.of_pinned(files, first_ids, *ids, keep, points.check_unchanged)
-        finally:
+            columns = cls.of_pinned(files, first_ids, *ids, keep, points.check_unchanged)
+            if points.has_key:
+                refuse_repeated_keys(files, id_column, points.rows)
+        except Exception:
             points.check_unchanged()
+            raise
+        return columns
 
     @classmethod
     def of_pinned(
@@ -71,7 +89,7 @@ class KeptColumns:
     ) -> "KeptColumns":
         """Of files on a disk, in a bucket or in a table. Where rows are numbered, each file's start at its first id.
 
-        `check_unchanged` is given a file's number around each read, if more is known of it than its pinned version.
+        `check_unchanged` is given a file's number after it is read, if more is known of it than its pinned version.
         """
         names, urls = _names(keep, id_column, has_key), [file.object.url for file in files]
         first, *others = in_parallel(lambda file: _schema_of_file(file, names), files, REQUESTS_AT_ONCE)
@@ -86,8 +104,7 @@ class KeptColumns:
                 # file. If it is not, that is also the cause of any error here, and the one to report.
                 try:
                     live = ParquetRows(file)
-                    for batch in live.batches(sources, 0, live.rows, PIECE_ROWS):
-                        check_unchanged(number)
+                    for batch in live.batches(sources, 0, live.rows, min(PIECE_ROWS, _READ_ROWS)):
                         stop = first_id + len(batch)
                         ids = np.arange(first_id, stop, dtype="u8") if is_numbered else batch.columns[-1]
                         yield _piece(ids, batch.columns[: len(names)], first)
@@ -110,21 +127,56 @@ class KeptColumns:
             raise InputError(f"there are {len(table):,} rows to keep for {points.rows:,} points")
 
         def read() -> Iterator[pa.Table]:
-            whole = _piece(np.frombuffer(points.ids(), np.uint64), [table[n] for n in names.values()], schema)
-            return (whole.slice(start, PIECE_ROWS) for start in range(0, len(whole), PIECE_ROWS))
+            ids = np.frombuffer(points.ids(), np.uint64)
+            whole = pa.table([ids, *(table[name] for name in names.values())], ["id", *names])
+            for run in whole.to_batches(min(PIECE_ROWS, _READ_ROWS)):
+                # A slice keeps its offsets, which may be too large for the plain type. A copy's start at 0.
+                ids, *columns = (pa.concat_arrays([column]) for column in run.columns)
+                yield _piece(ids, columns, schema)
 
+        def read_keys() -> Iterator[tuple[str, pa.Array]]:
+            return (("the input", chunk) for piece in read() for chunk in piece.column(1).chunks)
+
+        if has_key and (repeat := keys.find_repeat(read_keys, len(table))):
+            raise InputError(f"{repeat}; {keys.REMEDY}")
         return cls(schema, next(iter(names)) if has_key else None, read)
 
-    def pieces(self) -> Iterator[pa.Table]:
+    def pieces(self, size: int = PIECE_BYTES) -> Iterator[pa.Table]:
         """In the order of the input's rows. Small files are joined, so that no piece but the last is small."""
-        waiting = []
-        for table in self._read():
-            waiting.append(table)
-            if sum(map(len, waiting)) >= PIECE_ROWS:
-                yield pa.concat_tables(waiting)
-                waiting = []
-        if waiting:
+        return _regrouped(self._read(), PIECE_ROWS, size)
+
+
+def refuse_repeated_keys(files: Sequence[PinnedFile], id_column: str, count: int) -> None:
+    """Raises `InputError` if two of the `count` rows in these Parquet files have one key."""
+
+    def read() -> Iterator[tuple[str, pa.Array]]:
+        for file in files:
+            live = ParquetRows(file)
+            yield from ((file.object.url, run[0]) for run in live.batches([id_column], 0, live.rows))
+
+    if repeat := keys.find_repeat(read, count):
+        raise InputError(f"{repeat}; {keys.REMEDY}")
+
+
+def _regrouped(tables: Iterable[pa.Table], rows: int, size: int) -> Iterator[pa.Table]:
+    """The same rows, in tables that end once they have so many rows or bytes. None has twice the bytes, if its rows allow."""
+    waiting, rows_held, size_held = [], 0, 0
+    for table in (part for whole in tables for part in _halved(whole, size)):
+        waiting.append(table)
+        rows_held, size_held = rows_held + len(table), size_held + table.nbytes
+        if rows_held >= rows or size_held >= size:
             yield pa.concat_tables(waiting)
+            waiting, rows_held, size_held = [], 0, 0
+    if waiting:
+        yield pa.concat_tables(waiting)
+
+
+def _halved(table: pa.Table, size: int) -> Iterator[pa.Table]:
+    if table.nbytes <= size or len(table) < 2:
+        yield table
+        return
+    yield from _halved(table[: len(table) // 2], size)
+    yield from _halved(table[len(table) // 2 :], size)
 
 
 def is_key(id_type: pa.DataType) -> bool:
@@ -179,29 +231,32 @@ def _piece(ids, columns: list, schema: pa.Schema) -> pa.Table:
 
 
 def _schema_of_file(file: PinnedFile, names: dict[str, str]) -> pa.Schema:
-    if Path(url := file.object.url).suffix.lower() in MATRIX_SUFFIXES:
-        raise InputError(f"{url}: cannot read the columns to keep (only Parquet has columns)")
-    return _chosen(ParquetRows(file).schema, names, url)
+    if matrix_suffix(file.object):
+        raise InputError(f"{file.object.url}: cannot read the columns to keep (only Parquet has columns)")
+    live = ParquetRows(file)
+    live.refuse_ambiguous(list(names.values()))
+    return _chosen(live.schema, names, file.object.url)
 
 
 class Aligned:
     """Kept columns in the order of a result's rows, in a temporary folder that goes with this object.
 
     It is a partitioned hash join, so its memory does not grow with the result. Both sides are dealt to buckets
-    by id; each bucket is joined and dealt to windows by row; each window is sorted.
+    by id; each bucket is joined and dealt to windows by row; each window is sorted. A bucket or a window that
+    turns out to have too many bytes is dealt again.
     """
 
     def __init__(
-        self, ids: Iterable[np.ndarray], pieces: Iterable[pa.Table], count: int, scratch: Path | None = None
+        self,
+        ids: Iterable[np.ndarray],
+        pieces: Iterable[pa.Table],
+        count: int,
+        scratch: Path | None = None,
+        memory: int = JOIN_MEMORY,
     ):
         """`ids` are those of the result's `count` rows, in order."""
         self._folder = tempfile.TemporaryDirectory(prefix=".kestrel-", dir=scratch)
-        folder, parts = Path(self._folder.name), -(-count // JOIN_ROWS)
-
-        def bucket(table: pa.Table) -> np.ndarray:
-            return (table["id"].to_numpy() * np.uint64(0xD6E8FEB86659FD93) >> np.uint64(32)) % np.uint64(
-                parts
-            )
+        folder, dealer = Path(self._folder.name), _Dealer(memory)
 
         def numbered() -> Iterator[pa.Table]:
             start = 0
@@ -209,8 +264,8 @@ class Aligned:
                 yield pa.table({"id": some.astype(np.uint64), "row": np.arange(start, start + len(some))})
                 start += len(some)
 
-        def join(part: int) -> pa.Table:
-            rows, columns = (_take_file(folder / f"{side}-{part}") for side in ("rows", "kept"))
+        def join(bucket: list[Path]) -> pa.Table:
+            rows, columns = map(_take_file, bucket)
             places = pc.index_in(rows["id"], columns["id"].combine_chunks())
             if places.null_count:
                 raise WrongResultError(
@@ -219,20 +274,23 @@ class Aligned:
             # A row's number takes the place of its id from here on.
             return columns.take(places).set_column(0, "id", rows["row"])
 
-        def sort(part: int) -> pa.Table:
-            window = _take_file(folder / f"window-{part}")
-            order = np.empty(len(window), np.intp)
-            order[window["id"].to_numpy() % JOIN_ROWS] = np.arange(len(window))
-            with pa.ipc.new_stream(path := str(folder / f"sorted-{part}"), window.schema.remove(0)) as out:
-                out.write_table(window.remove_column(0).take(order))
-            return pa.ipc.open_stream(pa.memory_map(path)).read_all()
+        def sort(files: list[Path]) -> pa.Table:
+            window = _take_file(files[0])
+            with pa.ipc.new_stream(path := f"{files[0]}-sorted", window.schema.remove(0)) as out:
+                out.write_table(window.remove_column(0).take(np.argsort(window["id"].to_numpy())))
+            with pa.memory_map(path) as mapped:
+                return pa.ipc.open_stream(mapped).read_all()
 
-        _deal(numbered(), bucket, parts, folder / "rows")
-        _deal(pieces, bucket, parts, folder / "kept")
-        joined = in_parallel(join, range(parts), _JOIN_THREADS)
-        _deal(joined, lambda table: table["id"].to_numpy() // JOIN_ROWS, parts, folder / "window")
+        def hashed(ids: np.ndarray) -> np.ndarray:
+            return (ids * np.uint64(0xD6E8FEB86659FD93) >> np.uint64(32)).astype(np.int64)
+
+        parts = -(-count // JOIN_ROWS)
+        sides = {folder / "rows": numbered(), folder / "kept": pieces}
+        buckets = dealer.deal(sides, hashed, range(1 << 32), parts)
+        joined = in_parallel(join, buckets, dealer.threads)
+        windows = dealer.deal({folder / "window": joined}, np.asarray, range(count), len(buckets))
         #: Mapped from disk.
-        self.table = pa.concat_tables(in_parallel(sort, range(parts), _JOIN_THREADS))
+        self.table = pa.concat_tables(in_parallel(sort, windows, dealer.threads))
 
     def __enter__(self) -> Self:
         return self
@@ -244,7 +302,11 @@ class Aligned:
 def write_beside(columns: pa.Table, footer: pq.FileMetaData, sink) -> None:
     """Writes the first rows of `columns` as Parquet, with the row groups of the result file that has `footer`."""
     start = 0
-    with pq.ParquetWriter(sink, columns.schema, compression="zstd") as writer:
+    # Parquet lacks some of Arrow's types, such as durations. Readers restore them from a schema in the footer,
+    # which must be that of the file with both sets of columns.
+    joint = pa.schema([*footer.schema.to_arrow_schema(), *columns.schema])
+    with pq.ParquetWriter(sink, columns.schema, compression="zstd", store_schema=False) as writer:
+        writer.add_key_value_metadata({"ARROW:schema": base64.b64encode(joint.serialize())})
         for group in range(footer.num_row_groups):
             rows = footer.row_group(group).num_rows
             writer.write_table(columns.slice(start, rows), row_group_size=rows)
@@ -257,34 +319,71 @@ def attached(rows: bytes, columns: pa.Table) -> bytes:
     return _native.attach_columns(rows, more.getvalue())
 
 
-def _deal(
-    tables: Iterable[pa.Table], choose: Callable[[pa.Table], np.ndarray], parts: int, prefix: Path
-) -> None:
-    """Appends each row to the file that `choose` numbers for it."""
+class _Dealer:
+    """Cuts tables into files that are each small enough for one thread of a join with this much memory."""
 
-    def order(table: pa.Table) -> tuple[pa.Table, np.ndarray]:
-        chosen = choose(table).astype(np.uint16)
-        return table.take(np.argsort(chosen, kind="stable")), np.bincount(chosen, minlength=parts)
+    def __init__(self, memory: int):
+        memory = min(memory, JOIN_MEMORY)
+        self.threads = min(_JOIN_THREADS, max(1, memory // _THREAD_MEMORY))
+        #: The most bytes that a thread takes at once.
+        self.size = memory // self.threads // _JOIN_COPIES
 
-    with contextlib.ExitStack() as stack:
-        writers = []
-        for table, counts in in_parallel(order, tables, _JOIN_THREADS):
-            writers = writers or [
-                stack.enter_context(pa.ipc.new_stream(f"{prefix}-{part}", table.schema))
-                for part in range(parts)
-            ]
-            for writer, end, rows in zip(writers, counts.cumsum(), counts, strict=True):
-                writer.write_table(table.slice(end - rows, rows))
+    def deal(
+        self,
+        sides: dict[Path, Iterable[pa.Table]],
+        place_of: Callable[[np.ndarray], np.ndarray],
+        places: range,
+        parts: int,
+    ) -> list[list[Path]]:
+        """For each of at least `parts` consecutive runs of `places`, a file of each side's rows whose ids lie there."""
+        step = -(-len(places) // min(parts, _OPEN_FILES_MAX))
+        runs, dealt = [places[at : at + step] for at in range(0, len(places), step)], []
+        for prefix, tables in sides.items():
+            self._write(tables, lambda ids: (place_of(ids) - places.start) // step, len(runs), prefix)
+        for number, run in enumerate(runs):
+            files = [Path(f"{prefix}-{number}") for prefix in sides]
+            size = sum(file.stat().st_size for file in files)
+            if size <= self.size or len(run) == 1:
+                dealt.append(files)
+            else:
+                dealt += self.deal(
+                    {file: _drain(file) for file in files}, place_of, run, 1 + 3 * size // (2 * self.size)
+                )
+        return dealt
+
+    def _write(self, tables: Iterable[pa.Table], choose: Callable, parts: int, prefix: Path) -> None:
+        """Appends each row to the file that `choose` numbers for its id."""
+
+        def order(table: pa.Table) -> tuple[pa.Table, np.ndarray]:
+            chosen = choose(table["id"].to_numpy()).astype(np.uint16)
+            return table.take(np.argsort(chosen, kind="stable")), np.bincount(chosen, minlength=parts)
+
+        with contextlib.ExitStack() as stack:
+            writers = []
+            for table, counts in in_parallel(
+                order, _regrouped(tables, PIECE_ROWS, self.size // 4), self.threads
+            ):
+                writers = writers or [
+                    stack.enter_context(pa.ipc.new_stream(f"{prefix}-{part}", table.schema))
+                    for part in range(parts)
+                ]
+                for writer, end, rows in zip(writers, counts.cumsum(), counts, strict=True):
+                    writer.write_table(table.slice(end - rows, rows))
+
+
+def _drain(path: Path) -> Iterator[pa.Table]:
+    """A file's rows, in at least one table. The file is then deleted."""
+    with pa.OSFile(str(path)) as file, pa.ipc.open_stream(file) as batches:
+        yield batches.schema.empty_table()
+        yield from (pa.Table.from_batches([batch]) for batch in batches)
+    path.unlink()
 
 
 def _take_file(path: Path) -> pa.Table:
-    with pa.OSFile(str(path)) as file:
-        table = pa.ipc.open_stream(file).read_all()
-    path.unlink()
-    return table
+    return pa.concat_tables(_drain(path))
 
 
-def add_to_folder(folder: Path, columns: KeptColumns) -> None:
+def add_to_folder(folder: Path, columns: KeptColumns, memory: int) -> None:
     """Adds the kept columns to each result file in `folder`."""
     files = sorted(folder.glob("*.parquet"))
     footers = [pq.read_metadata(file) for file in files]
@@ -295,7 +394,7 @@ def add_to_folder(folder: Path, columns: KeptColumns) -> None:
             with pq.ParquetFile(path) as file:
                 yield from (batch["id"].to_numpy() for batch in file.iter_batches(PIECE_ROWS, columns=["id"]))
 
-    aligned = Aligned(ids(), columns.pieces(), starts[-1], scratch=folder)
+    aligned = Aligned(ids(), columns.pieces(_Dealer(memory).size // 4), starts[-1], folder, memory)
 
     def add(number: int) -> None:
         extra = files[number].with_suffix(".kept")
@@ -304,4 +403,7 @@ def add_to_folder(folder: Path, columns: KeptColumns) -> None:
         extra.unlink()
 
     with aligned:
-        list(in_parallel(add, range(len(files))))
+        # A thread holds one row group at a time.
+        rows = max(footer.row_group(at).num_rows for footer in footers for at in range(footer.num_row_groups))
+        size = aligned.table.nbytes * rows // starts[-1] + PIECE_BYTES
+        list(in_parallel(add, range(len(files)), min(FILES_AT_ONCE, max(1, memory // (2 * size)))))

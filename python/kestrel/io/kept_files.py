@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
 if TYPE_CHECKING:
+    from kestrel._native import Input
     from kestrel.io.kept import KeptColumns
 
 
@@ -18,6 +19,8 @@ class KeptFiles(NamedTuple):
     types: dict[str, str]
     #: Parquet files of `id` and the kept columns, each with its count of rows.
     files: list[tuple[Path, int]]
+    #: The column that stands in for ids, if any does.
+    key: str = ""
 
 
 def with_keys(digest: str, columns: "KeptColumns | None") -> str:
@@ -37,6 +40,26 @@ def with_keys(digest: str, columns: "KeptColumns | None") -> str:
         lengths.update(np.diff(offsets))
         values.update(keys.buffers()[2][offsets[0] : offsets[-1]])
     return hashlib.sha256(lengths.digest() + values.digest()).hexdigest()[: len(digest)]
+
+
+def keyed_digest(points: "Input", kept: KeptFiles) -> str:
+    """A digest of each key with its vector, whatever their order. Empty if there is no key."""
+    if not kept.key:
+        return ""
+    import pyarrow.parquet as pq
+
+    from kestrel.core.parallel import in_parallel
+    from kestrel.io import keys
+
+    def runs() -> Iterator[tuple]:
+        start = 0
+        for path, _ in kept.files:
+            with pq.ParquetFile(path) as file:
+                for batch in file.iter_batches(points.shard_rows // 4, columns=[kept.key]):
+                    yield start, keys.hashes(batch[0])
+                    start += len(batch)
+
+    return f"{sum(in_parallel(lambda run: points.digest_under(*run), runs(), 4)) % 2**128:032x}"
 
 
 def first_row_number(digest: str) -> int:
@@ -70,13 +93,17 @@ def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles
         return path, len(piece)
 
     with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-        yield KeptFiles(types_of(columns.schema), list(in_parallel(write, enumerate(columns.pieces()), 4)))
+        files = list(in_parallel(write, enumerate(columns.pieces()), 4))
+        yield KeptFiles(types_of(columns.schema), files, columns.key or "")
 
 
 def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
-    """A column in which a batch's `stored` files have other values than `kept`, however either is cut into files."""
+    """A column in which a batch's `stored` files have other values than `kept`, however either is ordered or cut into files."""
+    import numpy as np
     import pyarrow as pa
     import pyarrow.parquet as pq
+
+    from kestrel.io import keys
 
     stored = list(stored)
     if len(stored) == len(kept.files) and all(
@@ -84,13 +111,21 @@ def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
     ):
         return None
 
-    def encoded(files: Iterable, name: str) -> pa.Buffer:
+    def column(files: list, name: str) -> pa.ChunkedArray:
+        values = pa.concat_tables(pq.ParquetFile(file).read([name]) for file in files)[name]
+        # One array of a plain type holds only 2 GiB.
+        return values.cast(pa.large_binary()) if values.type in (pa.string(), pa.binary()) else values
+
+    def order(files: list) -> np.ndarray:
+        by_key = [np.concatenate(list(map(keys.hashes, column(files, kept.key).chunks)))] if kept.key else []
+        return np.lexsort([column(files, "id").to_numpy(), *by_key])
+
+    def encoded(files: list, rows: np.ndarray, name: str) -> pa.Buffer:
         """Equal values give equal bytes, even where they are NaN."""
-        column = pa.concat_tables(pq.ParquetFile(file).read(["id", name]) for file in files)
-        pq.write_table(column.sort_by("id").combine_chunks(), sink := pa.BufferOutputStream())
+        table = pa.table({name: column(files, name).take(rows)})
+        pq.write_table(table.combine_chunks(), sink := pa.BufferOutputStream())
         return sink.getvalue()
 
-    for name in kept.types:
-        if encoded(map(pa.BufferReader, stored), name) != encoded((path for path, _ in kept.files), name):
-            return name
-    return None
+    sides = list(map(pa.BufferReader, stored)), [path for path, _ in kept.files]
+    first, second = ((files, order(files)) for files in sides)
+    return next((name for name in kept.types if encoded(*first, name) != encoded(*second, name)), None)

@@ -1,4 +1,4 @@
-"""Cuts a pinned input into shards, which workers read straight from the store. The driver reads no vector but the first."""
+"""Cuts a pinned input into shards, which workers read straight from the store. The driver decodes no vector but the first."""
 
 from __future__ import annotations
 
@@ -21,12 +21,13 @@ from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import joint_id_type
 from kestrel.errors import InputError
 from kestrel.io import inputs
-from kestrel.io.kept import KeptColumns, is_key
-from kestrel.io.lake import pinning, store
-from kestrel.io.lake.pinning import MATRIX_SUFFIXES, RAW_TYPES, REQUESTS_AT_ONCE, PinnedFile
-from kestrel.io.lake.tables import Column
+from kestrel.io.kept import KeptColumns, is_key, refuse_repeated_keys
+from kestrel.io.lake import listing, pinning, store
+from kestrel.io.lake.contents import Contents
+from kestrel.io.lake.listing import RAW_TYPES, REQUESTS_AT_ONCE
+from kestrel.io.lake.pinning import PinnedFile
 from kestrel.io.sharding import shard_bounds
-from kestrel.io.source import Reading
+from kestrel.io.source import Reading, keeps_any
 
 
 class _MatrixRows:
@@ -73,8 +74,8 @@ class _MatrixRows:
 
 
 def _open(file: PinnedFile) -> _MatrixRows | pinning.ParquetRows:
-    suffix = os.path.splitext(file.object.url)[1].lower()
-    return _MatrixRows(file, suffix) if suffix in MATRIX_SUFFIXES else pinning.ParquetRows(file)
+    suffix = pinning.matrix_suffix(file.object)
+    return _MatrixRows(file, suffix) if suffix else pinning.ParquetRows(file)
 
 
 class _Ids(NamedTuple):
@@ -86,6 +87,7 @@ class _Ids(NamedTuple):
 
     @staticmethod
     def of(rows: pinning.ParquetRows, column: str, url: str) -> _Ids:
+        rows.refuse_ambiguous([column])
         if column == "id" and column not in rows.types:
             return _Ids()
         rows.require([column], "id")
@@ -123,7 +125,10 @@ class PinnedInput:
         self._columns, pinned = pinning.column_names(reading[:2]), list(map(pinning.pin, paths))
         #: The paths, each table's with its snapshot.
         self.names = [each.name for each in pinned]
-        measured = in_parallel(measure, [file for each in pinned for file in each.files], REQUESTS_AT_ONCE)
+        files = [file for each in pinned for file in each.files]
+        listing.refuse_repeats(file.object.url for file in files)
+        self._contents = Contents(file.object for file in files)
+        measured = in_parallel(measure, files, REQUESTS_AT_ONCE)
         if not (with_rows := [each for each in measured if each[1]]):
             raise InputError(f"{', '.join(self.names)} has no rows; give at least one point")
         self.files, counts, ids = zip(*with_rows, strict=True)
@@ -136,6 +141,14 @@ class PinnedInput:
         #: Whether it has tables without integer ids, and whether they have a key instead.
         self.is_numbered, self._has_key = next(iter(kinds), (False, False))
         self._file_edges = [0, *itertools.accumulate(counts)]
+        if self._has_key:
+            refuse_repeated_keys(
+                [file for file, _, each in with_rows if each], reading.id_column, sum(counts)
+            )
+        elif self.is_numbered:
+            for file, first_id, each in zip(self.files, self._file_edges, ids, strict=False):
+                if each and not file.columns:
+                    pinning.ParquetRows(file).has_index_of_ids(first_id)
         self._options = {"round_float64": reading.round_float64, "metric": reading.metric}
         self.rows: int = self._file_edges[-1]
         self.id_type: str = _native.common_id_type([(each or _Ids()).type for each in ids])
@@ -150,14 +163,15 @@ class PinnedInput:
     def fingerprint(self) -> str:
         """Equal for two inputs only if they are the same rows of the same versions of the same files, read alike."""
         digest = hashlib.sha256(repr(self._options).encode())
-        for found, stored, deleted in self.files:
-            columns = tuple((stored or {}).get(name, Column(name)) for name in self._columns)
-            digest.update(repr((found, columns, None if deleted is None else deleted.tolist())).encode())
+        for found, stored, deleted, partition in self.files:
+            deleted = None if deleted is None else deleted.tolist()
+            digest.update(repr((found, self._columns, stored, deleted, partition)).encode())
+        digest.update(repr(self._contents.digests).encode())
         return digest.hexdigest()
 
     def kept(self, keep: Sequence[str]) -> KeptColumns | None:
         """Its key and the columns to `keep`, which are read from the same versions as the vectors."""
-        if not self._has_key and not set(keep) - {"id"}:
+        if not self._has_key and not keeps_any(keep, self._columns[0]):
             return None
         ids = self._columns[0], self.is_numbered, self._has_key
         return KeptColumns.of_pinned(self.files, self._file_edges[:-1], *ids, keep)
@@ -192,6 +206,7 @@ class PinnedInput:
         for before, now in zip(pinned, current, strict=True):
             if before != now:
                 raise before.changed()
+        self._contents.require_unchanged()
 
     def _slices(self, shard: int) -> list[_Slice]:
         (start, stop), edges, slices = self._shard_edges[shard : shard + 2], self._file_edges, []
@@ -213,7 +228,7 @@ class PinnedInput:
             points = pa.Table.from_batches(_as_points(batch, self.is_numbered) for batch in batches)
             ids = ids if self.is_numbered else None
         with _naming([piece]):
-            matrix, (ids, _) = inputs.to_arrays(points, ids)
+            matrix, (ids, _) = inputs.to_arrays(points, ids, may_round=self._options["round_float64"])
         return matrix, ids
 
 

@@ -5,6 +5,9 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel._native import Input
+from kestrel.errors import InputError
+from kestrel.io.lake import listing, store
+from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
     from kestrel.io.kept import KeptColumns
@@ -39,15 +42,43 @@ def remark_on_numbering(kept: "KeptColumns | None") -> str:
     return f"the input has no integer ids, so its rows are numbered{key}"
 
 
+def keeps_any(keep: Sequence[str], id_column: str) -> bool:
+    """Whether `keep` asks for more than the `id` that a result has anyway."""
+    return any(name != "id" or id_column != "id" for name in keep)
+
+
 def open_files(
     paths: Sequence[str | os.PathLike], reading: Reading, keep: Sequence[str] = (), first_id: int = 0
 ) -> Source:
-    """Opens local files and folders. It loads Arrow only if there are columns to keep."""
+    """Opens local files and folders. It loads Arrow only if there are columns to keep, or no integer ids."""
+
+    def check_more() -> None:
+        for added in sorted(set(listing.local_files(paths)) - set(files)):
+            raise InputError(
+                f"{added}: was added to the input while that was in use; start again once nothing writes to it"
+            )
+        contents.require_unchanged()
+
+    files = listing.local_files(paths)
+    # The engine words what is wrong with a file that cannot be read.
+    contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
     id_column, vector_column, round_float64, metric = reading
-    points = Input.open(paths, id_column, vector_column, round_float64, first_id, metric)
-    kept = None
-    if points.has_key or set(keep) - {"id"}:
+    points = Input.open(files, id_column, vector_column, round_float64, first_id, metric, check_more)
+    kept, is_numbered = None, points.is_numbered and not first_id
+    if points.has_key or keeps_any(keep, id_column):
         from kestrel.io.kept import KeptColumns
 
         kept = KeptColumns.of_files(points, id_column, keep)
-    return Source(points, kept, points.is_numbered and not first_id)
+    if is_numbered and not points.has_key and _numbers_are_ids(points):
+        is_numbered = False
+    return Source(points, kept, is_numbered)
+
+
+def _numbers_are_ids(points: Input) -> bool:
+    """See `ParquetRows.has_index_of_ids`."""
+    from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
+
+    files = [(store.head(path), first_id) for path, first_id in points.files()]
+    tables = [(file, first_id) for file, first_id in files if file and not matrix_suffix(file)]
+    indexed = [ParquetRows(PinnedFile(file)).has_index_of_ids(first_id) for file, first_id in tables]
+    return all(indexed)

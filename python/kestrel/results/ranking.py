@@ -1,5 +1,6 @@
 """The points with the highest outlier scores, from any result: in memory, in a folder or on a cluster."""
 
+import contextlib
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Protocol
@@ -10,6 +11,7 @@ import pyarrow.compute as pc
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
+from kestrel.core.text import texts
 from kestrel.errors import InputError, NotFoundError
 
 #: The ids that pass a filter are held if there are no more than this. They take 8 bytes each.
@@ -147,12 +149,48 @@ def _matching(piece: pa.Table, where: dict) -> pa.Table:
     for name, given in where.items():
         kind, values = piece[name].type, list(given) if isinstance(given, list | tuple | set) else [given]
         try:
-            values = [uuid.UUID(str(value)).bytes for value in values] if kind == pa.uuid() else values
-            column = _comparable(piece[name])
-            piece = piece.filter(pc.is_in(column, pa.array(values).cast(column.type)))
-        except (pa.ArrowException, ValueError):
+            piece = piece.filter(_is_among(piece[name], values))
+        except (pa.ArrowException, ValueError, OverflowError):
             raise InputError(f"column {name!r} is {kind}, and cannot be compared with {given!r}") from None
     return piece
+
+
+def _is_among(column: pa.ChunkedArray, values: list) -> pa.ChunkedArray:
+    """Each value is one that the column could hold, or the text that `outliers` lists for one."""
+    comparable = _comparable(column)
+    if pa.types.is_duration(column.type) or pa.types.is_time(column.type):
+        # Arrow cannot parse these.
+        listed = dict(zip(texts(distinct := column.unique()), distinct, strict=True))
+        values = [
+            listed.get(value) if isinstance(value, str) else _scalar(value, column.type) for value in values
+        ]
+        scalars = [value for value in values if value is not None]
+    else:
+        scalars = [_scalar(value, column.type) for value in values]
+    return pc.is_in(
+        comparable, pa.array([scalar.cast(comparable.type) for scalar in scalars], comparable.type)
+    )
+
+
+def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
+    """`value` with nothing lost, in a type that can be cast to a column's `kind`."""
+    if isinstance(value, pa.Scalar):
+        value = value.as_py()
+    if value is None:
+        return pa.scalar(None)
+    if kind == pa.uuid():
+        return pa.scalar(value if isinstance(value, bytes) else uuid.UUID(str(value)).bytes)
+    if isinstance(value, str) and (pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind)):
+        with contextlib.suppress(ValueError):
+            return pa.scalar(bytes.fromhex(value))
+    if isinstance(value, int) and value >= 2**63:
+        return pa.scalar(str(value))
+    # Arrow takes pandas' times for Python's, which end at microseconds.
+    if getattr(value, "nanosecond", 0):
+        return pa.scalar(value, pa.timestamp("ns", value.tzinfo and "UTC"))
+    if getattr(value, "nanoseconds", 0):
+        return pa.scalar(value, pa.duration("ns"))
+    return pa.scalar(value)
 
 
 def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:

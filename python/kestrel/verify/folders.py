@@ -7,7 +7,6 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
@@ -16,7 +15,7 @@ import pyarrow.parquet as pq
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import kept_files
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
-from kestrel.io.lake.pinning import RAW_TYPES, SUFFIXES
+from kestrel.io.lake.listing import RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
 from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
@@ -70,7 +69,7 @@ class _KeptValues:
     def batches(self) -> Iterator[pa.RecordBatch]:
         piece, stored = self.piece, pq.read_schema(self.piece.path).names
         # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
-        folders = dict(part.split("=", 1) for part in piece.path.absolute().parent.parts if "=" in part)
+        folders = partition_values(str(piece.path))
         if absent := [name for name in self.names if name not in stored and name not in folders]:
             raise WrongResultError(f"{piece.path} has no column {absent[0]!r}, which the result keeps")
         ids = piece.columns[:1] if piece.first_id is None else []
@@ -79,7 +78,7 @@ class _KeptValues:
             # A key may itself be called "id", like the row numbers before it, so columns go by position.
             own = dict(zip(wanted, batch.columns[not ids :], strict=True))
             values = [
-                own[name] if name in own else pa.repeat(unquote(folders[name]), len(batch))
+                own[name] if name in own else pa.repeat(pa.scalar(folders[name], pa.string()), len(batch))
                 for name in self.names
             ]
             yield pa.record_batch([batch.column(0), *values], ["id", *self.names])
@@ -141,6 +140,7 @@ def check_folder(
     Only a report says what the digest is and how scores were computed, so without one neither is checked,
     and distances are taken to be Euclidean.
     """
+    files = local_files(inputs), local_files(queries)
     results, report = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS), _report(out)
     if report:
         claims = Claims.of(report)
@@ -154,7 +154,7 @@ def check_folder(
             f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
         )
     claims = dataclasses.replace(claims, has_queries=bool(queries))
-    points, asked = _pieces(inputs, list(columns)), _pieces(queries, list(columns))
+    points, asked = (_pieces(paths, list(columns)) for paths in files)
     if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
         points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
     _check_id_types(points + asked, results)
@@ -215,7 +215,7 @@ def _numbered_as_batches(
     for paths in [inputs] if count == 1 else ([path] for path in inputs):
         source = open_files(paths, Reading(*columns, round_float64=True, metric=metric))
         first_id = kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
-        pieces += _pieces(paths, list(columns), first_id=first_id * source.is_numbered)
+        pieces += _pieces(local_files(paths), list(columns), first_id=first_id * source.is_numbered)
     return pieces
 
 

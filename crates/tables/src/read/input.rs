@@ -1,7 +1,6 @@
 //! All the files of an input, as one sequence of rows.
 
-use std::collections::HashSet;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -11,9 +10,9 @@ use bytes::Bytes;
 use kestrel_search::Points;
 use kestrel_task::Metric;
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::array::{Array, raw_element};
+use super::digest::digest_of;
 use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::pin::Pin;
 use super::table::{IdSource, Origin, Table};
@@ -33,9 +32,7 @@ pub struct Input {
     parts: Vec<Part>,
     dim: usize,
     options: InputOptions,
-    /// The files and folders that were named.
-    paths: Vec<PathBuf>,
-    /// Every file that they stood for, with rows or without.
+    /// Every file, with rows or without.
     pins: Vec<Pin>,
 }
 
@@ -108,18 +105,9 @@ impl Source {
 }
 
 impl Input {
-    /// A folder stands for the Parquet and matrix files under it, in the order of their paths.
-    /// Names in it that start with `_` or `.` are skipped, as Arrow and Spark do.
+    /// Opens these files, in this order. The Python package decides which files a folder or a glob stands for.
     pub fn open(paths: &[PathBuf], options: &InputOptions) -> Result<Self, TableError> {
-        let mut files = Vec::new();
-        for path in paths {
-            let before = files.len();
-            list_files(path, &mut files)?;
-            if files.len() == before {
-                return Err(Problem::NoFiles.in_file(path.display()));
-            }
-        }
-        let pins = Pin::all(files)?;
+        let pins = Pin::all(paths.into())?;
         if options.wait_for_clock_tick {
             Pin::wait_for_clock_tick(&pins);
         }
@@ -129,8 +117,8 @@ impl Input {
             Ok((name.to_string(), source.map_err(|problem| problem.in_file(name))?, Some(pin.clone())))
         };
         let sources = pins.iter().map(open).collect::<Result<_, TableError>>()?;
-        let names: Vec<_> = paths.iter().map(|path| path.display().to_string()).collect();
-        Ok(Self { paths: paths.into(), pins, ..Self::new(&names.join(", "), sources, options)? })
+        let name = paths.first().map_or("the input".into(), |path| path.display().to_string());
+        Ok(Self { pins, ..Self::new(&name, sources, options)? })
     }
 
     /// `values` is a row-major matrix of little-endian numbers. Without `ids`, its rows are numbered.
@@ -165,18 +153,12 @@ impl Input {
             let problem = Problem::OtherIds { column: options.id_column.clone(), other: first.name.clone() };
             return Err(problem.in_file(&other.name));
         }
-        Ok(Self { parts, dim, options: options.clone(), paths: Vec::new(), pins: Vec::new() })
+        Ok(Self { parts, dim, options: options.clone(), pins: Vec::new() })
     }
 
-    /// Fails if any file has been written, replaced, removed or added since the input was opened.
+    /// Fails if any file's size or times show that it has been written, replaced or removed since it was opened.
     pub fn check_unchanged(&self) -> Result<(), TableError> {
-        let mut files = Vec::new();
-        let listing = self.paths.iter().try_for_each(|path| list_files(path, &mut files));
-        self.pins.iter().try_for_each(Pin::check)?;
-        listing?;
-        let pinned: HashSet<_> = self.pins.iter().map(|pin| &pin.path).collect();
-        let added = files.iter().find(|file| !pinned.contains(file));
-        added.map_or(Ok(()), |file| Err(Problem::Added.in_file(file.display())))
+        self.pins.iter().try_for_each(Pin::check)
     }
 
     /// The same for one of [`Self::files`], by its position. It is for a caller that has read the file itself.
@@ -274,8 +256,7 @@ impl Input {
                 Ok(points) => points,
                 Err(error) => return Some(error),
             };
-            let hash = |row| xxh3_128_with_seed(bytemuck::cast_slice(points.vector(row)), points.ids[row]);
-            let sum = (0..points.len()).map(hash).fold(0, u128::wrapping_add);
+            let sum = digest_of(&points);
             let failure = ids.add(&points.ids).err().map(no_room);
             let mut digest = digest.lock().unwrap();
             *digest = digest.wrapping_add(sum);
@@ -322,24 +303,4 @@ impl Part {
 
 fn extension(path: &Path) -> String {
     path.extension().unwrap_or_default().to_string_lossy().to_ascii_lowercase()
-}
-
-fn list_files(path: &Path, files: &mut Vec<PathBuf>) -> Result<(), TableError> {
-    if !path.is_dir() {
-        files.push(path.into());
-        return Ok(());
-    }
-    let entries = fs::read_dir(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-    let mut entries = entries.map_err(|error| Problem::from(error).in_file(path.display()))?;
-    entries.retain(|entry| !matches!(entry.file_name().as_encoded_bytes(), [b'_' | b'.', ..]));
-    entries.sort_by_key(fs::DirEntry::file_name);
-    for path in entries.iter().map(fs::DirEntry::path) {
-        let extension = extension(&path);
-        let is_known =
-            ["parquet", "parq", "pq", "npy"].contains(&&extension[..]) || raw_element(&extension).is_some();
-        if is_known || path.is_dir() {
-            list_files(&path, files)?;
-        }
-    }
-    Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod array;
 mod column;
+mod digest;
 mod id_set;
 mod input;
 mod pin;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use kestrel_search::Points;
 use kestrel_task::Metric;
 
+pub use digest::{digest_of, hash_keys};
 pub use input::Input;
 pub use table::IdSource;
 pub use values::Element;

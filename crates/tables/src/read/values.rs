@@ -35,6 +35,26 @@ impl Element {
     }
 }
 
+/// A number that float32 may not hold.
+struct Wide {
+    rounded: f32,
+    is_exact: bool,
+    /// What an error calls it.
+    shown: f64,
+}
+
+impl Wide {
+    fn of_float(value: f64) -> Self {
+        Self { rounded: value as f32, is_exact: f64::from(value as f32) == value, shown: value }
+    }
+
+    /// By way of float64 it would be rounded twice, and might miss the nearest float32.
+    fn of_integer(value: i64) -> Self {
+        let rounded = value as f32;
+        Self { rounded, is_exact: rounded as i128 == i128::from(value), shown: value as f64 }
+    }
+}
+
 /// Appends coordinates to points whose ids are already there.
 pub(super) struct Coordinates<'a> {
     points: &'a mut Points,
@@ -57,12 +77,9 @@ impl<'a> Coordinates<'a> {
             Element::U8 => self.append_narrow(bytes, |bytes| u8::from_le_bytes(bytes).into()),
             Element::F16 => self.append_narrow(bytes, |bytes| f16::from_le_bytes(bytes).to_f32_const()),
             Element::F32 => self.append_narrow(bytes, f32::from_le_bytes),
-            Element::F64 => self.append_wide(bytes, |bytes| (f64::from_le_bytes(bytes), true)),
-            Element::I32 => self.append_wide(bytes, |bytes| (i32::from_le_bytes(bytes).into(), true)),
-            Element::I64 => self.append_wide(bytes, |bytes| {
-                let whole = i64::from_le_bytes(bytes);
-                (whole as f64, whole as f64 as i128 == i128::from(whole))
-            }),
+            Element::F64 => self.append_wide(bytes, |bytes| Wide::of_float(f64::from_le_bytes(bytes))),
+            Element::I32 => self.append_wide(bytes, |bytes| Wide::of_float(i32::from_le_bytes(bytes).into())),
+            Element::I64 => self.append_wide(bytes, |bytes| Wide::of_integer(i64::from_le_bytes(bytes))),
         }
     }
 
@@ -82,19 +99,19 @@ impl<'a> Coordinates<'a> {
         Err(self.problem(at, self.points.coords[at].into()))
     }
 
-    /// For the others. `read` gives a value, and whether that is still exact.
+    /// For the others.
     fn append_wide<const N: usize>(
         &mut self,
         bytes: &[u8],
-        read: impl Fn([u8; N]) -> (f64, bool),
+        read: impl Fn([u8; N]) -> Wide,
     ) -> Result<(), Problem> {
         let (start, coords) = (self.points.coords.len(), &mut self.points.coords);
         let values = || bytes.as_chunks().0.iter().map(|&bytes| read(bytes));
-        coords.extend(values().map(|(value, _)| value as f32));
-        let fault = (start..).zip(values()).find(|&(at, (value, is_exact))| {
-            !coords[at].is_finite() || !(self.may_round || is_exact && f64::from(coords[at]) == value)
-        });
-        fault.map_or(Ok(()), |(at, (value, _))| Err(self.problem(at, value)))
+        coords.extend(values().map(|wide| wide.rounded));
+        let fault = (start..)
+            .zip(values())
+            .find(|(_, wide)| !wide.rounded.is_finite() || !(self.may_round || wide.is_exact));
+        fault.map_or(Ok(()), |(at, wide)| Err(self.problem(at, wide.shown)))
     }
 
     fn problem(&self, coordinate: usize, value: f64) -> Problem {

@@ -8,7 +8,7 @@ use parquet::basic::{Compression, Encoding};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, KeyValue};
 use parquet::file::properties::WriterProperties;
 use parquet::file::reader::ChunkReader;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
@@ -190,6 +190,10 @@ impl<W: Write + Send> FileWriter<W> {
             group.append_column(&bytes, summary).map_err(io_error)?;
         }
         group.close().map(drop).map_err(io_error)
+    }
+
+    pub fn annotate(&mut self, pair: KeyValue) {
+        self.0.append_key_value_metadata(pair);
     }
 
     pub fn finish(mut self) -> io::Result<()> {

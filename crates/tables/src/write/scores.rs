@@ -82,7 +82,8 @@ pub(super) fn side_by_side(fields: [&[TypePtr]; 2]) -> io::Result<SchemaDescript
 }
 
 /// Writes the file `rows` with the columns of `more`, such as its scores, after its own. Both must have the same
-/// row groups. Nothing is decoded, and one row group is in memory at a time.
+/// row groups. Nothing is decoded, and one row group is in memory at a time. The key-value metadata of `more`
+/// becomes the whole file's.
 pub fn attach_columns(
     rows: &impl ChunkReader,
     more: &impl ChunkReader,
@@ -91,6 +92,9 @@ pub fn attach_columns(
     let [rows_footer, more_footer] = footers(rows, more)?;
     let fields = [&rows_footer, &more_footer].map(|footer| footer.file_metadata().schema().get_fields());
     let mut file = FileWriter::new(sink, &side_by_side(fields)?)?;
+    for pair in more_footer.file_metadata().key_value_metadata().into_iter().flatten() {
+        file.annotate(pair.clone());
+    }
     for (left, right) in rows_footer.row_groups().iter().zip(more_footer.row_groups()) {
         let count = left.num_rows() as usize;
         let left = left.columns().iter().map(|chunk| Chunk::copy_of(rows, chunk, count));

@@ -17,6 +17,7 @@ from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.commit import commit_writes
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
+from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.storage import catalog
 from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
@@ -58,6 +59,10 @@ class Execution:
         _check_options(job.options)
         snapshot, excluded = catalog.snapshot(self._etcd, job.dataset, job.id), self._excluded()
         if not is_takeover:
+            try:
+                refuse_repeated_keys(self._context.config, self._etcd, snapshot, lambda: is_over(job))
+            except TurnEnded:
+                return
             spec = self._spec(snapshot, job.options, excluded)
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
         # Writing the record, even unchanged, shuts out every earlier turn.

@@ -123,6 +123,12 @@ def admit(
     return Vacancy(dataset, existing[0].created if existing else None)
 
 
+def digest_of_keyed(etcd: Etcd, dataset: str, keyed_digest: str) -> str | None:
+    """The digest of the batch that has these keys and vectors in some order, if there is one."""
+    batches = (Batch.decode(entry.value) for entry in etcd.list(keys.batch(dataset)))
+    return next((batch.digest for batch in batches if batch.keyed_digest == keyed_digest), None)
+
+
 def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:
     if known.keys() != kept.keys():
         listed = [", ".join(names) or "no columns" for names in (known, kept)]

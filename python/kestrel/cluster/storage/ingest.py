@@ -38,6 +38,10 @@ class _Offer(NamedTuple):
     kept: kept_files.KeptFiles
     #: Added to every id.
     id_offset: int
+    #: Of the ids and vectors alone, as they were read.
+    points_digest: str
+    #: See `Batch`.
+    keyed_digest: str
 
 
 def ingest(
@@ -65,20 +69,24 @@ def ingest(
                 try:
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
-                    offer = offer or _validated(dataset, name, source, stack)
+                    offer = offer or _validated(etcd, dataset, name, source, stack)
                     return _add(config, etcd, offer, upload, progress)
                 except FolderLost:
                     continue
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
-def _validated(dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack) -> _Offer:
-    digest = kept_files.with_keys(source.points.validate(), source.kept)
+def _validated(
+    etcd: Etcd, dataset: str, name: str | None, source: Source, stack: contextlib.ExitStack
+) -> _Offer:
+    digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
+    if keyed_digest := kept_files.keyed_digest(source.points, kept):
+        digest = datasets.digest_of_keyed(etcd, dataset, keyed_digest) or digest
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    return _Offer(dataset, name, digest, source.points, kept, id_offset)
+    return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest)
 
 
 def _add(
@@ -98,6 +106,10 @@ def _add(
         try:
             files = upload.store(progress, offer.kept.files, offer.id_offset)
             points.check_unchanged()
+            if upload.digest() != offer.points_digest:
+                raise InputError(
+                    "the points changed while they were stored; start again once nothing writes to them"
+                )
         except InputError as error:
             # A refusal says that nothing was added, but an unanswered record may yet land.
             raise unanswered or error from None
@@ -115,6 +127,8 @@ def _add(
             kept=offer.kept.types,
             kept_order=tuple(offer.kept.types),
             metric=points.metric,
+            key=offer.kept.key,
+            keyed_digest=offer.keyed_digest,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         _native.failpoint("ingest.before_record")

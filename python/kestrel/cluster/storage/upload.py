@@ -61,6 +61,8 @@ class Upload:
         self._kept: Sequence[tuple[Path, int]] = ()
         self._id_offset = 0
         self._stored: dict[int, _Stored] = {}
+        #: What each shard adds to the digest of the points, as it was last sent.
+        self._digests: dict[int, int] = {}
 
     def announce(self) -> None:
         """Opens the folder."""
@@ -81,6 +83,10 @@ class Upload:
             self._takers = takers(self._etcd)
             pending = self._in_doubt()
         return [shard.file for shard in self._stored.values()]
+
+    def digest(self) -> str:
+        """That of the rows that were stored, which `Input.validate` gave too unless they have changed since."""
+        return f"{sum(self._digests.values()) % 2**128:032x}"
 
     def holders_stay(self) -> list[Clause]:
         """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
@@ -128,7 +134,9 @@ class Upload:
             path, rows = self._kept[number]
             return path.name, path.read_bytes(), rows
         start, stop = self._bounds[index : index + 2]
-        return f"shard-{index:05}.parquet", self._points.shard(start, stop, self._id_offset), stop - start
+        shard = self._points.shard(start, stop, self._id_offset)
+        self._digests[index] = _native.shard_digest(shard, self._id_offset)
+        return f"shard-{index:05}.parquet", shard, stop - start
 
     def _store(self, index: int, planned: Iterable[str]) -> _Stored:
         name, data, rows = self._file(index)

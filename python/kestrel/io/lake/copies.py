@@ -10,11 +10,15 @@ import shutil
 import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io.lake import integrity, logs, manifest, store
+from kestrel.io.lake import integrity, listing, manifest, store
+
+if TYPE_CHECKING:
+    from kestrel.io.lake.pinning import PinnedPath
 
 _COPY_BYTES = 16 << 20
 
@@ -28,14 +32,17 @@ def of_inputs(
     An input is read several times, and must not change in between. Errors name the originals, not the copies.
     A table's copy has only the `columns` of ids and vectors, and those to `keep`.
     """
-    logs.refuse_local_tables(filter(_is_plain, paths))
     if all(map(_is_plain, paths)):
         yield list(paths)
         return
+    from kestrel.io.lake import pinning
+
+    pins = [None if _is_plain(path) else pinning.pin(path) for path in paths]
+    listing.refuse_repeats(file.object.url for pinned in filter(None, pins) for file in pinned.files)
     with tempfile.TemporaryDirectory(prefix="kestrel-input-") as spool:
         copies = [
-            [path] if _is_plain(path) else _copy_input(path, columns, keep, Path(spool, str(number)))
-            for number, path in enumerate(paths)
+            _copy_input(pinned, columns, keep, Path(spool, str(number))) if pinned else [path]
+            for number, (path, pinned) in enumerate(zip(paths, pins, strict=True))
         ]
         try:
             yield [copy for each in copies for copy in each]
@@ -90,9 +97,7 @@ def _is_plain(path: str | os.PathLike) -> bool:
     return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
 
 
-def _copy_input(
-    path: str | os.PathLike, columns: Sequence[str], keep: Sequence[str], spool: Path
-) -> list[Path]:
+def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str], spool: Path) -> list[Path]:
     import pyarrow.parquet as pq
 
     from kestrel.io.lake import pinning
@@ -110,11 +115,15 @@ def _copy_input(
             return None
         # Without the column `id`, rows are numbered.
         live.require([] if id_column == "id" else [id_column], "id")
+        live.refuse_ambiguous([id_column])
         live.require(vector_columns, "vector")
         # `verify` asks for a key by the name that a result gives it.
         live.require_kept([name for name in keep if name not in ("id", "key")])
-        # A partition's value stays in the name of its folder.
-        names = [name for name in dict.fromkeys([id_column, *vector_columns, *keep]) if name in live.types]
+        ids = [id_column] if id_column in live.types else []
+        others = [
+            name for name in [*vector_columns, *keep] if name != id_column and name in live.schema.names
+        ]
+        names = list(dict.fromkeys(ids + others))
         target.parent.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as stack:
             writer = None
@@ -125,7 +134,7 @@ def _copy_input(
                 writer.write_batch(batch)
         return target
 
-    pinned, (id_column, *vector_columns) = pinning.pin(path), pinning.column_names(columns)
+    id_column, *vector_columns = pinning.column_names(columns)
     if not (copies := list(filter(None, in_parallel(copy, pinned.files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
     return copies

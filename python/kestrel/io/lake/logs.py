@@ -3,12 +3,13 @@
 Such a table keeps deleted and rewritten rows in its files, and only its log says which rows are live.
 """
 
+import contextlib
 import os
 import re
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 
-from kestrel.errors import InputError
+from kestrel.errors import AccessDeniedError, InputError
+from kestrel.io.lake import store
 
 #: For each format, the folder of a table that holds its log, a pattern for the files that prove it, and a remedy.
 _LOGS = {
@@ -20,7 +21,7 @@ _LOGS = {
     ),
     "Hudi": (".hoodie", r".+", "read it with its own library, and give Kestrel those rows as plain Parquet"),
 }
-LOG_FOLDERS = [folder for folder, _, _ in _LOGS.values()]
+_LOG_FOLDERS = [folder for folder, _, _ in _LOGS.values()]
 
 
 def find(files: Iterable[str]) -> Iterator[tuple[str, str]]:
@@ -45,25 +46,24 @@ def _tables_proved_by(file: str) -> Iterator[tuple[str, str]]:
             yield found[1], kind
 
 
-def refuse_logs_above(paths: Iterable[str | os.PathLike]) -> None:
-    """Raises `InputError` if any of these local files or folders is a part of a table."""
-    for parent in {parent for path in paths for parent in Path(os.path.realpath(path)).parents}:
-        refuse_logs(str(parent), _log_files(parent))
+def refuse_logs_above(paths: Iterable[str]) -> None:
+    """Raises `InputError` if any of these files or folders is a part of a table, by its name or where its links lead."""
+    folders = set()
+    for path in paths:
+        for name in [path] if store.is_url(path) else [os.path.abspath(path), os.path.realpath(path)]:
+            while (name := name.rpartition("/")[0]) not in folders and (
+                store.is_url(name) or name[:1] == "/"
+            ):
+                folders.add(name)
+    for folder in sorted(folders):
+        refuse_logs(folder, _log_files(folder))
 
 
-def refuse_local_tables(paths: Iterable[str | os.PathLike]) -> None:
-    """Raises `InputError` if any of these files or folders is a table, holds one, or is a part of one."""
-    resolved = [os.path.realpath(path) for path in paths]
-    refuse_logs_above(resolved)
-    for path in resolved:
-        for folder, children, _ in os.walk(path, followlinks=True):
-            refuse_logs(folder, _log_files(folder))
-            children[:] = [child for child in children if child[0] not in "_."]
-
-
-def _log_files(table: str | Path) -> Iterator[str]:
-    for folder in LOG_FOLDERS:
-        try:
-            yield from (f"{folder}/{name}" for name in os.listdir(os.path.join(table, folder)))
-        except OSError:
-            continue
+def _log_files(table: str) -> Iterator[str]:
+    for folder in _LOG_FOLDERS:
+        # A credential may allow nothing above its own prefix.
+        with contextlib.suppress(AccessDeniedError, OSError):
+            if store.is_url(table):
+                yield from (each.url[len(table) + 1 :] for each in store.below(f"{table}/{folder}"))
+            else:
+                yield from (f"{folder}/{name}" for name in os.listdir(f"{table}/{folder}"))

@@ -127,6 +127,7 @@ def _damaged(found: store.Object, data: bytes, others: list[re.Match]) -> Standi
 
 
 def _listing(url: str) -> dict[str, store.Object]:
+    url = store.locate(url)
     return {each.url[len(url) + 1 :]: each for each in store.below(url)}
 
 

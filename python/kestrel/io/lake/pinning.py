@@ -6,42 +6,26 @@ A path is a file, a folder, a glob or a table. Whatever is written after it has 
 from __future__ import annotations
 
 import contextlib
-import fnmatch
 import itertools
+import json
 import os
-import re
 from collections.abc import Iterator, Sequence
-from pathlib import Path
 from typing import NamedTuple
-from urllib.parse import unquote
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import AccessDeniedError, InputError, KestrelError, NotFoundError
-from kestrel.io.lake import logs, store, tables
+from kestrel.errors import InputError, KestrelError, NotFoundError
+from kestrel.io.lake import listing, logs, store, tables
+from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 from kestrel.io.lake.tables import Column
 
-#: The type of the numbers in each format that only its extension tells.
-RAW_TYPES = {
-    ".fvecs": "<f4",
-    ".bvecs": "u1",
-    ".fbin": "<f4",
-    ".f16bin": "<f2",
-    ".u8bin": "u1",
-    ".i8bin": "i1",
-}
-#: Of the files that hold vectors and nothing else.
-MATRIX_SUFFIXES = (".npy", *RAW_TYPES)
-#: Of the files in a folder that count as input.
-SUFFIXES = (".parquet", ".parq", ".pq", *MATRIX_SUFFIXES)
-#: Small requests wait for the store's latency and nothing else, so many can be in flight.
-REQUESTS_AT_ONCE = 32
 #: Parquet is read in requests of this size, so that a huge row group need not fit in memory.
 _BUFFER_BYTES = 8 << 20
-_WILDCARD = re.compile(r"[*?\[]")
+#: A batch has about this many bytes at most, as far as the footer tells.
+_BATCH_BYTES = 8 << 20
 
 
 class PinnedFile(NamedTuple):
@@ -52,6 +36,8 @@ class PinnedFile(NamedTuple):
     columns: dict[str, Column] | None = None
     #: The positions of the rows that its table has deleted, ascending.
     deleted: np.ndarray | None = None
+    #: The columns whose one value its table records for it.
+    partition: dict[str, pa.Scalar] | None = None
 
 
 class PinnedPath(NamedTuple):
@@ -74,8 +60,9 @@ def pin(path: str | os.PathLike) -> PinnedPath:
     found = store.head(url)
     if (not found or url.endswith(".metadata.json")) and (table := tables.snapshot(url)):
         return _pin_table(table)
-    root, objects = (url, [found]) if found else _search(url)
-    _refuse_parts_of_tables(root)
+    if found:
+        logs.refuse_logs_above([url])
+    objects = [found] if found else listing.search(url)
     if not objects:
         raise NotFoundError(f"{url} holds no Parquet files or matrices; check the path")
     return PinnedPath(url, list(map(PinnedFile, objects)))
@@ -86,88 +73,88 @@ def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
     for url, found in zip(urls, in_parallel(store.head, urls, REQUESTS_AT_ONCE), strict=True):
         if not found:
             raise NotFoundError(f"{url}, a file of {table.name}, does not exist; name a later snapshot")
-        files.append(PinnedFile(found, table.columns, table.files[url]))
+        files.append(PinnedFile(found, table.columns, table.files[url], table.partitions[url]))
     if not files:
         raise InputError(f"{table.name} has no rows; give at least one point")
     return PinnedPath(table.name, files, is_table=True)
 
 
-def _search(url: str) -> tuple[str, list[store.Object]]:
-    """The folder that was listed, and the input files in it that a folder's name or a glob selects."""
-    root, pattern, objects = url, [], store.below(url)
-    if not objects and (wildcard := _WILDCARD.search(url)):
-        root = url[: wildcard.start()].rpartition("/")[0]
-        pattern, objects = url[len(root) + 1 :].split("/"), store.below(root)
-    names = {each.url[len(root) + 1 :]: each for each in objects}
-    chosen = {
-        name: each
-        for name, each in names.items()
-        if name.lower().endswith(SUFFIXES)
-        and not re.search(r"(^|/)[_.]", name)
-        and _matches(name.split("/"), pattern)
-    }
-    # A glob may pass beside a table, but not through one.
-    for table, log in logs.find(names):
-        if not pattern or any(name.startswith(table) for name in chosen):
-            logs.refuse_logs(root, [log])
-    return root, list(chosen.values())
-
-
-def _matches(segments: list[str], pattern: list[str]) -> bool:
-    """Whether the pattern selects this path, or a folder above it. `**` stands for any number of folders."""
-    if not pattern or not segments:
-        return not pattern
-    if pattern[0] == "**":
-        return _matches(segments, pattern[1:]) or _matches(segments[1:], pattern)
-    return fnmatch.fnmatchcase(segments[0], pattern[0]) and _matches(segments[1:], pattern[1:])
-
-
-def _refuse_parts_of_tables(url: str) -> None:
-    """Looks for a table's log beside each folder above `url`."""
-    if not store.is_url(url):
-        return logs.refuse_logs_above([url])
-    while store.is_url(url := url.rpartition("/")[0]):
-        for folder in logs.LOG_FOLDERS:
-            # A credential may allow nothing above its own prefix.
-            with contextlib.suppress(AccessDeniedError):
-                logs.refuse_logs(url, (each.url[len(url) + 1 :] for each in store.below(f"{url}/{folder}")))
+def matrix_suffix(file: store.Object) -> str | None:
+    """The suffix of its format, if it is a matrix. Like the engine, this knows .npy under another name."""
+    suffix = os.path.splitext(file.url)[1].lower()
+    if suffix in listing.SUFFIXES:
+        return suffix if suffix in listing.MATRIX_SUFFIXES else None
+    return ".npy" if store.read(file, 0, 6) == b"\x93NUMPY" else None
 
 
 class ParquetRows:
     """The live rows of a pinned Parquet file, under the names that its table gives the columns.
 
-    A column that it lacks may come from a folder's name, such as `day=2026-03-01`. Opening reads the footer.
+    A column that it lacks may be a partition of its table, or without one, a folder such as `day=2026-03-01`. Opening reads the footer.
     """
 
     def __init__(self, pinned: PinnedFile):
         self._url = pinned.object.url
         with self._blaming_the_file():
             self._file = pq.ParquetFile(
-                store.Reader(pinned.object), buffer_size=_BUFFER_BYTES, pre_buffer=False
+                store.Reader(pinned.object),
+                buffer_size=_BUFFER_BYTES,
+                pre_buffer=False,
+                page_checksum_verification=True,
             )
-        self._stored = _fields(self._file.schema_arrow, pinned.columns)
-        pairs = (part.split("=", 1) for part in Path(self._url).parent.parts if "=" in part)
-        self._constants = {name: unquote(value) for name, value in pairs if name not in self._stored}
+            groups = map(self._file.metadata.row_group, range(self._file.num_row_groups))
+            self._edges = [0, *itertools.accumulate(group.num_rows for group in groups)]
+            if self._edges[-1] != self._file.metadata.num_rows:
+                raise OSError("its row groups do not add up")
+        found = _fields(self._file.schema_arrow, pinned.columns)
+        self._stored = {name: fields[0] for name, fields in found.items() if len(fields) == 1}
+        self._ambiguous = {name: fields for name, fields in found.items() if len(fields) > 1}
+        partition = pinned.partition
+        if partition is None:
+            values = listing.partition_values(self._url)
+            partition = {name: pa.scalar(value, pa.string()) for name, value in values.items()}
+        self._constants = {name: value for name, value in partition.items() if not found.get(name)}
         self._deleted = np.zeros(0, np.int64) if pinned.deleted is None else pinned.deleted
-        self.rows: int = self._file.metadata.num_rows - len(self._deleted)
+        self.rows: int = self._edges[-1] - len(self._deleted)
         #: The type of each column that the file itself holds.
         self.types = {name: field.type for name, field in self._stored.items()}
-        #: Those columns, and its folders'.
-        self.schema = pa.schema(self.types | dict.fromkeys(self._constants, pa.string()))
+        #: Those columns, and its partition's.
+        self.schema = pa.schema(self.types | {name: value.type for name, value in self._constants.items()})
 
     def require(self, names: Sequence[str], role: str) -> None:
         """Raises `InputError` unless the file holds these columns, which the option for `role` named."""
+        self.refuse_ambiguous(names)
         if absent := [name for name in names if name not in self.types]:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r}, only {list(self.types)}; set --{role}-column"
             )
 
     def require_kept(self, names: Sequence[str]) -> None:
-        """The same for columns to keep, which may also be its folders'."""
+        """The same for columns to keep, which may also be its partition's."""
+        self.refuse_ambiguous(names)
         if absent := [name for name in names if name not in self.schema.names]:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r} to keep, only {', '.join(self.schema.names)}"
             )
+
+    def has_index_of_ids(self, first_id: int) -> bool:
+        """For a file without the column `id`: whether pandas left the ids in its footer, as it does a range.
+
+        Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
+        """
+        self.refuse_ambiguous(["id"])
+        ids = range_indexes(self._file.schema_arrow).get("id")
+        if ids is not None and ids != range(first_id, first_id + self.rows):
+            raise InputError(
+                f"{self._url} has its ids as a pandas index that was not stored; write it with index=True"
+            )
+        return ids is not None
+
+    def refuse_ambiguous(self, names: Sequence[str]) -> None:
+        """Raises `InputError` if several of the file's columns answer to one of these names."""
+        for name in filter(self._ambiguous.__contains__, names):
+            candidates = " or ".join(repr(field.name) for field in self._ambiguous[name])
+            raise InputError(f"{self._url} may have column {name!r} as {candidates}; rewrite the file")
 
     def position(self, live_row: int) -> int:
         """Where a live row lies in the file, counting the deleted rows before it."""
@@ -178,22 +165,31 @@ class ParquetRows:
         self, names: Sequence[str], start: int, stop: int, rows_max: int = 1 << 16
     ) -> Iterator[pa.RecordBatch]:
         """These columns of the live rows from `start` up to `stop`. Only their row groups are read, each from its beginning."""
-        start, stop, metadata = self.position(start), self.position(stop - 1) + 1, self._file.metadata
-        sizes = (metadata.row_group(group).num_rows for group in range(metadata.num_row_groups))
-        edges = [0, *itertools.accumulate(sizes)]
-        groups = [
-            group for group in range(len(edges) - 1) if edges[group] < stop and edges[group + 1] > start
-        ]
-        at, stored = edges[groups[0]], [self._stored[name].name for name in names if name in self._stored]
-        with self._blaming_the_file():
-            for batch in self._file.iter_batches(
-                rows_max, groups, list(dict.fromkeys(stored)), use_threads=False
-            ):
-                first, last = max(at, start), min(at + len(batch), stop)
-                if first < last:
-                    yield self._live(batch.slice(first - at, last - first), names, first)
-                if (at := at + len(batch)) >= stop:
-                    return
+        is_to_end, start, stop = stop == self.rows, self.position(start), self.position(stop - 1) + 1
+        stored = list(dict.fromkeys(self._stored[name].name for name in names if name in self._stored))
+        for group, (at, end) in enumerate(itertools.pairwise(self._edges)):
+            if max(at, start) >= min(end, stop):
+                continue
+            rows = min(rows_max, self._batch_rows(group, stored))
+            with self._blaming_the_file():
+                for batch in self._file.iter_batches(rows, [group], stored, use_threads=False):
+                    first, last = max(at, start), min(at + len(batch), stop)
+                    if first < last:
+                        yield self._live(batch.slice(first - at, last - first), names, first)
+                    if (at := at + len(batch)) >= stop and not is_to_end:
+                        return
+                # The library passes over a page whose header is damaged, and every later row then moves up.
+                if at != end:
+                    raise OSError("a column ends early")
+
+    def _batch_rows(self, number: int, stored: Sequence[str]) -> int:
+        group = self._file.metadata.row_group(number)
+        chunks = map(group.column, range(group.num_columns))
+        paths = tuple(f"{name}." for name in stored)
+        size = sum(
+            each.total_uncompressed_size for each in chunks if f"{each.path_in_schema}.".startswith(paths)
+        )
+        return 1 + _BATCH_BYTES * group.num_rows // max(size, 1)
 
     def _live(self, batch: pa.RecordBatch, names: Sequence[str], position: int) -> pa.RecordBatch:
         columns = [
@@ -218,15 +214,21 @@ class ParquetRows:
             raise InputError(f"{self._url} is not Parquet, or is damaged: {error}") from None
 
 
-def _fields(schema: pa.Schema, columns: dict[str, Column] | None) -> dict[str, pa.Field]:
-    """A file's fields, by their names in its table. Those that the table has dropped are left out."""
-    by_name = {field.name: field for field in schema}
-    if columns is None:
-        return by_name
-    by_id = {(field.metadata or {}).get(b"PARQUET:field_id"): field for field in schema}
-    has_ids = by_id.keys() != {None}
-    found = {
-        name: by_id.get(str(field_id).encode()) if has_ids and field_id is not None else by_name.get(stored)
-        for name, (stored, field_id) in columns.items()
-    }
-    return {name: field for name, field in found.items() if field is not None}
+def range_indexes(schema: pa.Schema) -> dict[str, range]:
+    """pandas keeps an index of evenly spaced integers in a table's metadata, and not as a column."""
+    indexes = json.loads((schema.metadata or {}).get(b"pandas", "{}")).get("index_columns", [])
+    ranges = (index for index in indexes if isinstance(index, dict) and isinstance(index.get("name"), str))
+    return {index["name"]: range(index["start"], index["stop"], index["step"]) for index in ranges}
+
+
+def _fields(schema: pa.Schema, columns: dict[str, Column] | None) -> dict[str, list[pa.Field]]:
+    """For each column of a file's table, the fields of the file that may be it. Dropped ones are left out."""
+    ids = [(field.metadata or {}).get(b"PARQUET:field_id") for field in schema]
+
+    def fields(column: Column) -> list[pa.Field]:
+        if column.field_id is not None and any(ids):
+            return [schema[at] for at, each in enumerate(ids) if each == b"%d" % column.field_id]
+        return [schema[at] for name in column.names for at in schema.get_all_field_indices(name)]
+
+    columns = {name: Column((name,)) for name in schema.names} if columns is None else columns
+    return {name: fields(column) for name, column in columns.items()}

@@ -39,7 +39,7 @@ class Object(NamedTuple):
 
     url: str
     size: int
-    #: The ETag, or a disk file's time of modification.
+    #: The ETag, which may be empty, or a disk file's time of modification.
     version: str
 
     def changed(self) -> InputError:
@@ -54,7 +54,16 @@ def is_url(path: object) -> bool:
 
 def locate(path: str | os.PathLike) -> str:
     """The form of a URL or path that means the same on every machine."""
-    return path.rstrip("/") if is_url(path) else os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
+    if is_url(path):
+        # `"$BUCKET/$PREFIX"` easily doubles a slash, and a listing would give the names back without it.
+        scheme, _, rest = path.partition("://")
+        return f"{scheme}://{re.sub('/+', '/', rest).rstrip('/')}"
+    return os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
+
+
+def on_disk(path: str, status: os.stat_result) -> Object:
+    """The version of a disk file that has this status."""
+    return Object(path, status.st_size, str(status.st_mtime_ns))
 
 
 def destination(out: str | os.PathLike) -> str:
@@ -296,10 +305,7 @@ def _explained(url: str, *expected: type[Exception]) -> Iterator[None]:
 class _Disk:
     def head(self, url: str) -> Object | None:
         with self._explained(url), contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            return None if os.path.isdir(url) else self._object(url, os.stat(url))
-
-    def _object(self, url: str, stat: os.stat_result) -> Object:
-        return Object(url, stat.st_size, str(stat.st_mtime_ns))
+            return None if os.path.isdir(url) else on_disk(url, os.stat(url))
 
     def below(self, url: str) -> list[Object]:
         def complain(error: OSError) -> None:
@@ -307,9 +313,15 @@ class _Disk:
             if not isinstance(error, FileNotFoundError | NotADirectoryError):
                 raise error
 
+        paths, seen = [], set()
         with self._explained(url):
-            folders = os.walk(url, onerror=complain, followlinks=True)
-            paths = [f"{folder}/{name}" for folder, _, names in folders for name in names]
+            for folder, children, names in os.walk(url, onerror=complain, followlinks=True):
+                # Links may lead in a circle.
+                if (real := os.path.realpath(folder)) in seen:
+                    children.clear()
+                else:
+                    seen.add(real)
+                    paths += [f"{folder}/{name}" for name in names]
         return list(filter(None, map(self.head, paths)))
 
     def read(self, found: Object, start: int, stop: int) -> bytes:
@@ -320,7 +332,7 @@ class _Disk:
         ):
             file.seek(start)
             data = file.read(stop - start)
-            if self._object(found.url, os.fstat(file.fileno())) == found:
+            if on_disk(found.url, os.fstat(file.fileno())) == found:
                 return data
         raise found.changed()
 
@@ -349,7 +361,7 @@ class _Disk:
             fcntl.flock(file, fcntl.LOCK_EX)
             # The lock's last holder may have given the name to a new file.
             stat = os.stat(url)
-            if os.path.samestat(stat, os.fstat(file.fileno())) and self._object(url, stat) == found:
+            if os.path.samestat(stat, os.fstat(file.fileno())) and on_disk(url, stat) == found:
                 return self.write(url, data, may_replace=True)
         return False
 

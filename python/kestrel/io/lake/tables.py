@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
 
 from kestrel.errors import InputError, KestrelError
 from kestrel.io.lake import store
@@ -29,9 +30,9 @@ _DELTA_FEATURES = {
 
 
 class Column(NamedTuple):
-    """How to find a column in a Parquet file: by its field id if both have one, and otherwise by its name."""
+    """How to find a column in a Parquet file: by its field id if both have one, and otherwise by any of its names."""
 
-    name: str
+    names: tuple[str, ...]
     field_id: int | None = None
 
 
@@ -44,6 +45,8 @@ class TableSnapshot(NamedTuple):
     files: dict[str, np.ndarray | None]
     #: Where its files have each column, by the name that the table gives it.
     columns: dict[str, Column]
+    #: For each file, the columns that have one value in it, which the table records.
+    partitions: dict[str, dict[str, pa.Scalar]]
 
 
 def snapshot(url: str) -> TableSnapshot | None:
@@ -75,7 +78,6 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
 
 
 def _delta(root: str, version: int | None) -> TableSnapshot:
-    import pyarrow as pa
     from deltalake import DeltaTable
 
     table = DeltaTable(root, version, storage_options={"allow_http": "true"})
@@ -83,25 +85,44 @@ def _delta(root: str, version: int | None) -> TableSnapshot:
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
     fields = {field["name"]: field["metadata"] for field in json.loads(table.schema().to_json())["fields"]}
-    stored = {name: Column(fields[name].get("delta.columnMapping.physicalName", name)) for name in fields}
+    physical = {name: fields[name].get("delta.columnMapping.physicalName", name) for name in fields}
+    # The log has the last word on a partition's value, even if a file has a column of that name.
+    by = table.metadata().partition_columns
+    stored = {name: Column(() if name in by else (physical[name],)) for name in fields}
+    actions = pa.table(table.get_add_actions(flatten=True))
     # The log percent-encodes its paths, which are relative to the table unless it is a shallow clone.
-    paths = map(urllib.parse.unquote, pa.table(table.get_add_actions())["path"].to_pylist())
-    files = dict.fromkeys(store.locate(path if ":/" in path else f"{root}/{path}") for path in paths)
+    paths = map(urllib.parse.unquote, actions["path"].to_pylist())
+    urls = [store.locate(path if ":/" in path else f"{root}/{path}") for path in paths]
+    values = {name: _delta_partition(actions, name, physical[name]) for name in by if urls}
+    partitions = {url: {name: values[name][row] for name in by} for row, url in enumerate(urls)}
+    files = dict.fromkeys(urls)
     for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors()):
         for uri, is_live in zip(batch["filepath"].to_pylist(), batch["selection_vector"], strict=True):
             if (url := store.locate(urllib.parse.unquote(uri))) not in files:
                 raise ValueError(f"it has deletes for {url}, which is not among its files")
             files[url] = np.flatnonzero(~is_live.values.to_numpy(zero_copy_only=False))
-    return TableSnapshot(f"{root}@v{table.version()}", files, stored)
+    return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions)
+
+
+def _delta_partition(actions: pa.Table, name: str, physical_name: str) -> pa.ChunkedArray:
+    """Each file's value, as the text that the log has."""
+    values = actions[
+        f"partition.{physical_name if f'partition.{physical_name}' in actions.column_names else name}"
+    ]
+    if pa.types.is_timestamp(values.type):
+        values = values.cast(pa.timestamp(values.type.unit))
+    return values.cast(pa.string())
 
 
 def _iceberg(url: str) -> TableSnapshot:
     import pyarrow.compute as pc
     import pyarrow.parquet as pq
+    from pyiceberg.io.pyarrow import schema_to_pyarrow
     from pyiceberg.manifest import DataFileContent, FileFormat
     from pyiceberg.table import StaticTable
     from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
     from pyiceberg.table.puffin import PuffinFile
+    from pyiceberg.transforms import IdentityTransform
 
     endpoint = os.environ.get("AWS_ENDPOINT_URL")
     table = StaticTable.from_metadata(url, {"s3.endpoint": endpoint} if endpoint else {})
@@ -112,11 +133,19 @@ def _iceberg(url: str) -> TableSnapshot:
             if file_format == FileFormat.PUFFIN:
                 vectors = deletion_vectors_from_puffin_file(PuffinFile(file.read()))
                 return {vector.referenced_data_file: vector.to_vector() for vector in vectors}
-            rows = pq.read_table(file, columns=["file_path", "pos"])
+            rows = pq.read_table(file, columns=["file_path", "pos"], page_checksum_verification=True)
         targets = set(rows["file_path"].to_pylist())
         return {target: rows.filter(pc.field("file_path") == target)["pos"] for target in targets}
 
-    files = {}
+    def partition(file) -> dict[str, pa.Scalar]:
+        return {
+            column.name: pa.scalar(file.partition[at], schema_to_pyarrow(column.field_type))
+            for at, field in enumerate(specs[file.spec_id].fields)
+            if isinstance(field.transform, IdentityTransform) and (column := columns.get(field.source_id))
+        }
+
+    specs, columns = table.specs(), {column.field_id: column for column in table.schema().fields}
+    files, partitions = {}, {}
     for task in table.scan().plan_files():
         if any(each.content != DataFileContent.POSITION_DELETES for each in task.delete_files):
             raise ValueError("it has equality deletes; compact it first")
@@ -124,5 +153,8 @@ def _iceberg(url: str) -> TableSnapshot:
         found = (deletes_in(each.file_path, each.file_format).get(path) for each in task.delete_files)
         positions = [each.to_numpy() for each in found if each is not None]
         files[store.locate(path)] = np.unique(np.concatenate(positions)) if positions else None
-    stored = {field.name: Column(field.name, field.field_id) for field in table.schema().fields}
-    return TableSnapshot(table.metadata_location, files, stored)
+        partitions[store.locate(path)] = partition(task.file)
+    # Imported files have no field ids, and only the name mapping says what they call each column.
+    names = {field.field_id: tuple(field.names) for field in table.name_mapping() or ()}
+    stored = {column.name: Column(names.get(number, ()), number) for number, column in columns.items()}
+    return TableSnapshot(table.metadata_location, files, stored, partitions)

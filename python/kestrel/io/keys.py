@@ -1,0 +1,89 @@
+"""Keys: ids that are strings, bytes or UUIDs. Rows are numbered in their place, so no job would notice a repeat."""
+
+import contextlib
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+
+from kestrel import _native
+from kestrel.core.text import texts
+
+#: About this many hashes are in memory at once, and the rest in the temporary folder.
+HASHES_AT_ONCE = 1 << 21
+_FILES_MAX = 256
+_SUSPECTS_AT_ONCE = 1 << 10
+
+
+class Repeat(NamedTuple):
+    """A key, as `outliers` would list it, and the owners of two rows that have it."""
+
+    key: str
+    first: str
+    second: str
+
+    def __str__(self) -> str:
+        where = (
+            f"twice in {self.first}"
+            if self.first == self.second
+            else f"in both {self.first} and {self.second}"
+        )
+        return f"the key {self.key!r} appears {where}"
+
+
+#: Follows a `Repeat` in an error.
+REMEDY = "give each point its own key, and carry a column that may repeat, such as a card's, with --keep"
+
+
+def _plain(keys: pa.Array) -> pa.Array:
+    """Not every function takes dictionaries and views."""
+    keys = keys.dictionary_decode() if pa.types.is_dictionary(keys.type) else keys
+    plain = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+    return keys.cast(plain[keys.type]) if keys.type in list(plain) else keys
+
+
+def hashes(keys: pa.Array) -> np.ndarray:
+    """A uint64 for each key. A null counts as empty."""
+    keys = getattr(keys, "storage", keys).cast(pa.large_binary()).fill_null(b"")
+    _, offsets, data = keys.buffers()
+    offsets = np.frombuffer(offsets, np.int64, len(keys) + 1, 8 * keys.offset)
+    return np.frombuffer(_native.hash_keys(np.frombuffer(data or b"", np.uint8), offsets), np.uint64)
+
+
+def find_repeat(read: Callable[[], Iterable[tuple[str, pa.Array]]], count: int) -> Repeat | None:
+    """Looks among `count` keys, which `read` gives in runs, each after its owner's name. A null is no key."""
+
+    def runs() -> Iterator[tuple[str, pa.Array, np.ndarray]]:
+        for owner, keys in read():
+            if len(keys := _plain(keys).drop_null()):
+                yield owner, keys, hashes(keys)
+
+    # Different keys may share a hash, so the keys of those that repeat are read again.
+    for suspects in _repeated((hashed for *_, hashed in runs()), count):
+        owners = {}
+        for owner, keys, hashed in runs():
+            for key in texts(keys.take(np.flatnonzero(np.isin(hashed, suspects)))):
+                if key in owners:
+                    return Repeat(key, owners[key], owner)
+                owners[key] = owner
+    return None
+
+
+def _repeated(runs: Iterable[np.ndarray], count: int) -> Iterator[np.ndarray]:
+    """The numbers that appear more than once, some at a time."""
+    parts = min(_FILES_MAX, 1 + count // HASHES_AT_ONCE)
+    edges = np.arange(1, parts, dtype=np.uint64) * np.uint64((2**64 - 1) // parts)
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(tempfile.TemporaryFile()) for _ in range(parts)]
+        for run in map(np.sort, runs):
+            for file, some in zip(files, np.split(run, np.searchsorted(run, edges)), strict=True):
+                file.write(some)
+        for file in files:
+            file.seek(0)
+            (numbers := np.fromfile(file, np.uint64)).sort()
+            repeats = np.unique(numbers[1:][numbers[1:] == numbers[:-1]])
+            yield from (
+                repeats[at : at + _SUSPECTS_AT_ONCE] for at in range(0, len(repeats), _SUSPECTS_AT_ONCE)
+            )

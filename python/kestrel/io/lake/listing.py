@@ -1,0 +1,201 @@
+"""Which files a folder or a glob stands for, on a disk or in a bucket, however the job is run.
+
+Each file is listed once, is known to hold no rows, or is refused by name.
+"""
+
+import collections
+import fnmatch
+import os
+import re
+import stat
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from urllib.parse import unquote
+
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import InputError
+from kestrel.io.lake import logs, store
+
+#: The type of the numbers in each format that only its extension tells.
+RAW_TYPES = {
+    ".fvecs": "<f4",
+    ".bvecs": "u1",
+    ".fbin": "<f4",
+    ".f16bin": "<f2",
+    ".u8bin": "u1",
+    ".i8bin": "i1",
+}
+#: Of the files that hold vectors and nothing else.
+MATRIX_SUFFIXES = (".npy", *RAW_TYPES)
+#: Of the files that count as input whatever they hold.
+SUFFIXES = (".parquet", ".parq", ".pq", *MATRIX_SUFFIXES)
+#: Small requests wait for the store's latency and nothing else, so many can be in flight.
+REQUESTS_AT_ONCE = 32
+
+#: Of the files that count if they begin as Parquet. Under any other name, Parquet may be a draft or a spare copy.
+_OTHER_PARQUET_SUFFIX = re.compile(r"(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli|c\d{3}))?")
+#: Of the files that are passed over if they begin as text without a row of numbers.
+_TEXT_SUFFIX = re.compile(r"(\.(txt|json))?")
+#: Of those that are passed over unless they begin as Parquet or as a matrix.
+_ROWLESS_SUFFIX = re.compile(
+    r"\.(md|rst|html|pdf|png|jpe?g|svg|log|ya?ml|toml|ini|cfg|py|ipynb|sh|sql|crc|md5|sha\d+|ivecs|ibin)"
+)
+_NUMBERS_OR_BINARY = re.compile(rb"(?m)\d\.\d\S*[,;\s]+-?\d+\.\d|(^|\[)-?\d+[,;\t ]+-?\d+\b|[\x00-\x08]")
+_HEAD_BYTES = 4096
+_WILDCARD = re.compile(r"[*?\[]")
+
+#: What may be left of a pattern after the segments of a path so far. Without any, nothing below is selected.
+_Glob = frozenset[tuple[str, ...]]
+_EVERYTHING: _Glob = frozenset({()})
+
+
+def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
+    """The input files that these files and folders stand for. A path that names nothing is left for its reader to report."""
+    files = []
+    for path in map(os.fspath, paths):
+        if not os.path.isdir(path):
+            logs.refuse_logs_above([path])
+            files.append(path)
+        elif found := search(path):
+            files += [each.url for each in found]
+        else:
+            raise InputError(
+                f"{path}: holds no .parquet or .npy files, nor any .fvecs, .fbin or the like; "
+                "name the files themselves, or another folder"
+            )
+    refuse_repeats(files)
+    return files
+
+
+def search(url: str) -> list[store.Object]:
+    """The input files that a folder or a glob selects, in the order of their paths."""
+    found = _in_bucket(url) if store.is_url(url) else _on_disk(url)
+    others = [each for each in found if not each.url.lower().endswith(SUFFIXES)]
+    verdicts = zip(others, in_parallel(_is_input, others, REQUESTS_AT_ONCE), strict=True)
+    rowless = {each for each, is_input in verdicts if not is_input}
+    return [each for each in found if each not in rowless]
+
+
+def refuse_repeats(urls: Iterable[str]) -> None:
+    """Raises `InputError` if two of these are one file."""
+    seen = {}
+    for url in urls:
+        file = _identity(os.stat(url)) if os.path.exists(url) else url
+        if file in seen:
+            raise _read_twice(seen[file], url)
+        seen[file] = url
+
+
+def partition_values(url: str) -> dict[str, str | None]:
+    """The columns that the names of a plain file's folders give, such as `day=2026-03-01`."""
+    pairs = (part.split("=", 1) for part in store.locate(url).split("/")[:-1] if "=" in part)
+    return {name: None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value) for name, value in pairs}
+
+
+def _is_input(file: store.Object) -> bool:
+    """For a file whose name does not say so. Raises `InputError` if it is not, and yet might hold rows."""
+    head, suffix = bytes(store.read(file, 0, _HEAD_BYTES)), os.path.splitext(file.url)[1].lower()
+    if head.startswith(b"PAR1") and _OTHER_PARQUET_SUFFIX.fullmatch(suffix):
+        return True
+    is_prose = _TEXT_SUFFIX.fullmatch(suffix) and not _NUMBERS_OR_BINARY.search(head)
+    if not head.startswith((b"PAR1", b"\x93NUMPY")) and (
+        not head or is_prose or _ROWLESS_SUFFIX.fullmatch(suffix)
+    ):
+        return False
+    raise InputError(
+        f"{file.url} may hold rows, but is not named as Parquet or a matrix; rename or convert it, "
+        "begin its name with _ to leave it out, or choose files with a glob"
+    )
+
+
+def _split(url: str) -> tuple[str, _Glob]:
+    """The folder above any wildcard, and the pattern below it."""
+    if not (wildcard := _WILDCARD.search(url)):
+        return url, _EVERYTHING
+    root = url[: wildcard.start()].rpartition("/")[0]
+    return root or "/", frozenset({tuple(url[len(root) + 1 :].split("/"))})
+
+
+def _step(glob: _Glob, name: str) -> _Glob:
+    """What is left of `glob` below `name`. A folder that matches stands for its files, and `**` for any folders."""
+    # As for Spark, `_day=1` is a partition, and other such names are not data unless a pattern spells them out.
+    is_hidden, rests = name[0] == "." or (name[0] == "_" and "=" not in name), set()
+    for pattern in glob:
+        while pattern[:1] == ("**",):
+            rests |= set() if is_hidden else {pattern}
+            pattern = pattern[1:]
+        if not pattern and not is_hidden:
+            return _EVERYTHING
+        if pattern and fnmatch.fnmatchcase(name, pattern[0]) and (not is_hidden or pattern[0][0] == name[0]):
+            rests.add(pattern[1:])
+    return _EVERYTHING if () in rests else frozenset(rests)
+
+
+def _in_bucket(url: str) -> list[store.Object]:
+    root, glob = url, _EVERYTHING
+    if not (objects := store.below(url)) and _WILDCARD.search(url):
+        root, glob = _split(url)
+        objects = store.below(root)
+    names, chosen = {each.url[len(root) + 1 :]: each for each in objects}, {}
+    for name in filter(None, names):
+        rest = glob
+        for segment in name.split("/"):
+            rest = _step(rest, segment)
+        if rest == _EVERYTHING:
+            chosen[name] = names[name]
+    # A glob may pass beside a table, but not through one.
+    for table, log in logs.find(names):
+        if any(name.startswith(table) for name in chosen):
+            logs.refuse_logs(root, [log])
+    logs.refuse_logs_above([root])
+    return list(chosen.values())
+
+
+def _on_disk(path: str) -> list[store.Object]:
+    root, glob = (path, _EVERYTHING) if os.path.isdir(path) else _split(path)
+    try:
+        files = _walk(root, glob) if os.path.isdir(root) else []
+    except OSError as error:
+        state = "is a link that leads nowhere" if os.path.islink(error.filename) else "cannot be read"
+        raise InputError(
+            f"{error.filename} {state} ({error.strerror}), and may stand for rows; mend it, or remove it"
+        ) from None
+    logs.refuse_logs_above(file.url for file in files)
+    return sorted(files, key=lambda file: file.url.split("/"))
+
+
+def _walk(root: str, glob: _Glob) -> list[store.Object]:
+    """Links are followed last, so that one such as `latest -> day=2` finds its files listed under their own names."""
+    files, seen, waiting = [], {}, collections.deque([(root, glob, False)])
+    while waiting:
+        path, glob, is_linked = waiting.popleft()
+        status = os.stat(path)
+        if not (is_folder := stat.S_ISDIR(status.st_mode)) and glob != _EVERYTHING:
+            continue
+        first, is_first_linked = seen.setdefault((_identity(status), glob), (path, is_linked))
+        if first != path:
+            # Between two links, or two names of its own, nothing says which partition a file is in.
+            if is_first_linked or not is_linked:
+                raise _read_twice(first, path)
+        elif is_folder:
+            if is_linked and Path(path).parent.resolve().is_relative_to(Path(path).resolve()):
+                raise InputError(f"{path} is a link to a folder above itself; remove it")
+            with os.scandir(path) as entries:
+                for entry in entries:
+                    if rest := _step(glob, entry.name):
+                        add = waiting.append if entry.is_symlink() else waiting.appendleft
+                        add((entry.path, rest, is_linked or entry.is_symlink()))
+        elif stat.S_ISREG(status.st_mode):
+            files.append(store.on_disk(path, status))
+        else:
+            raise InputError(f"{path} is neither a file nor a folder; move it out of the input")
+    return files
+
+
+def _identity(status: os.stat_result) -> tuple[int, int]:
+    return status.st_dev, status.st_ino
+
+
+def _read_twice(first: str, second: str) -> InputError:
+    same = f"{first} is named twice" if first == second else f"{first} and {second} are one and the same"
+    return InputError(f"{same}, so its rows would be read twice; leave one out")

@@ -1,0 +1,123 @@
+"""Every row in a folder is read once, or the input is refused with a file's name: in one process and on Ray alike."""
+
+import os
+import re
+
+import kestrel
+import pyarrow.parquet as pq
+import pytest
+from deltalake import write_deltalake
+from kestrel import cli, errors
+from kestrel.io.lake import manifest, store
+from kestrel.io.shards import PinnedInput
+from kestrel.io.source import Reading
+
+from .test_lakes import assert_reads, publish, rows  # noqa: F401 - `publish` is a fixture.
+
+
+def write(path, start: int):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    pq.write_table(rows(start, start + 100), path)
+
+
+@pytest.fixture
+def given(tmp_path):
+    write(tmp_path / "in/day=1/a.parquet", 0)
+    return tmp_path / "in"
+
+
+def assert_refused(paths: list, words: str) -> None:
+    for read in (kestrel.knn, lambda paths: PinnedInput(paths, Reading())):
+        with pytest.raises(errors.InputError, match=re.escape(words)):
+            read(list(map(str, paths)))
+
+
+def test_parquet_is_read_under_the_names_that_writers_give_it(given, publish):  # noqa: F811
+    for number, name in enumerate(["day=2/000000_0", "day=2/b.parquet.gzip", "_shift=1/c.parquet"], 1):
+        write(given / name, 100 * number)
+    (given / "day=2/000001_0").touch()
+    for name in ("README.md", "notes.txt", "LICENSE", "manifest.json"):
+        (given / name).write_text('{"rows": 400, "model": 2.1}')
+    assert_reads(url := publish(given), range(400))
+    assert_reads(f"{url}/day=*/*", range(300))
+    assert cli.main(["knn", url, out := str(given.with_name("out"))]) == cli.main(["verify", url, out]) == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("a.parquet.bak", b"PAR1"),
+        ("b.log", b"PAR1"),
+        ("b", b"\x93NUMPY"),
+        ("b.orc", b"ORC"),
+        ("b.csv", b"id,x\n"),
+        ("000000_0", b"7\x010.5\x020.25\n"),
+        ("b.txt", b"0.5 -0.25\n"),
+        ("b.json", b'{"id": 7, "vector": [0.5, 0.25]}\n'),
+    ],
+)
+def test_any_other_file_that_may_hold_rows_is_refused(given, publish, name, content):  # noqa: F811
+    (given / name).write_bytes(content)
+    assert_refused([url := publish(given)], f"in/{name} may hold rows")
+    assert_reads(f"{url}/**/*.parquet", range(100))
+
+
+@pytest.mark.parametrize("glob", ["", "/day=*", "/*/*.parquet"])
+@pytest.mark.parametrize("name", ["day=2", "day=1/b.parquet"])
+def test_a_broken_link_is_refused(given, name, glob):
+    (given / name).symlink_to(given.with_name("unmounted"))
+    assert_refused([f"{given}{glob}"], f"{name} is a link that leads nowhere")
+
+
+def test_links_to_what_is_listed_anyway_add_nothing(given):
+    write(given / "day=2/a.parquet", 100)
+    write(given.with_name("elsewhere") / "a.parquet", 200)
+    write(given / "_versions/4/a.parquet", 300)
+    links = {
+        "current": "day=2",
+        "best.parquet": "day=1/a.parquet",
+        "day=3": "../elsewhere",
+        "day=4": "_versions/4",
+    }
+    for name, target in links.items():
+        (given / name).symlink_to(target)
+    assert_reads(f"{given}/current", range(100, 200))
+    assert_reads(f"{given}/[cd]*", range(400))
+    assert kestrel.knn(f"{given}/[cd]*", keep="day").kept["day"].unique().to_pylist() == list("1234")
+    for day in (1, 2):
+        (given / f"day={day}/all").symlink_to("..")
+    assert_reads(given, range(400))
+    assert_reads(f"{given}/**/*.parquet", range(400))
+    assert len(store.below(str(given))) == 5
+
+
+def test_one_file_under_two_names_is_refused(given, publish):  # noqa: F811
+    url = publish(given)
+    assert_refused([url, f"{url}/day=*"], "a.parquet is named twice")
+    os.link(given / "day=1/a.parquet", given / "b.parquet")
+    assert_refused([given], "are one and the same")
+
+
+def test_a_link_out_of_the_input_and_back_a_pipe_and_a_link_into_a_table_are_refused(given):
+    (odd := given / "odd").symlink_to("..")
+    assert_refused([given], "odd is a link to a folder above itself")
+    odd.unlink()
+    os.mkfifo(odd)
+    assert_refused([given], "odd is neither a file nor a folder")
+    odd.unlink()
+    write_deltalake(table := given.with_name("table"), rows(100, 200))
+    (given / "b.parquet").symlink_to(next(table.glob("*.parquet")))
+    assert_refused([given], "is a table of Delta Lake")
+
+
+def test_a_doubled_slash_changes_nothing(tmp_path, s3):
+    for number, name in enumerate(["0.parquet", "10.parquet", "_temporary/12.parquet"]):
+        write(tmp_path / "in/cards" / name, 100 * number)
+    write_deltalake(tmp_path / "in/table", rows(0, 100))
+    s3.upload(tmp_path / "in", "in")
+    for url in ("s3://lake//in/cards", "s3://lake/in//cards//*"):
+        assert_reads(url, range(200))
+    assert_refused(["s3://lake//in/table/*.parquet"], "is a table of Delta Lake")
+    assert cli.main(["knn", "s3://lake/in/cards", "s3://lake//out", "--scores"]) == 0
+    assert len(kestrel.outliers("s3://lake//out")) == 200
+    assert manifest.result_files("s3://lake//out", manifest.read_report("s3://lake/out"))
