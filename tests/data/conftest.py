@@ -1,6 +1,7 @@
 """A cluster with quick maintenance, and ways to look at and to spoil its disks."""
 
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -52,6 +53,18 @@ class Rig:
 
     def path(self, node: str, name: str = "") -> Path:
         return self.config.nodes[node].dir / "files" / name
+
+    def copy_disk(self, node: str, target: Path) -> None:
+        """Copies a running node's folder, and starts again if the node renames or removes a file meanwhile."""
+
+        def is_copied() -> bool:
+            shutil.rmtree(target, ignore_errors=True)
+            try:
+                return bool(shutil.copytree(self.config.nodes[node].dir, target))
+            except shutil.Error:
+                return False
+
+        self.until(is_copied)
 
     def on_disk(self, node: str) -> set[str]:
         root = self.path(node)

@@ -61,7 +61,7 @@ def test_scrubbing_finds_flipped_bits_and_a_disk_wiped_while_running(rig):
 def test_an_old_disk_is_reconciled_before_its_node_serves(start_rig):
     rig = start_rig(3, maintenance_seconds=1000)
     old = rig.client.ingest("cards", rig.points(6000), batch="old")
-    shutil.copytree(rig.config.nodes["node0"].dir, rig.folder / "backup")
+    rig.copy_disk("node0", rig.folder / "backup")
     new = rig.client.ingest("cards", rig.points(6000, 6000), batch="new")
     missed = {name for name, nodes in rig.listed(new.folder).items() if "node0" in nodes}
     rig.kill("node0")
@@ -81,7 +81,7 @@ def test_an_old_disk_is_reconciled_before_its_node_serves(start_rig):
 
 def test_the_last_copy_is_taken_back_from_a_disk_that_was_written_off(rig):
     name, (first, second) = next(iter(rig.listed().items()))
-    shutil.copytree(rig.config.nodes[first].dir, rig.folder / "real")
+    rig.copy_disk(first, rig.folder / "real")
     armed = rig.arm("repair.before_copy", "always hold")
     for node in (first, second):
         rig.kill(node)
