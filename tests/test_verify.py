@@ -265,3 +265,46 @@ def test_a_quick_check_says_what_it_left_out(forgery):
     forgery.columns["score"][12_345] *= 1.001
     code, said = forgery.verify("--quick")
     assert code == 0 and "not checked" in said
+
+
+@pytest.mark.parametrize(("first", "second"), [(100, 12_345), (12_345, 100)])
+def test_the_fault_that_is_named_does_not_depend_on_which_file_has_it(forgery, first, second):
+    forgery.columns["reason"][first] = "far" if forgery.columns["reason"][first] == "local" else "local"
+    forgery.columns["score"][second] *= 1.001
+    forgery.assert_caught(f"the score of id {forgery.columns['id'][second]} is given as")
+
+
+def test_the_join_outlasts_garbage_collections_that_switch_threads(scored):
+    """Python 3.11's parser, which `np.load` calls, breaks if another thread enters it meanwhile."""
+    script = """import gc, sys, time, kestrel.cli, kestrel.verify.folders, kestrel.verify.shuffle
+kestrel.verify.shuffle._BUCKET_POINTS = 2000
+gc.set_threshold(20)
+gc.callbacks.append(lambda *_: time.sleep(0.0002))
+sys.exit(kestrel.cli.main(["verify", *sys.argv[1:], "--rows=1", "--top=1"]))"""
+    subprocess.run([sys.executable, "-c", script, scored / "in", scored / "out"], check=True)
+
+
+@pytest.mark.parametrize(("files", "sample"), [(1, 0), (2, 0), (2, 1000)])
+@pytest.mark.parametrize("repeated", ["points", "queries", "points of queries"])
+def test_an_id_that_input_and_result_both_repeat_is_caught(tmp_path, monkeypatch, repeated, files, sample):
+    monkeypatch.setattr(check, "LISTED_IDS_MAX", 0)  # As in a large job, where the slice misses it.
+    monkeypatch.setattr(check, "_check_lists", lambda *_: None)  # Its own row is not compared either.
+    source, other, out = (tmp_path / name for name in ("in.parquet", "other.parquet", "out"))
+    # The first and the last are nobody's neighbours.
+    vectors = np.float32([[-3], *([at / 100] for at in range(100)), [100], [110], [4]])
+    ids = np.arange(len(vectors))
+    pq.write_table(pa.table({"id": ids, "vector": lists(vectors)}), source)
+    pq.write_table(pa.table({"id": ids[1:50], "vector": lists(vectors[1:50])}), other)
+    points, queries = {"points": (source, []), "queries": (other, [source])}.get(repeated, (source, [other]))
+    options = [f"--queries={path}" for path in queries]
+    assert cli.main(["knn", str(points), str(tmp_path / "true"), "--k=1", *options]) == 0
+
+    ids[-1] = 0
+    pq.write_table(pa.table({"id": ids, "vector": lists(vectors)}), source)
+    rows = pq.read_table(tmp_path / "true").sort_by("id")
+    rows = rows if repeated == "points of queries" else rows.set_column(0, "id", pa.array(ids))
+    out.mkdir()
+    for number, start in enumerate(range(0, len(rows), 104 // files)):
+        pq.write_table(rows.slice(start, 104 // files), out / f"{number}.parquet")
+    with pytest.raises(WrongResultError, match="id 0 is in the input twice"):
+        check_folder([points], out, 1, check.Effort(sample), queries=queries)

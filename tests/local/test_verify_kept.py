@@ -88,3 +88,14 @@ def test_a_decimal_point_that_has_moved_is_caught(job, tmp_path, capsys):
     table = table.set_column(table.column_names.index("price"), "price", price)
     assert verify(job, tmp_path, table) == errors.WrongResultError.exit_code
     assert "column 'price'" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("name", "kind"),
+    [("at", pa.timestamp("us", "Europe/Paris")), ("at", pa.timestamp("ns")), ("amount", pa.int64())],
+)
+def test_the_same_bits_in_another_type_are_caught(job, tmp_path, capsys, name, kind):
+    table = pq.read_table(job / "out")
+    table = table.set_column(table.column_names.index(name), name, table[name].combine_chunks().view(kind))
+    assert verify(job, tmp_path, table) == errors.WrongResultError.exit_code
+    assert f"column {name!r}" in capsys.readouterr().err

@@ -127,7 +127,8 @@ def _verify_job(arguments, effort):
 def _print_verdict(verdict, quick: bool) -> None:
     from kestrel.verify.check import CONFIDENCE
 
-    links = "every neighbour exists" + ", and every score follows from the lists" * bool(verdict.scoring)
+    links = "the input repeats no id, every neighbour exists"
+    links += ", and every score follows from the lists" * bool(verdict.scoring)
     top = f", the {verdict.rows_top:,} with the highest scores among them" * bool(verdict.rows_top)
     lines = [
         f"verified: each of {verdict.points:,} ids has one row of {verdict.k} neighbours",

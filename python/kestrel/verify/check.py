@@ -12,11 +12,12 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest, scans
 from kestrel.verify.scans import Census, Claims, Draw, Piece, Rows, Summary
+from kestrel.verify.shuffle import check_distinct
 
 #: Up to this many ids are compared one by one. Beyond, a random slice is, and salted sums cover all.
 LISTED_IDS_MAX = 2_000_000
 
-#: Calls `function(piece, *arguments)` for each piece, anywhere and in any order.
+#: Calls `function(piece, *arguments)` for each piece, anywhere. Answers, and errors, come in the pieces' order.
 Spread = Callable[..., Iterable]
 
 
@@ -102,6 +103,7 @@ def check(
     found = spread(scans.summarize_input, inputs, claimed.ids, draw)
     input_censuses, ids, vectors = zip(*found, strict=True)
     _check_ids(Census.join(input_censuses), summary.census)
+    check_distinct(np.sort(np.concatenate(ids)))
     if k:
         vectors = np.concatenate(vectors)[np.argsort(np.concatenate(ids))]
         limits = claimed.neighbors.max(axis=1), claimed.distances[:, -1]

@@ -52,7 +52,9 @@ def check_kept(inputs: Sequence[Piece], results: Sequence[Piece], names: Sequenc
 
 
 def _hashes(values: pa.Array, salt: int) -> np.ndarray:
-    """A uint64 for each value, of any type that Parquet holds. How the array encodes it makes no difference."""
+    """A uint64 for each value, of any type that Parquet holds. How the array encodes it makes no difference.
+
+    Its type does, since the same bits are another time in another unit, or another number without a sign."""
     kind = values.type
     if isinstance(kind, pa.BaseExtensionType):
         return _hashes(values.storage, salt)
@@ -84,4 +86,20 @@ def _hashes(values: pa.Array, salt: int) -> np.ndarray:
         texts = raw.cast(pa.large_binary()).fill_null(b"").to_pylist()
         hashes = np.array([xxhash.xxh3_64_intdigest(text, salt) for text in texts], np.uint64)
     # A null hashes to zero, which is what one value in 2^64 does, and the salt chooses which.
-    return mix(hashes ^ np.uint64(salt)) * values.is_valid().to_numpy(zero_copy_only=False)
+    salted = mix(hashes ^ np.uint64(xxhash.xxh3_64_intdigest(_meaning(kind).encode(), salt)))
+    return salted * values.is_valid().to_numpy(zero_copy_only=False)
+
+
+def _meaning(kind: pa.DataType) -> str:
+    """What a type says of its values, without what it says of their encoding or of their members' types."""
+    if pa.types.is_struct(kind):
+        return repr([member.name for member in kind])
+    if pa.types.is_nested(kind):
+        return "list"
+    if pa.types.is_decimal(kind):
+        return "decimal"
+    if pa.types.is_timestamp(kind):  # Parquet holds an instant in UTC, whatever zone it came in.
+        return f"{'instant' if kind.tz else 'local time'} in {kind.unit}"
+    if kind in (pa.string(), pa.large_string(), pa.string_view()):
+        return "text"
+    return str(kind) if pa.types.is_primitive(kind) else "bytes"

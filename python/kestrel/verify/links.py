@@ -19,16 +19,19 @@ from kestrel.errors import WrongResultError
 from kestrel.verify import shuffle
 from kestrel.verify.check import Spread
 from kestrel.verify.scans import REASONS, THREADS, Piece, Rows, result_rows
+from kestrel.verify.shuffle import ELSEWHERE
 
 #: scikit-learn adds this to every mean reachability distance, so that no density is infinite.
 _DISTANCE_FLOOR = 1e-10
 #: Scores are rounded to float32 twice on their way, and sums may be taken in any order.
 _SCORE_TOLERANCE = 1e-5
 _MOVED_AT_ONCE = 1 << 20
-#: A share takes about 100 bytes a row in memory. Smaller ones would have more of their neighbours elsewhere.
+#: Smaller shares would have more of their neighbours elsewhere.
 _SHARE_ROWS = 1 << 21
-#: What a share offers for an id that has no row there. Every real value is greater.
-_ELSEWHERE = -1
+#: What a share takes in memory for each row, and at worst for each entry of its list.
+_ROW_BYTES, _NEIGHBOR_BYTES = 100, 16
+#: What one share or bucket may take where nothing sets a limit.
+STEP_BYTES = 1 << 30
 _FLOAT32 = np.finfo(np.float32)
 
 
@@ -79,13 +82,22 @@ class _Job(NamedTuple):
     #: Distances go as this power of a length.
     power: int
     points: int
+    buckets: int
 
     def rows(self, share: _Share) -> Iterator[Rows]:
         return (rows for piece in share.pieces for rows in result_rows(piece, self.k, bool(self.scoring)))
 
     def offer(self, share: _Share, name: str, ids: np.ndarray, values: np.ndarray) -> list:
-        buckets = shuffle.bucket_count(self.points)
-        return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, buckets)
+        return shuffle.offer(share.scratch, f"{name}-{share.number}", ids, values, self.buckets)
+
+
+class _Fault(NamedTuple):
+    """A wrong score or reason. The least is reported, so the verdict does not depend on how rows lie in files."""
+
+    #: Scores come first, since a wrong score often makes for a wrong reason.
+    is_reason: bool
+    id: int
+    message: str
 
 
 class _Step(NamedTuple):
@@ -96,6 +108,7 @@ class _Step(NamedTuple):
     handles: dict
     offers: Sequence = ()
     histograms: np.ndarray | int = 0
+    faults: Sequence[_Fault] = ()
 
 
 def check_links(
@@ -105,17 +118,26 @@ def check_links(
     metric: str,
     spread: Spread,
     scratch: shuffle.Scratch,
+    memory: int = STEP_BYTES,
 ) -> None:
-    """Raises `WrongResultError` if a list names an id that has no row, or a score or a reason does not
-    follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input."""
-    job = _Job(k, scoring, 2 if metric == "cosine" else 1, sum(piece.rows for piece in results))
-    shares = _deal([piece for piece in results if piece.rows], job.points, scratch)
+    """Raises `WrongResultError` if an id has two rows, a list names an id that has none, or a score or a reason
+    does not follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input.
+
+    `memory` is about what a step may take for one share or bucket, though a share has at least one file."""
+    points = sum(piece.rows for piece in results)
+    job = _Job(k, scoring, 2 if metric == "cosine" else 1, points, shuffle.bucket_count(points, memory))
+    rows_max = min(_SHARE_ROWS, points // THREADS + 1, memory // (_ROW_BYTES + k * _NEIGHBOR_BYTES))
+    shares = _deal([piece for piece in results if piece.rows], rows_max, scratch)
 
     def run(step: Callable[..., _Step], *arguments) -> np.ndarray:
         """Runs a step on every share, joins what it offers, and returns the sum of its histograms."""
         steps = sorted(spread(step, shares, job, *arguments), key=lambda step: step.number)
-        offers = enumerate(zip(*(step.offers for step in steps), strict=True))
-        buckets = [shuffle.Bucket(f"reply{step.__name__}-{number}", scratch, some) for number, some in offers]
+        if faults := [fault for done in steps for fault in done.faults]:
+            raise WrongResultError(min(faults).message)
+        buckets = [
+            shuffle.Bucket(f"reply{step.__name__}-{number}", scratch, offers, step is _offer_k_distances)
+            for number, offers in enumerate(zip(*(step.offers for step in steps), strict=True))
+        ]
         replies = dict(spread(shuffle.join, buckets))
         for at, done in enumerate(steps):
             shares[at] = replace(shares[at], replies=[replies[b.name][at] for b in buckets], **done.handles)
@@ -128,12 +150,12 @@ def check_links(
         run(_compare_lof)
 
 
-def _deal(pieces: Sequence[Piece], points: int, scratch: shuffle.Scratch) -> list[_Share]:
-    """Shares whose pieces have a holder in common, and enough of them for every thread."""
-    by_holder, rows_max = defaultdict(lambda: [[]]), min(_SHARE_ROWS, points // THREADS + 1)
+def _deal(pieces: Sequence[Piece], rows_max: int, scratch: shuffle.Scratch) -> list[_Share]:
+    """Shares whose pieces have a holder in common, and at most `rows_max` rows unless there is only one."""
+    by_holder = defaultdict(lambda: [[]])
     for piece in pieces:
         groups = by_holder[tuple(getattr(piece, "nodes", ())[:1])]
-        if sum(other.rows for other in groups[-1]) >= rows_max:
+        if groups[-1] and piece.rows + sum(other.rows for other in groups[-1]) > rows_max:
             groups.append([])
         groups[-1].append(piece)
     groups = [(group, nodes) for nodes, groups in by_holder.items() for group in groups]
@@ -146,9 +168,10 @@ def _offer_k_distances(share: _Share, job: _Job) -> _Step:
         own.append(rows.ids.copy())
         k_distances.append(rows.distances.max(axis=1, initial=0).clip(max=_FLOAT32.max))
         named.append(pa.array(rows.neighbors.reshape(-1)).unique().to_numpy())
+    shuffle.check_distinct(np.sort(np.concatenate(own)))
     ids, k_distances = np.sort(np.concatenate(own + named)), np.concatenate(k_distances)
     ids = ids[np.r_[True, ids[1:] != ids[:-1]]]
-    values = np.full(len(ids), _ELSEWHERE, np.float32)
+    values = np.full(len(ids), ELSEWHERE, np.float32)
     values[_search(ids, np.concatenate(own))] = k_distances
     handles = {"ids": shuffle.save(share.scratch, f"ids-{share.number}", ids)}
     return _Step(share.number, handles, job.offer(share, "k-distances", ids, values), _histogram(k_distances))
@@ -158,9 +181,9 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     """Checks that every neighbour has a row. Then offers what the lists say that other shares' scores need."""
     ids = share.known_ids()
     k_distances = shuffle.receive(share.scratch, ids, share.replies)
-    if (k_distances == _ELSEWHERE).any():
+    if (k_distances == ELSEWHERE).any():
         for rows in job.rows(share):
-            _locate(rows, ids[k_distances != _ELSEWHERE])
+            _locate(rows, ids[k_distances != ELSEWHERE])
     lists = ((rows, _locate(rows, ids)) for rows in job.rows(share))
     if job.k and job.scoring == "combined":
         far, local, is_vouched = _combined_measures(k_distances, lists, counts, job.power)
@@ -169,9 +192,10 @@ def _measure(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     if job.k and job.scoring == "lof":
         return _Step(share.number, {}, job.offer(share, "reaches", ids, _mean_reaches(k_distances, lists)))
     scores = k_distances if job.scoring == "k-distance" else np.ones(len(ids), np.float32)
+    faults = []
     for rows, places in lists if job.scoring else ():
-        _compare(rows, scores[places.own], np.full(len(rows.ids), job.scoring == "lof"))
-    return _Step(share.number, {})
+        faults += _compare(rows, scores[places.own], np.full(len(rows.ids), job.scoring == "lof"))
+    return _Step(share.number, {}, faults=faults)
 
 
 def _drop_vouched(share: _Share, _: _Job) -> _Step:
@@ -183,32 +207,31 @@ def _drop_vouched(share: _Share, _: _Job) -> _Step:
 
 def _compare_combined(share: _Share, job: _Job, counts: np.ndarray) -> _Step:
     ids, (far, local) = share.known_ids(), shuffle.load(share.scratch, share.measures)
+    faults = []
     for rows in job.rows(share):
         own = _search(ids, rows.ids)
         as_far = np.maximum(0.75 * job.points / _ranks(far[own], counts[0]), 1)
         as_local = 0.25 * job.points / _ranks(local[own], counts[1])
-        _compare(rows, np.maximum(as_far, as_local).astype(np.float32), as_local > as_far)
-    return _Step(share.number, {})
+        faults += _compare(rows, np.maximum(as_far, as_local).astype(np.float32), as_local > as_far)
+    return _Step(share.number, {}, faults=faults)
 
 
 def _compare_lof(share: _Share, job: _Job) -> _Step:
     """A score is the mean ratio of a point's mean reachability distance to those of its neighbours."""
     ids = share.known_ids()
     reaches = shuffle.receive(share.scratch, ids, share.replies).astype(np.float64) + _DISTANCE_FLOOR
+    faults = []
     for rows in job.rows(share):
         places = _locate(rows, ids)
         ratios = reaches[places.own, None] / places.of_neighbors(reaches)
-        _compare(rows, ratios.mean(axis=1), np.ones(len(rows.ids), bool))
-    return _Step(share.number, {})
+        faults += _compare(rows, ratios.mean(axis=1), np.ones(len(rows.ids), bool))
+    return _Step(share.number, {}, faults=faults)
 
 
 def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: int) -> None:
     """What `check_links` is to a result of queries, whose lists name `points` that have no rows."""
-    ids, start = scratch(sum(piece.rows for piece in points), np.uint64), 0
-    for batch in (batch for piece in points for batch in piece.batches()):
-        ids[start : start + len(batch)] = batch.column(0).cast(pa.uint64()).to_numpy()
-        start += len(batch)
-    ids.sort()
+    _distinct_ids(results)
+    ids = _distinct_ids(points)
 
     def read(piece: Piece) -> None:
         for rows in result_rows(piece, k, False):
@@ -217,23 +240,37 @@ def check_neighbors_exist(results: Sequence[Piece], points: Sequence[Piece], k: 
     list(in_parallel(read, [piece for piece in results if piece.rows], THREADS))
 
 
-def _compare(rows: Rows, scores: np.ndarray, is_local: np.ndarray) -> None:
+def _distinct_ids(pieces: Sequence[Piece]) -> np.ndarray:
+    """Their ids in ascending order. Raises `WrongResultError` if one is repeated."""
+    ids, start = scratch(sum(piece.rows for piece in pieces), np.uint64), 0
+    for batch in (batch for piece in pieces if piece.rows for batch in piece.batches()):
+        ids[start : start + len(batch)] = batch.column(0).cast(pa.uint64()).to_numpy()
+        start += len(batch)
+    ids.sort()
+    for some in _slices(len(ids)):
+        shuffle.check_distinct(ids[some.start : some.stop + 1])
+    return ids
+
+
+def _compare(rows: Rows, scores: np.ndarray, is_local: np.ndarray) -> list[_Fault]:
+    """The least fault of these rows, if they have any."""
     true, reasons = np.minimum(scores, _FLOAT32.max), is_local.astype(int)
     wrong = np.flatnonzero(~np.isclose(rows.scores, true, rtol=_SCORE_TOLERANCE, atol=_FLOAT32.tiny))
-    if len(wrong):
-        raise WrongResultError(
-            f"the score of id {rows.ids[wrong[0]]} is given as {rows.scores[wrong[0]]:.7g}, "
-            f"but the lists make it {true[wrong[0]]:.7g}"
-        )
-    if len(wrong := np.flatnonzero(rows.reasons != reasons)):
-        raise WrongResultError(
-            f"the reason of id {rows.ids[wrong[0]]} is given as {REASONS[rows.reasons[wrong[0]]]}, "
-            f"but the lists make it {REASONS[reasons[wrong[0]]]}"
-        )
+    if is_reason := not len(wrong):
+        wrong = np.flatnonzero(rows.reasons != reasons)
+    if not len(wrong):
+        return []
+    row = wrong[rows.ids[wrong].argmin()]
+    if is_reason:
+        what, given, made = "reason", REASONS[rows.reasons[row]], REASONS[reasons[row]]
+    else:
+        what, given, made = "score", f"{rows.scores[row]:.7g}", f"{true[row]:.7g}"
+    message = f"the {what} of id {rows.ids[row]} is given as {given}, but the lists make it {made}"
+    return [_Fault(is_reason, int(rows.ids[row]), message)]
 
 
 def _mean_reaches(k_distances: np.ndarray, lists: Iterator[tuple[Rows, _Places]]) -> np.ndarray:
-    means = np.full(len(k_distances), _ELSEWHERE, np.float32)
+    means = np.full(len(k_distances), ELSEWHERE, np.float32)
     for rows, places in lists:
         reaches = np.maximum(rows.distances, places.of_neighbors(k_distances)).clip(max=_FLOAT32.max)
         means[places.own] = reaches.mean(axis=1, dtype=np.float64).clip(max=_FLOAT32.max)

@@ -4,8 +4,8 @@ Each worker *offers* a value for every id that it knows, and gets back the great
 id. The offers meet in buckets, by a hash of the id. All arrays between the steps lie in a `Scratch`.
 """
 
-import io
 import os
+import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -14,10 +14,16 @@ from typing import Protocol, Self
 import numpy as np
 
 from kestrel.core.parallel import in_parallel
+from kestrel.errors import WrongResultError
 from kestrel.verify.scans import mix
 
-#: A bucket is joined in memory, which takes about 100 bytes for each of its points.
+#: A bucket is joined in memory, which takes about `_POINT_BYTES` for each of its points.
 _BUCKET_POINTS = 1 << 23
+_POINT_BYTES = 100
+#: What a worker offers for an id of which it knows nothing. Every real value is greater.
+ELSEWHERE = -1
+#: Before each array in a file, its type and its length. `np.load` is not safe for threads in Python 3.11.
+_HEADER = struct.Struct("<3sQ")
 
 
 class Scratch(Protocol):
@@ -61,27 +67,28 @@ class LocalScratch:
 
 
 def save(scratch: Scratch, name: str, *arrays: np.ndarray) -> object:
-    """Stores some arrays in one file, and returns its handle."""
-    buffer = io.BytesIO()
+    """Stores some flat arrays in one file, and returns its handle."""
+    parts = []
     for array in arrays:
-        np.save(buffer, array)
-    return scratch.put(name, buffer.getvalue())
+        parts += _HEADER.pack(array.dtype.str.encode(), len(array)), np.ascontiguousarray(array).data
+    return scratch.put(name, b"".join(parts))
 
 
 def load(scratch: Scratch, handle: object, *, is_last_use: bool = True) -> list[np.ndarray]:
     """Undoes `save`."""
-    data, arrays = scratch.get(handle), []
-    buffer = io.BytesIO(data)
-    while buffer.tell() < len(data):
-        arrays.append(np.load(buffer))
+    data, arrays, start = scratch.get(handle), [], 0
+    while start < len(data):
+        kind, count = _HEADER.unpack_from(data, start)
+        arrays.append(np.frombuffer(data, kind.decode(), count, start + _HEADER.size).copy())
+        start += _HEADER.size + arrays[-1].nbytes
     if is_last_use:
         scratch.release(handle)
     return arrays
 
 
-def bucket_count(points: int) -> int:
-    """How many buckets a join of so many points has."""
-    return -(-points // _BUCKET_POINTS)
+def bucket_count(points: int, memory: int) -> int:
+    """How many buckets a join of so many points has, if each may take `memory` bytes."""
+    return -(-points // min(_BUCKET_POINTS, memory // _POINT_BYTES))
 
 
 def _by_bucket(ids: np.ndarray, buckets: int) -> list[np.ndarray]:
@@ -112,6 +119,8 @@ class Bucket:
     name: str
     scratch: Scratch
     offers: Sequence
+    #: Whether only the row of an id offers a real value for it, so that two such offers show a repeated id.
+    are_rows: bool
     rows = _BUCKET_POINTS
     nodes = ()
 
@@ -127,7 +136,15 @@ def join(bucket: Bucket) -> tuple[str, list]:
     if len(ids):
         order = np.argsort(ids)
         ids = ids[order]
+        if bucket.are_rows:
+            check_distinct(ids[values[order] != ELSEWHERE])
         starts = np.flatnonzero(np.r_[True, ids[1:] != ids[:-1]])
         values[order] = np.maximum.reduceat(values[order], starts).repeat(np.diff(starts, append=len(ids)))
     replies = enumerate(np.split(values, ends[:-1]))
     return bucket.name, [save(bucket.scratch, f"{bucket.name}-{number}", reply) for number, reply in replies]
+
+
+def check_distinct(ids: np.ndarray) -> None:
+    """Raises `WrongResultError` if these ids of the input, in ascending order, have one twice."""
+    if len(repeats := np.flatnonzero(ids[1:] == ids[:-1])):
+        raise WrongResultError(f"id {ids[repeats[0]]} is in the input twice")

@@ -10,15 +10,15 @@ import contextlib
 import dataclasses
 import logging
 import time
-from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
+from functools import partial
 
 from kestrel import errors
 from kestrel.cluster import schema
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Etcd, Mirror, Modified, Put, Session, campaign
-from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage import catalog, keys
 from kestrel.errors import KestrelError, UnavailableError
 
 log = logging.getLogger(__name__)
@@ -27,8 +27,13 @@ log = logging.getLogger(__name__)
 VERIFIER = "auditor"
 REQUESTS = "audits/"
 _REQUEST_LEASE_SECONDS = 20
-#: Workers may die under one pass this many times, beyond one for each node.
-_SPARE_FAILURES = 3
+#: How many verifiers may begin one request, and how often each may begin its join.
+_VERIFIERS_MAX = 4
+_JOINS_MAX = 4
+#: How much of the smallest node's memory one step of the join may take. A job's tasks may be running beside it.
+_MEMORY_SHARE = 0.25
+#: Starts the names of the temporary folders.
+_PURPOSE = "verify"
 
 
 def request(config: Config, etcd: Etcd, job: str, effort: dict) -> dict:
@@ -57,102 +62,86 @@ def serve(context: Context) -> None:
         return
     if not (leadership := campaign(context.session, VERIFIER, context.node.name, context.stop)):
         return
+    _close_folders(context)  # An outage of etcd may have ended the last call before it could.
     with contextlib.closing(Mirror(context.etcd, REQUESTS)) as requests:
         while not context.stop.is_set() and not leadership.lost:
-            if entry := requests.wait(_unanswered, timeout=5.0):
-                answer = _answer(context, entry, lambda key=entry.key: key in requests.entries())
-                context.etcd.txn([Modified(entry.key, entry.modified)], [Put(entry.key, answer, entry.lease)])
-                requests.wait(lambda entries, entry=entry: entries.get(entry.key) != entry, timeout=5.0)
+            if not (entry := requests.wait(_unanswered, timeout=5.0)):
+                continue
+            # Counted in the request, since a verification that ends its verifier would end the next one too.
+            begun = entry.value.get("begun", 0) + 1
+            if revision := _rewrite(context, entry, entry.modified, entry.value | {"begun": begun}):
+                if begun > _VERIFIERS_MAX:
+                    answer = _failure(
+                        UnavailableError(
+                            "each verifier was lost before it could answer; try again, or use --here"
+                        )
+                    )
+                else:
+                    answer = _answer(context, entry, lambda key=entry.key: key in requests.entries())
+                revision = _rewrite(context, entry, revision, answer)
+            requests.wait(partial(_has_changed, entry.key, revision or entry.modified + 1), timeout=5.0)
 
 
 def _unanswered(entries: dict[str, Entry]) -> Entry | None:
     return next((entry for entry in entries.values() if "job" in entry.value), None)
 
 
+def _rewrite(context: Context, entry: Entry, modified: int, value: dict) -> int:
+    """Returns the revision of the write, or 0 if the request has changed since `modified`, or has gone."""
+    outcome = context.etcd.txn([Modified(entry.key, modified)], [Put(entry.key, value, entry.lease)])
+    return outcome.revision if outcome.succeeded else 0
+
+
+def _has_changed(key: str, revision: int, entries: dict[str, Entry]) -> bool:
+    return key not in entries or entries[key].modified >= revision
+
+
+def _failure(error: KestrelError) -> dict:
+    known = next(kind for kind in type(error).__mro__ if kind.__module__ == errors.__name__)
+    return {"error": known.__name__, "message": str(error)}
+
+
 def _answer(context: Context, entry: Entry, is_wanted: Callable[[], bool]) -> dict:
+    from kestrel.cluster.verify.spread import OnWorkers
     from kestrel.cluster.verify.stored import check_job
     from kestrel.verify.check import Effort
 
-    job, spread = entry.value["job"], _OnWorkers(context, is_wanted)
+    job, spread = entry.value["job"], OnWorkers(context, is_wanted)
     try:
         effort = Effort(**schema.split(Effort, entry.value)[0])
         verdict = check_job(context.etcd, job, effort, spread)
         if not effort.quick:
             _check_links(context, job, verdict, spread)
     except KestrelError as error:
-        known = next(kind for kind in type(error).__mro__ if kind.__module__ == errors.__name__)
-        return {"error": known.__name__, "message": str(error)}
+        return _failure(error)
     except Exception as error:
         log.exception("verifying job %s", entry.value["job"])
-        return {"error": KestrelError.__name__, "message": f"the verification broke down: {error!r}"}
+        return _failure(KestrelError(f"the verification broke down: {error!r}"))
+    finally:
+        _close_folders(context)
     return dataclasses.asdict(verdict)
 
 
 def _check_links(context: Context, job: str, verdict, spread: Callable) -> None:
-    """Its temporary files have one copy, so it starts again if a node that held some is lost."""
+    """Its temporary files have one copy, so it starts again, without the nodes at fault, if one cannot be read."""
     from kestrel.cluster.verify.stored import ScratchLost, StoredScratch, check_job_links
 
-    for attempts_left in reversed(range(_SPARE_FAILURES)):
-        folder = catalog.new_folder("verify")
-        context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id))
+    members = context.membership.members().values()
+    memory = int(_MEMORY_SHARE * min((member.memory for member in members), default=context.node.memory))
+    for attempts_left in reversed(range(_JOINS_MAX)):
+        folder = catalog.new_folder(_PURPOSE)
+        context.etcd.txn(then=catalog.open_folder(folder, lease=context.session.id), idempotent=True)
         try:
-            return check_job_links(context.etcd, job, verdict, spread, StoredScratch(folder))
+            return check_job_links(context.etcd, job, verdict, spread, StoredScratch(folder), memory)
         except ScratchLost:
             if not attempts_left:
                 raise
-            context.stop.wait(context.config.settings.lease_seconds)  # For the members to show who is left.
-        finally:
-            context.etcd.txn(then=catalog.abandon_folder(folder))
+        _close_folders(context)
 
 
-class _OnWorkers:
-    """Gives each worker the files on its own disk, and those of a worker that dies to others."""
-
-    def __init__(self, context: Context, is_wanted: Callable[[], bool]):
-        from kestrel.cluster.actors import Workers
-
-        self._context, self._is_wanted, self._workers = context, is_wanted, Workers(context.membership)
-
-    def __call__(self, function: Callable, pieces: Sequence, *arguments) -> Iterator:
-        import ray
-
-        calls, failures = self._start(function, pieces, arguments), 0
-        while calls:
-            done, _ = ray.wait(list(calls), timeout=0.5)
-            if not self._is_wanted():
-                raise UnavailableError("the client has gone")
-            members = self._context.membership.members()
-            gone = [call for call, (member, _) in calls.items() if members.get(member.name) != member]
-            for call in done or gone:
-                _, share = calls.pop(call)
-                try:
-                    yield from ray.get(call, timeout=30 if done else 0)
-                    continue
-                except ray.exceptions.RayTaskError as error:
-                    raise error.cause from None
-                except ray.exceptions.RayError:
-                    failures += 1
-                if failures > len(self._context.config.nodes) + _SPARE_FAILURES:
-                    raise UnavailableError(
-                        "workers keep dying under the verification; try again, or use --here"
-                    )
-                time.sleep(1.0 if done else 0)  # For the members to show who is left.
-                calls |= self._start(function, share, arguments)
-
-    def _start(self, function: Callable, pieces: Sequence, arguments: tuple) -> dict:
-        from kestrel.cluster.verify.stored import scan_on_node
-
-        workers = self._workers.current()
-        if not workers:
-            raise UnavailableError("no worker is up to verify the job; try again, or use --here")
-        shares, rows = defaultdict(list), defaultdict(int)
-        for piece in sorted(pieces, key=lambda piece: -piece.rows):
-            holders = [node for node in piece.nodes if node in workers] or workers
-            node = min(holders, key=rows.__getitem__)
-            shares[node].append(piece)
-            rows[node] += piece.rows
-        calls = {}
-        for node, share in shares.items():
-            member, actor = workers[node]
-            calls[actor.call.remote(scan_on_node, function, share, arguments)] = member, share
-        return calls
+def _close_folders(context: Context) -> None:
+    """Gives up this verifier's temporary folders. While one is open its files stay, and `drain` waits for it."""
+    for entry in context.etcd.list(keys.writing(f"{_PURPOSE}-")):
+        if entry.lease == context.session.id:
+            folder = entry.key.removeprefix(keys.WRITING)
+            context.etcd.txn(then=catalog.abandon_folder(folder), idempotent=True)

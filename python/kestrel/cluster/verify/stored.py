@@ -14,18 +14,28 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
 from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.failures import explain
 from kestrel.cluster.storage.manifest import DurableFile, Result, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.results import JobResult
 from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
-from kestrel.verify.links import check_links
+from kestrel.verify.links import STEP_BYTES, check_links
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
 from kestrel.verify.shuffle import LocalScratch, Scratch
 
+#: A batch has about this many values at most, however long its vectors or its lists are.
+_BATCH_VALUES = 1 << 21
+#: Where a temporary file is: its node, that node's endpoint, and its name.
+Handle = tuple[str, str, str]
+
 
 class ScratchLost(UnavailableError):
-    """A node that held some of a verification's temporary files has gone."""
+    """One of a verification's temporary files cannot be read from its `holder`."""
+
+    def __init__(self, message: str, holder: str = "") -> None:
+        super().__init__(message)
+        self.holder = holder
 
 
 class Access:
@@ -37,18 +47,20 @@ class Access:
         self._folders: dict[str, SealedFolder] = {}
         self._node, self._client = node, config.store_client()
 
-    def put(self, name: str, data: bytes) -> tuple[str, str]:
+    def put(self, name: str, data: bytes) -> Handle:
         """Stores a file on this node. Returns what `get` needs to find it from any other."""
         self._disk.put(name, data)
-        return self._node, name
+        return self._node, self._config.node(self._node).endpoint, name
 
-    def get(self, node: str, name: str) -> bytes:
-        """A file that `put` stored."""
+    def get(self, node: str, endpoint: str, name: str) -> bytes:
+        """A file that `put` stored, perhaps on a node that was appended after this process read its settings."""
         _native.failpoint("verify.before_read")
         try:
-            return self._client.get([(node, self._config.node(node).endpoint)], name)
+            return self._disk.get(name) if node == self._node else self._client.get([(node, endpoint)], name)
         except _native.StoreError as error:
-            raise ScratchLost(f"a file of the verification cannot be read ({error}); try again") from None
+            raise ScratchLost(
+                f"a file of the verification cannot be read ({error}); try again", node
+            ) from None
 
     def read(self, folder: str, owner: str, file: DurableFile) -> bytes:
         """A durable file: from this node's disk if it is good there, and else from another holder."""
@@ -68,16 +80,16 @@ class StoredScratch:
     folder: str
     access: Access | None = None
 
-    def put(self, name: str, data: bytes) -> tuple[str, str]:
+    def put(self, name: str, data: bytes) -> Handle:
         """Stores `data` through this process's access, and returns the handle by which any node can `get`
         it."""
         return self.access.put(f"{self.folder}/{name}", data)
 
-    def get(self, handle: tuple[str, str]) -> bytes:
+    def get(self, handle: Handle) -> bytes:
         """What `put` stored under that handle."""
         return self.access.get(*handle)
 
-    def release(self, _handle: tuple[str, str]) -> None:
+    def release(self, _handle: Handle) -> None:
         """Does nothing: garbage collection removes the whole folder afterwards."""
 
     def at(self, access: Access) -> Self:
@@ -113,7 +125,11 @@ class StoredPiece:
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Its rows, with any scores from their sidecar beside them."""
-        batches = self._open(self.file).iter_batches(1 << 15, columns=self.columns, use_threads=False)
+        file = self._open(self.file)
+        group = file.metadata.row_group(0)
+        values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
+        size = min(1 << 15, 1 + _BATCH_VALUES * group.num_rows // (values + 1))
+        batches = file.iter_batches(size, columns=self.columns, use_threads=False)
         if not self.scores:
             yield from batches
             return
@@ -148,12 +164,13 @@ def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
     return replace(verdict, kept_unchecked=tuple(report.get("kept") or ()))
 
 
-def check_job_links(etcd: Etcd, job: str, verdict: Verdict, spread: Spread, scratch: Scratch) -> None:
+def check_job_links(
+    etcd: Etcd, job: str, verdict: Verdict, spread: Spread, scratch: Scratch, memory: int = STEP_BYTES
+) -> None:
     """Runs `check_links` on a job that has passed `check_job`."""
     record, report = catalog.committed(etcd, job)
-    check_links(
-        _result_pieces(etcd, record), verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch
-    )
+    pieces, metric = _result_pieces(etcd, record), Claims.of(report).metric
+    check_links(pieces, verdict.k, verdict.scoring, metric, spread, scratch, memory)
 
 
 def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort) -> Verdict:
@@ -193,6 +210,13 @@ def _result_pieces(etcd: Etcd, record: Result) -> list[StoredPiece]:
 
 
 def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence, arguments: tuple):
-    """Runs in a node's worker."""
-    access = Access(config, node)
-    return [function(piece.at(access), *arguments) for piece in pieces]
+    """Runs in a node's worker. Returns the answer for each piece, or the `WrongResultError` that it raised."""
+    access, answers = Access(config, node), []
+    for piece in pieces:
+        try:
+            answers.append(function(piece.at(access), *arguments))
+        except WrongResultError as error:
+            answers.append(error.with_traceback(None))
+        except _native.StoreError as error:
+            raise explain(f"{node} cannot store a file of the verification", [error]) from None
+    return answers
