@@ -64,3 +64,8 @@ def test_a_learner_does_not_take_the_place_of_a_voter():
 
 def test_members_from_before_a_restore_never_start():
     assert starters(a=disk(3, generation=2), b=disk(900), c=disk(900)) == "a"
+
+
+def test_the_last_member_that_answers_names_the_way_out():
+    allowed, reason = quorum.starters({"a": disk(5), "d": EMPTY}, "abcd")
+    assert not allowed and "waits for b, c" in reason and "`kestrel restore` on a" in reason

@@ -10,6 +10,7 @@ import shutil
 import socket
 import ssl
 import subprocess
+import threading
 from pathlib import Path
 
 import grpc
@@ -122,6 +123,58 @@ def test_the_reader_reads_the_catalog_and_cannot_change_it(cluster):
         )
     assert reader.get("test").value == 1
     assert len(json.loads(cluster.kestrel("status", "--json", "--cluster", config.path).stdout)["nodes"]) == 3
+
+
+@pytest.mark.parametrize(
+    "request_",
+    [
+        [[etcd.Unchanged("", 2**62)], [], []],
+        [[etcd.Exists("test")] * 4000, [], []],
+        [[], [etcd.Get("", prefix=True)] * 2, []],
+        [[], [], [etcd.Get("a", prefix=True), etcd.Get("ab", prefix=True)]],
+        [[], [etcd.Get("test")] * 100, []],
+    ],
+    ids=["a scan", "many comparisons", "a range twice", "nested ranges", "a key many times"],
+)
+def test_a_reader_cannot_have_etcd_go_through_the_catalog_many_times(cluster, request_):
+    config = Config.load(cluster.dir / "read-only")
+    host = config.hosts["host0"]
+    with pytest.raises(AccessDeniedError):
+        web.fetch(config, (host.address, host.port), gateway.PATH, json.dumps(request_), timeout=60)
+
+
+def test_readers_that_take_every_turn_do_not_keep_the_hosts_from_each_other(cluster):
+    config = cluster.config
+    host, context = config.hosts["host0"], tls_context(config.secrets.authority)
+    head = f"POST /catalog HTTP/1.1\r\nAuthorization: Bearer {config.secrets.read_token}\r\nContent-Length: 9999\r\n\r\n"
+    readers, stop = [], threading.Event()
+
+    def dribble():
+        while not stop.wait(0.5):
+            for reader in readers:
+                with contextlib.suppress(OSError):
+                    reader.send(b" ")
+
+    threading.Thread(target=dribble).start()
+    with contextlib.ExitStack() as stack:
+        stack.callback(stop.set)
+        for _ in range(web.REQUESTS_MAX + 8):
+            reader = stack.enter_context(
+                context.wrap_socket(socket.create_connection((host.address, host.port)))
+            )
+            reader.send(head.encode())
+            readers.append(reader)
+        assert web.fetch(config, (host.address, host.port), "/etcd-report", timeout=60)
+
+
+@pytest.mark.parametrize("name", ["read-token", "token"])
+def test_a_host_refuses_an_empty_token(start_cluster, name):
+    cluster = start_cluster(1)
+    cluster.down()
+    (cluster.dir / "host0/credential-digests").unlink()
+    (cluster.dir / "secrets" / name).write_text(" \n")
+    refused = cluster.kestrel("up", cluster.dir, check=False)
+    assert refused.returncode == ConfigError.exit_code and f"{name} is empty" in refused.stderr
 
 
 def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):

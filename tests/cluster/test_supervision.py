@@ -2,10 +2,12 @@
 
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
 from kestrel.cluster.etcd import connect
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
 
 
@@ -130,3 +132,25 @@ def test_a_node_is_held_to_its_cores(start_cluster):
     node = start_cluster(1, 1, "--cores=1").node("node0")
     threads = [int(path.name) for path in Path(f"/proc/{node['worker_pid']}/task").iterdir()]
     assert {len(os.sched_getaffinity(thread)) for thread in [node["pid"], *threads]} == {1}
+
+
+def test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it(start_cluster, tmp_path):
+    cluster = start_cluster(1, env={"KESTREL_FAILPOINTS": str(tmp_path)})
+    host = cluster.status()["hosts"][0]
+    (tmp_path / "host.before_record").touch()
+    os.kill(host["etcd_pid"], signal.SIGKILL)
+    while not (tmp_path / f"host.before_record.{host['pid']}").exists():
+        time.sleep(0.05)
+    threads = Path(f"/proc/{host['pid']}/task").iterdir()
+    children = [
+        Process.of(int(pid)) for thread in threads for pid in (thread / "children").read_text().split()
+    ]
+    recorded = [process for _, process in ProcessRegistry(cluster.config, "host0").running()]
+    unrecorded = [child for child in children if child.alive and child not in recorded]
+    os.kill(host["pid"], signal.SIGKILL)
+    try:
+        assert unrecorded and all(child.wait(60) for child in unrecorded)
+        cluster.wait_for(lambda status: status["etcd"][0]["pid"] and status["etcd"][0]["healthy"])
+    finally:
+        for child in unrecorded:
+            child.kill()

@@ -67,6 +67,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
     latest = latest_generation(reports)
     hosts = successors(reports, host, [each.name for each in config.control_hosts], without)
+    etcd_members.require_known(config, hosts)
 
     registry, arguments = (
         ProcessRegistry(config, host),

@@ -41,7 +41,7 @@ class NodeProcess:
             raise ConflictError(f"{node.name} is already running here")
         if os.getpgrp() != os.getpid():
             os.setpgid(0, 0)
-        registry.record(node.name, os.getpid())
+        registry.record(node.name, os.getpid(), control_hosts=[host.name for host in config.control_hosts])
         log_to_stderr()
         allow_many_connections()
         self._stop = stop_on_signals()

@@ -17,12 +17,16 @@ import sys
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
+from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.core.files import write_private
 from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
+#: Becomes the command that follows once it reads a line, and ends if its parent dies before writing one.
+#: So no server runs without a record: nothing could stop it, and it would hold its ports for good.
+_GATE = ("/bin/sh", "-c", 'read -r line && exec "$@" </dev/null', "sh")
 
 
 def as_flags(options: dict[str, object]) -> list[str]:
@@ -103,10 +107,17 @@ class ProcessRegistry:
         if not options.get("start_new_session"):
             options["process_group"] = 0
         with self.open_log(name) as log:
-            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
-            child = subprocess.Popen(command, env={**os.environ, **env}, cwd="/", **streams, **options)
+            streams = {"stdin": subprocess.PIPE, "stdout": log, "stderr": log, "bufsize": 0}
+            child = subprocess.Popen(
+                [*_GATE, *command], env={**os.environ, **env}, cwd="/", **streams, **options
+            )
         self._children.append(child)
-        return self.record(name, child.pid) if name != "supervisor" else Process.of(child.pid)
+        with child.stdin as gate:
+            _native.failpoint("host.before_record")
+            process = self.record(name, child.pid) if name != "supervisor" else Process.of(child.pid)
+            with contextlib.suppress(BrokenPipeError):  # It has been killed already.
+                gate.write(b"\n")
+        return process
 
     def start_kestrel(self, name: str, *arguments: str, **options) -> Process:
         """Starts a `kestrel` command for this cluster, under this interpreter."""

@@ -35,12 +35,15 @@ class Secrets:
             write_private(self.folder / name, text, durable=True)
 
     def read(self, name: str) -> str:
-        """The text of one file. Raises `ConfigError` if it cannot be read."""
+        """The text of one file. Raises `ConfigError` if it cannot be read, or is empty and so would admit anyone."""
+        path, remedy = self.folder / name, "copy the cluster's secrets there"
         try:
-            return (self.folder / name).read_text().strip()
+            text = path.read_text().strip()
         except OSError as error:
-            remedy = "copy the cluster's secrets there"
-            raise ConfigError(f"cannot read {self.folder / name}: {error.strerror}; {remedy}") from None
+            raise ConfigError(f"cannot read {path}: {error.strerror}; {remedy}") from None
+        if not text:
+            raise ConfigError(f"{path} is empty: {remedy}, or `kestrel rotate` them")
+        return text
 
     def has(self, name: str) -> bool:
         """Whether the folder holds that file."""

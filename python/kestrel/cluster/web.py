@@ -20,7 +20,7 @@ from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 BODY_BYTES_MAX = 1 << 20
-#: How many requests with a token are served at once.
+#: How many requests with each token are served at once. Readers have their own turns, and so hold up no host.
 REQUESTS_MAX = 64
 #: How many connections may be waiting to show a token. Each costs a thread.
 STRANGERS_MAX = 256
@@ -79,16 +79,18 @@ class _Handler(BaseHTTPRequestHandler):
         if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
             return 413, "the request is too large"
         offered = self.headers.get("Authorization", "").encode()
-        if not any(hmac.compare_digest(offered, f"Bearer {token}".encode()) for token in self.server.tokens):
+        known = self.server.turns.items()
+        turns = next((own for header, own in known if hmac.compare_digest(offered, header)), None)
+        if not turns:
             self.rfile.read(int(length))  # Closing with it unread could reset the connection, reply and all.
             return 401, "the token is missing or wrong"
         self.server.strangers.remove(self.connection)
-        if not self.server.turns.acquire(timeout=TIMEOUT_SECONDS):
+        if not turns.acquire(timeout=TIMEOUT_SECONDS):
             return 503, "too many requests"
         try:
             return self._route(self.rfile.read(int(length)))
         finally:
-            self.server.turns.release()
+            turns.release()
 
     def _route(self, body: bytes) -> tuple[int, str]:
         if self.path not in self.server.routes:
@@ -114,8 +116,9 @@ class _Server(socketserver.TCPServer):
         self, address: tuple[str, int], tls: ssl.SSLContext, tokens: list[str], routes: dict
     ) -> None:
         super().__init__(address, _Handler)
-        self.tls, self.tokens, self.routes = tls, tokens, routes
-        self.strangers, self.turns = _Strangers(), threading.Semaphore(REQUESTS_MAX)
+        self.tls, self.routes, self.strangers = tls, routes, _Strangers()
+        #: By the header that shows a token.
+        self.turns = {f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX) for token in tokens}
 
     def process_request(self, request, client_address) -> None:
         request.settimeout(TIMEOUT_SECONDS)

@@ -2,9 +2,13 @@
 //!
 //! A short timeout would mistake a slow disk for a dead member, and a long one would outlast a lease. So a
 //! request may take long, but while it waits the members are asked for their status, which needs no disk.
+//!
+//! A member whose disk is stuck still gives its status, and if it was the leader it still renews leases. So the
+//! member in use is also asked, in the background, for a read that needs the quorum. It is left only for another
+//! that answers that read first, so slow disks everywhere move no one.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use etcd_client::{Client, ConnectOptions, Error, StatusResponse};
@@ -26,6 +30,12 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a partition, a new connection works long before TCP revives the old one. But handshakes are the
 /// last thing that an overloaded member needs, so a silent connection is kept for this long.
 const REDIAL_AFTER: Duration = Duration::from_secs(8);
+/// How long after one check of the member in use the next may begin.
+const CHECK_PERIOD: Duration = Duration::from_secs(2);
+/// How long that member has the check to itself. Longer than an election, in which no member can answer.
+const CHECK_HEAD_START: Duration = Duration::from_millis(1500);
+/// The key that a check reads. Whether it exists, or may be read, makes no difference.
+const CHECK_KEY: &str = "/kestrel/check";
 
 /// Why a request failed, in the terms that decide whether it may be sent again.
 #[derive(Clone, Debug)]
@@ -82,6 +92,8 @@ pub struct Members {
     current: Mutex<(Route, Option<Instant>)>,
     /// Held during a search for a route, so that all the waiting requests share one. Keeps its failure.
     search: tokio::sync::Mutex<Option<(Instant, Fault)>>,
+    /// Held during a check of the member in use. Keeps when the last one began.
+    checked: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// The id of the etcd cluster that last answered a probe. A restore from a backup changes it.
     pub cluster_id: AtomicU64,
 }
@@ -91,7 +103,20 @@ impl Members {
     pub fn new(urls: Vec<String>, options: ConnectOptions) -> Self {
         let links = Mutex::new(vec![Link::default(); urls.len()]);
         let current = Mutex::new((Route { member: 0, term: 0 }, None));
-        Self { urls, options, links, current, search: None.into(), cluster_id: 0.into() }
+        Self {
+            urls,
+            options,
+            links,
+            current,
+            search: None.into(),
+            checked: Arc::default(),
+            cluster_id: 0.into(),
+        }
+    }
+
+    /// The same members, with none of the connections.
+    pub fn unconnected(&self) -> Self {
+        Self::new(self.urls.clone(), self.options.clone())
     }
 
     async fn client(&self, member: usize) -> Result<Client, Error> {
@@ -137,8 +162,49 @@ impl Members {
         heard.is_some_and(|heard| heard.elapsed() < fresh).then_some(route)
     }
 
+    /// A route to use now. Starts a check of its member, if one is due.
+    async fn route(self: &Arc<Self>, fresh: Duration) -> Result<Route, Fault> {
+        let route = self.answering_route(fresh).await?;
+        if self.urls.len() > 1
+            && let Ok(mut checked) = self.checked.clone().try_lock_owned()
+            && checked.is_none_or(|began| began.elapsed() > CHECK_PERIOD)
+        {
+            *checked = Some(Instant::now());
+            let members = self.clone();
+            tokio::spawn(async move {
+                let _ = timeout(REQUEST_TIMEOUT, members.leave_if_stuck(route.member)).await;
+                drop(checked);
+            });
+        }
+        Ok(route)
+    }
+
+    /// Ends when `member` answers a read that needs the quorum, or when another has, and has taken its place.
+    async fn leave_if_stuck(&self, member: usize) {
+        let read = |member| async move { self.client(member).await?.get(CHECK_KEY, None).await };
+        let rivals = (0..self.urls.len()).filter(|&other| other != member).map(|other| {
+            Box::pin(async move {
+                sleep(CHECK_HEAD_START).await;
+                read(other).await?;
+                sleep(PATIENCE).await; // If all were waiting for the same thing, `member` answers now too.
+                self.probe(other).await
+            })
+        });
+        tokio::select! {
+            _ = read(member) => {}
+            Ok((route, _)) = select_ok(rivals) => {
+                // After any search, which would put the stuck member back.
+                let _search = self.search.lock().await;
+                let mut current = self.current.lock().unwrap();
+                if current.0.member == member {
+                    *current = (route, Some(Instant::now()));
+                }
+            }
+        }
+    }
+
     /// The route in use if it worked within `fresh`, and otherwise the outcome of a search.
-    async fn route(&self, fresh: Duration) -> Result<Route, Fault> {
+    async fn answering_route(&self, fresh: Duration) -> Result<Route, Fault> {
         if let Some(route) = self.recent_route(fresh) {
             return Ok(route);
         }
@@ -184,7 +250,7 @@ impl Members {
     }
 
     /// Resolves once a request sent by `route` is no longer worth waiting for.
-    async fn superseded(&self, route: Route, pause: Duration) {
+    async fn superseded(self: &Arc<Self>, route: Route, pause: Duration) {
         loop {
             sleep(pause).await;
             if self.route(pause).await.is_ok_and(|now| now != route) {
@@ -194,7 +260,7 @@ impl Members {
     }
 
     /// Resolves once a stream opened by `route` may have gone deaf. Free while a lease is being renewed.
-    pub async fn deaf(&self, route: Route) {
+    pub async fn deaf(self: &Arc<Self>, route: Route) {
         loop {
             sleep(PATIENCE).await;
             if self.route(LAX_FRESH).await.is_ok_and(|now| now.member != route.member) {
@@ -205,7 +271,7 @@ impl Members {
 
     /// Sends one request, once. `fresh` is how recently its member must have been heard from.
     pub async fn send<T, F>(
-        &self,
+        self: &Arc<Self>,
         fresh: Duration,
         request: impl FnOnce(Client) -> F,
     ) -> Result<(T, Route), Fault>

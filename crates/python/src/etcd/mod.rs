@@ -1,9 +1,10 @@
 //! etcd's client, for `kestrel.cluster.etcd`, which adds retries and gives the tuples names.
 
 mod failover;
+mod per_process;
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use etcd_client::{
@@ -12,6 +13,7 @@ use etcd_client::{
     TxnOpResponse, WatchOptions, WatchStream,
 };
 use failover::{FRESH, Fault, LAX_FRESH, Members, Route};
+use per_process::PerProcess;
 use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
 use tokio::runtime::{Builder, Runtime};
@@ -19,11 +21,6 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::sleep;
 use tonic::Code;
 
-/// One thread, which neither the GIL nor a busy store can keep from renewing a lease.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
-});
 const REPLY_BYTES_MAX: usize = 256 << 20;
 /// etcd's default limit on the comparisons, and on the operations, of a transaction (`--max-txn-ops`).
 /// A nested transaction may use what its parent leaves of it.
@@ -37,6 +34,21 @@ pyo3::create_exception!(
     PyException,
     "Its arguments are the kind of fault and the reason."
 );
+
+/// One thread, which neither the GIL nor a busy store can keep from renewing a lease.
+fn runtime(py: Python<'_>) -> Arc<Runtime> {
+    static RUNTIME: PerProcess<Runtime> = PerProcess::empty();
+    RUNTIME.get(py, || {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("etcd").enable_all().build().expect("a thread for etcd")
+    })
+}
+
+/// Waits for `future` without the GIL.
+fn block_on<T: Send>(py: Python<'_>, future: impl Future<Output = T> + Send) -> T {
+    let runtime = runtime(py);
+    py.detach(|| runtime.block_on(future))
+}
 
 impl From<Fault> for PyErr {
     fn from(fault: Fault) -> Self {
@@ -106,14 +118,22 @@ fn vetoes(when: &mut Vec<Clause>) -> PyResult<Vec<TxnOp>> {
 
 /// Sends each request once, to a member that has a leader. Its calls release the GIL.
 #[pyclass(frozen)]
-pub struct EtcdClient(Arc<Members>);
+pub struct EtcdClient {
+    /// Never connected: each process has its own copy.
+    template: Members,
+    members: PerProcess<Members>,
+}
 
 impl EtcdClient {
+    fn connections(&self, py: Python<'_>) -> Arc<Members> {
+        self.members.get(py, || self.template.unconnected())
+    }
+
     fn send<T: Send, F>(&self, py: Python<'_>, request: impl FnOnce(Client) -> F + Send) -> PyResult<T>
     where
-        F: Future<Output = Result<T, Error>>,
+        F: Future<Output = Result<T, Error>> + Send,
     {
-        Ok(py.detach(|| RUNTIME.block_on(self.0.send(FRESH, request)))?.0)
+        Ok(block_on(py, self.connections(py).send(FRESH, request))?.0)
     }
 }
 
@@ -127,7 +147,7 @@ impl EtcdClient {
             let trust = TlsOptions::new().ca_certificate(Certificate::from_pem(authority));
             options = options.with_tls(trust.identity(Identity::from_pem(certificate, key)));
         }
-        Self(Arc::new(Members::new(urls, options)))
+        Self { template: Members::new(urls, options), members: PerProcess::empty() }
     }
 
     /// Whether the comparisons held, the revision, and what each read found.
@@ -164,7 +184,7 @@ impl EtcdClient {
     fn lease(&self, py: Python<'_>, seconds: i64, period: f64) -> PyResult<Lease> {
         let id = self.send(py, |mut client| async move { client.lease_grant(seconds, None).await })?.id();
         let lost = watch::Sender::new(false);
-        RUNTIME.spawn(renew(self.0.clone(), id, Duration::from_secs_f64(period), lost.clone()));
+        runtime(py).spawn(renew(self.connections(py), id, Duration::from_secs_f64(period), lost.clone()));
         Ok(Lease { id, lost })
     }
 
@@ -174,21 +194,22 @@ impl EtcdClient {
 
     fn watch(&self, py: Python<'_>, prefix: String, after: i64) -> PyResult<Watch> {
         let options = WatchOptions::new().with_prefix().with_start_revision(after + 1);
-        let open = self.0.send(LAX_FRESH, |client| async move {
+        let members = self.connections(py);
+        let open = members.send(LAX_FRESH, |client| async move {
             client
                 .watch_client()
                 .max_decoding_message_size(REPLY_BYTES_MAX)
                 .watch(prefix, Some(options))
                 .await
         });
-        let (stream, route) = py.detach(|| RUNTIME.block_on(open))?;
-        Ok(Watch { members: self.0.clone(), route, after, stream: Mutex::new(stream) })
+        let (stream, route) = block_on(py, open)?;
+        Ok(Watch { members, route, after, stream: Mutex::new(stream) })
     }
 
     /// The id of the etcd cluster that last answered, or 0 if none has.
     #[getter]
-    fn cluster_id(&self) -> u64 {
-        self.0.cluster_id.load(Ordering::Relaxed)
+    fn cluster_id(&self, py: Python<'_>) -> u64 {
+        self.connections(py).cluster_id.load(Ordering::Relaxed)
     }
 
     /// The name of each alarm that a member has raised.
@@ -221,8 +242,9 @@ impl EtcdClient {
     /// The first member's own id, its leader's (0 for none), and the index of the log that it has applied.
     /// Needs no quorum.
     fn status(&self, py: Python<'_>, seconds: f64) -> Option<(u64, u64, u64)> {
-        let ask = self.0.status(0, Duration::from_secs_f64(seconds));
-        let status = py.detach(|| RUNTIME.block_on(ask))?.ok()?;
+        let members = self.connections(py);
+        let ask = members.status(0, Duration::from_secs_f64(seconds));
+        let status = block_on(py, ask)?.ok()?;
         status.header().map(|header| (header.member_id(), status.leader(), status.raft_applied_index()))
     }
 }
@@ -312,6 +334,6 @@ impl Watch {
                 () = sleep(Duration::from_secs_f64(seconds)) => Ok(Vec::new()),
             }
         };
-        Ok(py.detach(|| RUNTIME.block_on(wait))?)
+        Ok(block_on(py, wait)?)
     }
 }

@@ -13,7 +13,12 @@ from kestrel.cluster.processes import as_flags
 
 def etcdctl(config: Config, hosts: Sequence[str], arguments: Sequence[str], **options):
     """Runs `etcdctl` against the members on `hosts`. `options` go to `subprocess.run`."""
-    flags = {"endpoints": ",".join(config.hosts[host].etcd_url for host in hosts)}
+    return etcdctl_at(config, [config.hosts[host].etcd_url for host in hosts], arguments, **options)
+
+
+def etcdctl_at(config: Config, urls: Sequence[str], arguments: Sequence[str], **options):
+    """The same, against any servers that hold this cluster's certificates."""
+    flags = {"endpoints": ",".join(urls)}
     texts = config.secrets.authority, *config.secrets.identity()
     with tempfile.TemporaryDirectory() as private:
         for name, text in zip(("cacert", "cert", "key"), texts, strict=True):

@@ -1,8 +1,10 @@
 """A control host's consensus data, which is moved aside but never deleted, and what the hosts say of it."""
 
 import contextlib
+import functools
 import json
 import logging
+import re
 import shutil
 import time
 from collections.abc import Iterable
@@ -24,6 +26,8 @@ PATH = "/etcd-report"
 NOTE = "kestrel.json"
 #: How long an operator's word for a disk holds. A forgotten one must not apply to some later failure.
 _VOUCHED_SECONDS = 600
+#: How much of a database is searched for the id of its cluster, which starts every key.
+_SEARCHED_BYTES = 4 << 20
 
 
 class EtcdDisk:
@@ -34,10 +38,14 @@ class EtcdDisk:
         self.data, self.incoming = self.folder / "data", self.folder / "incoming"
         self._traces = [node.dir / CATALOG_ID_FILE for node in config.nodes_on(host)]
         self.fence = Fence.of_host(config, host, [node.name for node in config.nodes_on(host)])
+        self._cluster_id = config.settings.id
         self._word = self.folder / "disk-is-current"
 
     def report(self, exact: bool = False) -> Report:
-        """As much of the host's report as its disk can tell. Only an `exact` one has a position."""
+        """As much of the host's report as its disk can tell. Only an `exact` one has a position.
+
+        Another cluster's data counts as none. Its generation is a time, and might pass for a restore of this one.
+        """
         data, seen = self.incoming if self.incoming.exists() else self.data, self.fence.seen()
         with contextlib.suppress(OSError, ValueError):
             if (wal := data / "member" / "wal").is_dir():
@@ -45,14 +53,16 @@ class EtcdDisk:
                     json.loads((data / NOTE).read_text()),
                     last_position(wal) if exact else (0, 0),
                 )
-                return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
+                owners = note[4:5] or _clusters_in(data / "member/snap/db", (data / NOTE).stat().st_mtime_ns)
+                if not owners or self._cluster_id in owners:
+                    return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
         traces = [self.data, *self.folder.glob("aside-*"), *self._traces]
         return Report(is_blank=not seen and not any(path.exists() for path in traces), seen=seen)
 
     def save(self, report: Report, data: Path | None = None) -> None:
-        """Durably notes the generation, the members, whether this one votes, and a restore's `without`."""
+        """Durably notes the generation, the members, whether this one votes, a restore's `without`, and the cluster."""
         (data := data or self.data).mkdir(mode=0o700, parents=True, exist_ok=True)
-        write_durably(data / NOTE, json.dumps([*report[:3], report.without]))
+        write_durably(data / NOTE, json.dumps([*report[:3], report.without, self._cluster_id]))
 
     def is_vouched_for(self) -> bool:
         """Whether an operator has just said that this disk is no old copy, and that no restore has replaced it."""
@@ -80,13 +90,32 @@ class EtcdDisk:
             sync(self.folder)
 
 
+@functools.lru_cache(maxsize=8)
+def _clusters_in(database: Path, _version: int) -> frozenset[str]:
+    """The clusters whose keys a database holds. The notes of earlier releases do not name theirs."""
+    with contextlib.suppress(OSError), open(database, "rb") as file:
+        return frozenset(
+            map(bytes.decode, re.findall(rb"/kestrel/([0-9a-f]{32})/", file.read(_SEARCHED_BYTES)))
+        )
+    return frozenset()
+
+
+def encode(report: Report) -> str:
+    """As a list of its fields, without those at the end that have their defaults, which older hosts may not know."""
+    values, defaults = list(report), Report()
+    while values and values[-1] == defaults[len(values) - 1]:
+        values.pop()
+    return json.dumps(values)
+
+
 def ask_hosts(config: Config, hosts: Iterable[str] = (), exact: bool = False) -> dict[str, Report]:
     """The reports of those of `hosts` that answer. By default it asks all control hosts."""
 
     def ask(name: str) -> Report | None:
         host = config.hosts[name]
         with contextlib.suppress(KestrelError):
-            return Report(*json.loads(web.fetch(config, (host.ip, host.port), PATH, "exact" * exact)))
+            values = json.loads(web.fetch(config, (host.ip, host.port), PATH, "exact" * exact))
+            return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
     names = list(hosts) or [host.name for host in config.control_hosts]
     with ThreadPoolExecutor(len(names)) as pool:

@@ -27,22 +27,24 @@ def admits(seen: int, generation: int) -> bool:
 class Fence:
     """The newest restored generation that a host or a client has seen, which only ever rises.
 
-    Each is the name of an empty file, so processes share a fence without a lock, and a crash cannot tear it.
+    Each is the name of a file, so processes share a fence without a lock, and a crash cannot tear it. The file
+    holds the cluster's id, and is passed over only if it holds another's whole, as on a disk that was reused.
     """
 
-    def __init__(self, folders: Sequence[Path], must_persist: bool = True) -> None:
+    def __init__(self, cluster_id: str, folders: Sequence[Path], must_persist: bool = True) -> None:
+        self._signature = f"{cluster_id}\n{cluster_id}\n"  # Twice, so that damage does not make it another's.
         self.folders, self._must_persist, self._seen = folders, must_persist, 0
 
     @staticmethod
     def of_host(config: Config, host: str, nodes: Sequence[str] = ()) -> Fence:
         """Kept in the host's folder, and if possible in those of `nodes`, which may be on other disks."""
-        return Fence([config.host(host).dir, *(config.node(name).dir for name in nodes)])
+        return Fence(config.settings.id, [config.host(host).dir, *(config.node(name).dir for name in nodes)])
 
     @staticmethod
     def of_user(config: Config) -> Fence:
         """Kept in the user's state folder. A client that cannot write there remembers only while it runs."""
         state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
-        return Fence([Path(state, "kestrel", config.settings.id)], must_persist=False)
+        return Fence(config.settings.id, [Path(state, "kestrel", config.settings.id)], must_persist=False)
 
     def seen(self) -> int:
         """Read from disk each time, since another process may have raised it. 0 if no restore was seen."""
@@ -52,16 +54,28 @@ class Fence:
                 names = (
                     name.removeprefix(_MARKER) for name in os.listdir(folder) if name.startswith(_MARKER)
                 )
-                numbers += [int(name) for name in names if name.isdecimal()]
+                numbers += [
+                    int(name)
+                    for name in names
+                    if name.isdecimal() and not self._is_foreign(folder / f"{_MARKER}{name}")
+                ]
         return max(numbers)
+
+    def _is_foreign(self, marker: Path) -> bool:
+        with contextlib.suppress(OSError):
+            lines = (text := marker.read_text(errors="replace")).split()
+            return len(lines) == 2 and lines[0] == lines[1] and text != self._signature
+        return False
 
     def advance(self, generation: int) -> None:
         """Durably records that `generation` exists. Call it before acting on that catalog."""
         for folder in self.folders if generation else ():
             try:
-                if not (marker := folder / f"{_MARKER}{generation}").exists():
+                if not (marker := folder / f"{_MARKER}{generation}").exists() or self._is_foreign(marker):
                     folder.mkdir(parents=True, exist_ok=True)
                     marker.touch()
+                    with contextlib.suppress(OSError):  # On a full disk, the name is enough.
+                        marker.write_text(self._signature)
                     sync(folder)
                     sync(folder.parent)
             except OSError:

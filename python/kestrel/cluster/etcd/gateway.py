@@ -6,26 +6,52 @@ transaction, write.
 
 from __future__ import annotations
 
+import itertools
 import json
+import threading
 import time
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
-from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.fence import RESTORED, Fence
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
 ALARMS_PATH = "/alarms"
 _REFUSAL = "this credential can only read: use the cluster's full secrets"
+#: A reader compares only its fence, and perhaps a key or two.
+_COMPARISONS_MAX = 4
+#: Each request may read the whole catalog, so few are passed on at a time.
+_TURNS = threading.Semaphore(2)
 
 
 def answer(etcd: Etcd, body: bytes) -> str:
-    """Runs a transaction that only reads, within this cluster's keys."""
+    """Runs a transaction that only reads, within this cluster's keys, and reads no key twice."""
     when, then, otherwise = ([Clause(*clause) for clause in part] for part in json.loads(body))
     if any(clause.verb not in READ_VERBS for clause in (*then, *otherwise)):
         raise AccessDeniedError(_REFUSAL)
-    return json.dumps(etcd.txn(when, then, otherwise))
+    is_scan = any(clause.prefix and clause.key != RESTORED for clause in when)
+    if is_scan or len(when) > _COMPARISONS_MAX or _overlap(then) or _overlap(otherwise):
+        raise AccessDeniedError("this credential may not go through the catalog more than once in a request")
+    if not _TURNS.acquire(timeout=web.TIMEOUT_SECONDS):
+        raise UnavailableError("too many requests")
+    try:
+        # Every member runs what goes through the log, and applies no write meanwhile. So only an empty
+        # transaction goes that way. The member that answers it is then current, and alone runs the reader's.
+        etcd.txn()
+        return json.dumps(etcd.txn(when, then, otherwise, fast=True))
+    finally:
+        _TURNS.release()
+
+
+def _overlap(reads: list[Clause]) -> bool:
+    """Whether some key could be read twice. A range sorts just before all that lies within it."""
+    ordered = sorted(reads, key=lambda read: (read.key, not read.prefix))
+    return any(
+        later.key.startswith(read.key) if read.prefix else later.key == read.key
+        for read, later in itertools.pairwise(ordered)
+    )
 
 
 class Gateway(Etcd):

@@ -19,6 +19,7 @@ from pathlib import Path
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import Delete, Etcd, Put
 from kestrel.cluster.etcd.connection import connect_urls
+from kestrel.cluster.etcd.ctl import etcdctl_at
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED
@@ -111,6 +112,17 @@ def _private_etcd(registry: ProcessRegistry, options: dict) -> Iterator[Etcd]:
         subprocess.Popen(command, env={**os.environ, **SERVER_ENV}, stdout=log, stderr=log) as server,
     ):
         try:
-            yield connect_urls(registry.config, [url], patience=60)
+            etcd = connect_urls(registry.config, [url], patience=60)
+            if etcd.alarms():
+                _lift_alarms(registry.config, etcd, url)
+            yield etcd
         finally:
             server.terminate()
+
+
+def _lift_alarms(config: Config, etcd: Etcd, url: str) -> None:
+    """A backup holds the alarms that were on, which refuse every write, and the history that filled its quota."""
+    compact = ["compact", "--physical", str(etcd.txn().revision)]
+    for command in (compact, ["defrag"], ["alarm", "disarm"]):
+        # Compacting fails if it was done already, and whatever else fails shows at the first write.
+        etcdctl_at(config, [url], ["--command-timeout=10m", *command], capture_output=True)

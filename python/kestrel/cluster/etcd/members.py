@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
+from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import Etcd, Modified, Put
@@ -21,6 +22,8 @@ from kestrel.errors import InputError, UnavailableError
 DESIRED_MEMBERS = "etcd/roster"  # The key keeps the name that existing catalogs have.
 #: For each host, an index that its log has reached. A disk that has less is an old one.
 REACHED = "etcd/reached/"
+#: Where a host supervisor serves `known_hosts`.
+KNOWN_HOSTS_PATH = "/known-hosts"
 _CATCH_UP_SECONDS = 120
 
 
@@ -57,6 +60,32 @@ def has_leader(config: Config, host: str) -> bool:
     return bool(status and status[1])
 
 
+def known_hosts(registry: ProcessRegistry) -> str:
+    """In JSON, the control hosts that this supervisor and its nodes all know. Each read the file as it started."""
+    known = {host.name for host in registry.config.control_hosts}
+    for node in registry.config.nodes_on(registry.host.name):
+        if (found := registry.recall(node.name)) and found[0].alive:
+            known &= set(found[1].get("control_hosts", known))
+    return json.dumps(sorted(known))
+
+
+def require_known(config: Config, new: Iterable[str]) -> None:
+    """Refuses to make members of hosts that were appended while others ran, since those would never find them.
+
+    Only control hosts need be asked: the rest were appended later still. One that is off reads the file as it starts.
+    """
+    stale = []
+    for host in config.control_hosts:
+        with contextlib.suppress(UnavailableError):
+            if {*new} - {*json.loads(web.fetch(config, (host.ip, host.port), KNOWN_HOSTS_PATH))}:
+                stale.append(host.name)
+    if stale:
+        raise UnavailableError(
+            f"some hosts have not read of the newest: copy {config.path.name} to them, and restart "
+            f"{', '.join(stale)} one at a time; nothing was changed"
+        )
+
+
 def replace(config: Config, old: str | None, new: str) -> None:
     """Removes the member on `old`, if any, and returns once `new` votes. Safe to repeat.
 
@@ -73,6 +102,7 @@ def replace(config: Config, old: str | None, new: str) -> None:
     well = [h for h, m in members(config, etcd).items() if not m.is_learner and has_leader(config, h)]
     if unwell := [host for host in staying if host not in well] + [new] * (not ask_hosts(config, [new])):
         raise UnavailableError(f"{' and '.join(unwell)} must be up and well first; nothing was changed")
+    require_known(config, [new])
     write = Put(DESIRED_MEMBERS, desired.value | {"hosts": sorted([*staying, new])})
     if not etcd.txn([Modified(DESIRED_MEMBERS, desired.modified)], [write]).succeeded:
         raise UnavailableError("somebody else has just changed etcd's members: see `kestrel status`")

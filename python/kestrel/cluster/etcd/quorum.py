@@ -132,6 +132,8 @@ def _furthest(ranked: list[str], reports: dict[str, Report]) -> tuple[set[str], 
     if absent or not first:
         trusted = {host for host in fit if reports[host].is_trusted}
         reason = f"it waits for {', '.join(absent or ranked[:1])}, which may hold its newest data"
+        if len(fit) == 1:
+            reason += f"; if no other member can be started with its disk, `kestrel restore` on {fit[0]}"
         return trusted if len(trusted) >= 2 else set(), reason
     first |= {host for host in fit if reports[host].is_running}
     if len(first) < 2:

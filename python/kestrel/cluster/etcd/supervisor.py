@@ -6,7 +6,6 @@ empty, broken or known to be old, the member is removed, comes back as a learner
 """
 
 import contextlib
-import json
 import logging
 import threading
 import time
@@ -14,7 +13,7 @@ import time
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import quorum
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
+from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts, encode
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
@@ -62,7 +61,7 @@ class EtcdSupervisor:
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
         )
-        return json.dumps(quorum.as_reported(report, self._generation_at_start))
+        return encode(quorum.as_reported(report, self._generation_at_start))
 
     def watch(self) -> None:
         """Stops a member that a restore has superseded, and records how far a current one has come."""

@@ -47,11 +47,12 @@ def rotate(config: Config, *, read_only: bool) -> None:
 
 def check(registry: ProcessRegistry) -> set[str]:
     """The files that have changed since this host last started. Raises if that would revoke too little."""
+    digests = _digests(registry)
     try:
         before = json.loads(_record_path(registry).read_text())
     except (OSError, ValueError):
         return set()
-    changed = {name for name, digest in _digests(registry).items() if before.get(name) != digest}
+    changed = {name for name, digest in digests.items() if before.get(name) != digest}
     if changed - {"read-token"} and (stale := [name for name in _FULL_FILES if name not in changed]):
         raise ConfigError(
             f"{registry.config.secrets.folder} has a new {' and '.join(sorted(changed))} but the old "

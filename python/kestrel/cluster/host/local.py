@@ -24,6 +24,8 @@ from kestrel.errors import KestrelError, UnavailableError
 from kestrel.runtime.member import Member
 
 _NO_QUORUM = "etcd has no quorum"
+#: How long the children of a process that was just killed may still hold its ports.
+_PORT_SECONDS = 10
 
 
 def _registries(config: Config) -> dict[str, ProcessRegistry]:
@@ -85,13 +87,16 @@ def _start_supervisors(registries: list[ProcessRegistry]) -> None:
 
 
 def _check_ports(config: Config) -> None:
+    deadline = time.monotonic() + _PORT_SECONDS
     for records, count in ((config.hosts, HOST_PORTS), (config.nodes, NODE_PORTS)):
         for record in records.values():
             for port in range(record.port, record.port + count):
-                if not is_free(port):
-                    raise ConfigError(
-                        f"port {port}, which {record.name} needs, is in use: stop what holds it"
-                    )
+                while not is_free(port):
+                    if time.monotonic() > deadline:
+                        raise ConfigError(
+                            f"port {port}, which {record.name} needs, is in use: stop what holds it"
+                        )
+                    time.sleep(0.05)
 
 
 def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], nodes: list[str]) -> None:

@@ -81,8 +81,10 @@ def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
         return []
 
     def examine(host: Host, row: dict) -> None:
-        with contextlib.suppress(TypeError):  # No answer.
-            own_id, leader_id, _ = connect_to(config, [host.name], 0).client.status(_MEMBER_PATIENCE_SECONDS)
+        with contextlib.suppress(TypeError, KestrelError):  # No answer.
+            member = connect_to(config, [host.name], 0)
+            own_id, leader_id, _ = member.client.status(_MEMBER_PATIENCE_SECONDS)
+            member.get(DESIRED_MEMBERS, fast=True)  # One whose disk is stuck gives its status, but no read.
             row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
 
     rows, threads = [], []

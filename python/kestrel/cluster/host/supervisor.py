@@ -22,6 +22,7 @@ from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect, gateway
 from kestrel.cluster.etcd import disk as etcd_disk
+from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials
@@ -119,6 +120,7 @@ class HostSupervisor:
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
             if member:
                 routes[etcd_disk.PATH] = member.answer
+                routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
             web.serve(registry, "supervisor", (registry.host.ip, registry.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)

@@ -1,0 +1,177 @@
+"""A member of etcd whose disk is stuck, a host that comes with strange files, and hosts that are appended."""
+
+import contextlib
+import dataclasses
+import json
+import multiprocessing
+import os
+import shutil
+import subprocess
+import time
+
+import kestrel
+import numpy as np
+import pytest
+from kestrel import errors
+from kestrel.cluster import web
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Host
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import Session, connect, connect_to, disk
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.host.layout import reserve_ports
+from kestrel.cluster.processes import ProcessRegistry
+from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters, wait_until_waiting
+
+POINTS = np.eye(30, dtype=np.float32)
+
+
+@contextlib.contextmanager
+def stuck_log(cluster, host: str):
+    """No `fsync` of the log of that host's member returns."""
+    if os.geteuid():
+        pytest.skip("needs root, to trace a process")
+    pid, calls = ProcessRegistry(cluster.config, host).find("etcd").pid, "fsync,fdatasync"
+    (log,) = (cluster.dir / host / "etcd/data/member/wal").glob("*.wal")
+    command = ["strace", "-f", "-o/dev/null", f"-p{pid}", f"-P{log}", f"-einject={calls}:delay_enter=900s"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as tracer:
+        try:
+            assert "attached" in tracer.stderr.readline()
+            yield
+        finally:
+            tracer.kill()
+
+
+@pytest.mark.parametrize("is_leader", [True, False], ids=["leader", "follower"])
+def test_clients_leave_a_member_whose_disk_is_stuck(start_cluster, is_leader):
+    cluster = start_cluster(3)
+    stuck = next(member["host"] for member in cluster.status()["etcd"] if member["leader"] == is_leader)
+    others = [host for host in cluster.config.hosts if host != stuck]
+    settled, well = (connect_to(cluster.config, hosts, patience=60) for hosts in ([stuck, *others], others))
+    with (
+        Session(settled, 30) as session,
+        stuck_log(cluster, stuck),
+    ):
+        well.put("test/renewed", 1, session.id)
+        well.put(
+            "test/forsaken", 1, well.call(well.client.lease, 45, 10, idempotent=True).id
+        )  # Never renewed.
+        connect_to(cluster.config, [stuck, *others], patience=60).put("test/new client", 1)
+        cluster.wait_for(lambda status: voters(status) == others)
+        # A deposed leader goes on renewing leases, which the real one then ends.
+        cluster.wait_for(lambda _: not well.get("test/forsaken"))
+        assert well.get("test/renewed")
+        cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+        assert sum(member["leader"] for member in cluster.status()["etcd"]) == 1
+
+
+@pytest.mark.parametrize("is_from_an_earlier_release", [False, True])
+def test_the_folder_of_another_cluster_is_not_taken_for_a_restore(
+    start_cluster, tmp_path, is_from_an_earlier_release
+):
+    cluster, later = start_cluster(4), start_cluster(1)
+    later.down()
+    note = later.dir / "host0/etcd/data" / disk.NOTE
+    if is_from_an_earlier_release:
+        note.write_text(json.dumps(json.loads(note.read_text())[:4]))
+    else:
+        Fence.of_host(later.config, "host0").advance(int(time.time()))
+    (later.dir / "host0/credential-digests").unlink()
+    connect(cluster.config, patience=120).put("test", "kept")
+    crash(cluster, "host3")
+    shutil.rmtree(cluster.dir / "host3")
+    shutil.move(later.dir / "host0", cluster.dir / "host3")
+    start_hosts(cluster, "host3")
+    cluster.wait_for(lambda _: disk.ask_hosts(cluster.config, ["host3"]))
+    report = disk.ask_hosts(cluster.config, ["host3"])["host3"]
+    assert (report.generation, report.seen) == (0, 0)
+    cluster.wait_for(lambda _: kept_aside(cluster, "host3"))
+    assert held_by_each_member(cluster) == ["kept"] * 3
+    assert not any(kept_aside(cluster, host) for host in ("host0", "host1", "host2"))
+
+
+def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    config, port = cluster.config, reserve_ports(HOST_PORTS + NODE_PORTS, tmp_path)
+    config.hosts["host3"] = Host("host3", "127.0.0.1", port, cluster.dir / "host3")
+    place = {"name": "node3", "host": "host3", "port": port + HOST_PORTS, "dir": cluster.dir / "node3"}
+    config.nodes["node3"] = dataclasses.replace(config.nodes["node0"], **place)
+    config.save()
+    cluster.up()
+    client = kestrel.connect(cluster.file)
+    for first in range(0, 12_000, 3000):
+        client.ingest(
+            "cards", np.random.default_rng(first).random((3000, 3), "f4"), ids=first + np.arange(3000)
+        )
+    client.run("cards", "nightly", 4, regions=8, scores=True)
+    assert "every score" in cluster.kestrel("verify", "nightly").stdout
+
+    cluster.kestrel("backup", tmp_path / "backup")
+    for command in (
+        ("etcd", "replace", "host2", "host3"),
+        ("restore", tmp_path / "backup", "--overwrite", "--name=host3"),
+    ):
+        refused = cluster.kestrel(*command, check=False)
+        assert refused.returncode == errors.UnavailableError.exit_code
+        assert "restart host0, host1, host2" in refused.stderr
+    assert voters(cluster.status()) == ["host0", "host1", "host2"]
+
+    for host in ("host0", "host1", "host2"):
+        crash(cluster, host)
+        cluster.up()
+    cluster.kestrel("etcd", "replace", "host2", "host3")
+    crash(cluster, *config.hosts)
+    cluster.up()
+    assert voters(cluster.status()) == ["host0", "host1", "host3"]
+
+
+def test_a_report_is_read_by_the_releases_before_and_after(start_cluster, monkeypatch):
+    config = start_cluster(1).config
+    host, fetch = config.hosts["host0"], web.fetch
+    # Releases from before restores were fenced take nine fields, and no more.
+    assert len(json.loads(fetch(config, (host.ip, host.port), disk.PATH))) <= 9
+    report = disk.ask_hosts(config)["host0"]
+    monkeypatch.setattr(web, "fetch", lambda *_: json.dumps([*report, "a field of a later release"]))
+    assert disk.ask_hosts(config)["host0"].generation == report.generation
+
+
+def test_a_backup_that_was_taken_under_an_alarm_can_be_restored(start_cluster, tmp_path):
+    cluster = start_cluster(2, etcd_quota_mib=4)
+    etcd = connect(cluster.config, patience=120)
+    etcd.put("test", "kept")
+    with pytest.raises(Rejected, match="space"):
+        for _ in range(200):
+            etcd.put("history", "x" * 100_000)
+    cluster.wait_for(lambda status: status["etcd_alarms"])
+    cluster.kestrel("backup", tmp_path / "backup")
+    cluster.down()
+    cluster.kestrel("restore", tmp_path / "backup")
+    cluster.up()
+    kestrel.connect(cluster.file).ingest("cards", POINTS)
+    assert connect(cluster.config, patience=120).get("test").value == "kept"
+
+
+def test_a_forked_child_can_use_its_own_client_and_its_parents(start_cluster):
+    cluster = start_cluster(2)
+    client = kestrel.connect(cluster.file)
+    client.ingest("cards", POINTS)
+    uses = (
+        lambda: kestrel.connect(cluster.file).ingest("own", POINTS),
+        lambda: client.ingest("inherited", POINTS),
+    )
+    for use in uses:
+        child = multiprocessing.get_context("fork").Process(target=use)
+        child.start()
+        child.join(90)
+        child.kill()
+        assert child.exitcode == 0
+    assert len(client.datasets()) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="it waits for the retired host")
+def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_cluster):
+    cluster = start_cluster(4)
+    cluster.kestrel("drain", "node3")
+    crash(cluster, *cluster.config.hosts)
+    start_hosts(cluster, "host0", "host1", "host2")
+    wait_until_waiting(cluster, ["host0", "host1", "host2"], "waits for host3")
+    connect(cluster.config).get("test")
