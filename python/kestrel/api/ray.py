@@ -59,7 +59,7 @@ def knn_on_ray(
         How many actors to ask for, and the CPUs and bytes (or a size such as "4GiB") that each reserves.
         By default the job takes what is free.
     wait_seconds : float
-        How long to wait for those workers, later for any worker at all, and at the end for the next upload.
+        How long to wait for the head and those workers, later for any progress at all, and at the end for the next upload.
     scratch : str, optional
         A folder on each node's own disk, in place of its temporary folder.
 

@@ -53,7 +53,7 @@ def register(commands) -> None:
         "--wait",
         type=shared.duration,
         metavar="TIME",
-        help="for workers or uploads, before failing (default: 5m)",
+        help="for the head, workers, stuck tasks or uploads, before failing (default: 5m)",
     )
     add("--scratch", metavar="DIR", help="on each node's own disk (default: its temporary folder)")
     parser.set_defaults(run=_run)

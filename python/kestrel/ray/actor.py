@@ -5,7 +5,6 @@ from __future__ import annotations
 import os
 import secrets
 import shutil
-import subprocess
 import tempfile
 import threading
 from pathlib import Path
@@ -23,6 +22,7 @@ from kestrel.io.kept import attached
 from kestrel.io.lake import integrity, store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import JobInput
+from kestrel.ray import scratch
 from kestrel.runtime.member import SERVER_NAME
 from kestrel.runtime.worker import CALLS_MAX, TRIM_SECONDS, TaskRunner
 
@@ -98,8 +98,8 @@ class JobWorker(TaskRunner):
             )
         _check_access(name, config)
         credential, address = config.credential, ray.util.get_node_ip_address()
-        root = Path(config.scratch or tempfile.gettempdir(), f"kestrel-{credential.job}")
-        _remove_at_exit(root / name)
+        claimed = scratch.claim(Path(config.scratch or tempfile.gettempdir()), credential.job, name)
+        root = claimed.path
         self._name, self._config, self._client = name, config, credential.client()
         self._folder = _native.StoreFolder(root / name)
         host = f"[{address}]" if ":" in address else address
@@ -129,7 +129,7 @@ class JobWorker(TaskRunner):
             "host": ray.get_runtime_context().get_node_id(),
             "endpoint": f"{host}:{self._server.port}",
             "pid": os.getpid(),
-            "dir": str(root / name),
+            "dir": str(claimed.name / name),
             "disk_free_bytes": shutil.disk_usage(root).free,
         }
 
@@ -172,17 +172,3 @@ def _check_access(name: str, config: WorkerConfig) -> None:
     if not store.is_url(output.url) and not store.below(output.url):
         raise InputError(f"it cannot see {output.url}; write to a bucket, or to a disk that all nodes share")
     store.put(output.probe_url(name), b"")
-
-
-def _remove_at_exit(folder: Path) -> None:
-    """Has `folder` removed when this process ends, however it ends, and its parent too if that is then empty.
-
-    Ray ends an actor without running any of its code, and kills its children. So a detached shell waits for the
-    end of a pipe that only this process holds.
-    """
-    reading, _held_open = os.pipe()
-    script = 'exec 3<&0; (read -r _ <&3; rm -rf -- "$1"; rmdir -- "$2") &'
-    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-    command = ["sh", "-c", script, "kestrel-scratch", folder, folder.parent]
-    subprocess.run(command, stdin=reading, start_new_session=True, check=True, **quiet)
-    os.close(reading)

@@ -6,23 +6,22 @@ import contextlib
 import dataclasses
 import hashlib
 import json
-import logging
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
-
-import ray
+from collections.abc import Callable, Sequence
 
 from kestrel import _native
 from kestrel.core.options import JobOptions
-from kestrel.errors import InputError, JobFailedError, UnavailableError
+from kestrel.errors import InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
 from kestrel.io.lake import store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import JobInput, PinnedInput
 from kestrel.io.source import Reading, remark_on_numbering
 from kestrel.ray.actor import Credential, Stored, WorkerConfig
+from kestrel.ray.head import Head, connected
 from kestrel.ray.pool import Pool, Resources, Shape, worker_name
+from kestrel.ray.stalls import Stalls
 from kestrel.ray.uploads import join_kept, upload_results
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
@@ -75,11 +74,16 @@ def run_job(
         return report
     try:
         output.begin()
-        with _connected(address):
+        with connected(address, resources.wait_seconds) as head:
             shape = resources.shape(sum(each.rows for each in source.inputs))
             observe({"note": f"asking Ray for {shape}"})
-            run = _Run(source, kept, output, shape, resources, observe, started)
-            finished = run.compute(options, is_needless=lambda: bool(output.committed(job_key)))
+            run = _Run(source, kept, output, head, shape, resources, observe, started)
+            try:
+                finished = run.compute(options, is_needless=lambda: bool(output.committed(job_key)))
+            except BaseException:
+                # Leaving a Ray that has lost its head may end this process.
+                output.abandon()
+                raise
         for each in source.inputs:
             each.require_unchanged()
     except BaseException:
@@ -110,6 +114,7 @@ class _Run:
     source: JobInput
     kept: KeptColumns | None
     output: Output
+    head: Head
     shape: Shape
     resources: Resources
     observe: Callable[[dict], None]
@@ -126,14 +131,14 @@ class _Run:
         config = WorkerConfig(
             _native.__version__, credential, self.source, self.output, *sizes, self.resources.scratch, peers
         )
-        with contextlib.closing(Pool(config, shape)) as pool:
+        with contextlib.closing(Pool(config, shape, self.head)) as pool:
             pool.wait_for_workers(self.resources, is_needless)
             if is_needless():
                 return None
             setup = self._setup(options, pool)
             detector = FailureDetector(credential.client(), pool.watch, lambda _: pool)
             with contextlib.closing(detector):
-                return self._take_turns(detector, credential.client(), setup)
+                return self._take_turns(pool, detector, credential.client(), setup)
 
     def _setup(self, options: JobOptions, pool: Pool) -> dict:
         source, row_bytes = self.source, 8 + 4 * self.source.points.dim
@@ -159,7 +164,7 @@ class _Run:
         }
 
     def _take_turns(
-        self, detector: FailureDetector, client: _native.StoreClient, setup: dict
+        self, pool: Pool, detector: FailureDetector, client: _native.StoreClient, setup: dict
     ) -> tuple[dict, dict]:
         """Runs the schedule, and has the results uploaded. If some are lost before that, a new schedule reads
         the workers' receipts, as a new coordinator would, and makes only what is missing."""
@@ -177,16 +182,16 @@ class _Run:
                 what = "results were lost before they were stored, and are made again"
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
                 driver.inherit()
-            files = self._drive(driver, detector)
+            files = self._drive(driver, detector, Stalls(pool, self.resources.wait_seconds))
             if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
                 continue
             if stored := upload_results(
-                detector, self.output, files, uploaded, self.resources.wait_seconds, kept
+                detector, self.head, self.output, files, uploaded, self.resources.wait_seconds, kept
             ):
                 return json.loads(driver.schedule.report(driver.now())), stored
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
 
-    def _drive(self, driver: Driver, detector: FailureDetector) -> list[dict]:
+    def _drive(self, driver: Driver, detector: FailureDetector, stalls: Stalls) -> list[dict]:
         """The files of the result, once the schedule has them all."""
         shown_at, plan = 0.0, None
         with contextlib.closing(driver.steps()) as steps:
@@ -194,7 +199,11 @@ class _Run:
                 detector.adapt_timeout(driver.schedule.round(), driver.now())
                 if driver.ending or driver.now() > shown_at + _PROGRESS_SECONDS:
                     shown_at, plan = driver.now(), plan or json.loads(driver.schedule.plan() or "null")
-                    self.observe({"progress": json.loads(driver.schedule.progress()) | {"plan": plan}})
+                    progress = json.loads(driver.schedule.progress())
+                    self.observe({"progress": progress | {"plan": plan}})
+                    if not driver.ending:
+                        self.head.require()
+                        stalls.look(progress)
         match driver.ending:
             case {"do": "commit", "files": files}:
                 return files
@@ -204,25 +213,3 @@ class _Run:
             case {"failure": {"task": {"BadInput": reason}}}:
                 raise InputError(reason)
         raise JobFailedError(explain(driver.ending["failure"]))
-
-
-@contextlib.contextmanager
-def _connected(address: str) -> Iterator[None]:
-    """Uses the caller's connection to Ray if there is one, and otherwise makes one and ends it."""
-    if "://" in address or (address == "auto" and "://" in os.environ.get("RAY_ADDRESS", "")):
-        raise InputError(
-            "the driver must reach the workers directly: run it on a node of the cluster, or under "
-            "`ray job submit`, with `auto` or the head's HOST:PORT for an address"
-        )
-    if ray.is_initialized():
-        yield
-        return
-    try:
-        ray.init(address, log_to_driver=False, logging_level=logging.ERROR)
-    except (ConnectionError, RuntimeError, ValueError) as error:
-        reason = str(error).strip().partition("\n")[0]
-        raise UnavailableError(f"cannot connect to Ray at {address}: {reason}") from None
-    try:
-        yield
-    finally:
-        ray.shutdown()

@@ -20,6 +20,7 @@ from ray.actor import ActorHandle
 from kestrel.core import units
 from kestrel.errors import InputError, KestrelError, UnavailableError
 from kestrel.ray.actor import JobWorker, WorkerConfig
+from kestrel.ray.head import Head
 from kestrel.runtime.local import MEMORY_MIN
 from kestrel.runtime.member import Member
 
@@ -57,7 +58,7 @@ class Resources:
     threads: int | None = None
     memory: int | None = None
     #: How long the job may be without the workers that it needs, at its start or later, or without
-    #: a finished upload while it stores its result.
+    #: a finished upload while it stores its result. It also bounds the wait for the head, and for a stuck task.
     wait_seconds: float = 300.0
     scratch: str | None = None
 
@@ -88,8 +89,8 @@ class Resources:
 class Pool:
     """Keeps `shape.workers` actors asked for. It is the failure detector's source of members and of actors."""
 
-    def __init__(self, config: WorkerConfig, shape: Shape):
-        self._config, self._shape = ray.put(config), shape
+    def __init__(self, config: WorkerConfig, shape: Shape, head: Head):
+        self._config, self._shape, self._head = ray.put(config), shape, head
         self._names = map(worker_name, itertools.count())
         #: Every actor that has been asked for and has not died, whether or not it has found a node.
         self._actors: dict[str, ActorHandle] = {}
@@ -133,6 +134,7 @@ class Pool:
         deadline, asked_at = time.monotonic() + resources.wait_seconds, time.monotonic()
         while len(self._members) < self._shape.workers:
             now = time.monotonic()
+            self._head.require()
             if self._refusal:
                 raise self._refusal
             if self._members and not resources.workers:
@@ -152,9 +154,9 @@ class Pool:
         if not self._is_closed:
             self._is_closed = True
             self._inbox.put(None)
-            self._thread.join()
-            for actor in self._actors.values():
-                ray.kill(actor)
+            # Ray's calls never return without its head, and its workers then end by themselves.
+            while self._thread.is_alive() and not self._head.is_lost:
+                self._thread.join(_RETRY_SECONDS)
 
     def _shortage(self, seconds: float) -> str:
         whole = ray.cluster_resources()
@@ -170,6 +172,9 @@ class Pool:
                 work()
             except Exception:
                 log.exception("cannot manage the workers")
+        if not self._head.is_lost:
+            for actor in self._actors.values():
+                ray.kill(actor)
 
     def _when_done(self, call: ray.ObjectRef, handle: Callable[[str, Future], None], name: str) -> None:
         call.future().add_done_callback(lambda reply: self._inbox.put(lambda: handle(name, reply)))

@@ -21,6 +21,7 @@ from kestrel.errors import KestrelError, UnavailableError
 from kestrel.io.kept import Aligned, KeptColumns
 from kestrel.io.lake.manifest import Output
 from kestrel.ray.actor import UPLOADS_MAX, ScratchFile, Stored
+from kestrel.ray.head import Head
 from kestrel.runtime.failure_detector import FailureDetector
 
 log = logging.getLogger(__name__)
@@ -77,6 +78,7 @@ class _LostError(Exception):
 
 def upload_results(
     detector: FailureDetector,
+    head: Head,
     output: Output,
     files: list[dict],
     stored: dict[str, Stored],
@@ -97,6 +99,7 @@ def upload_results(
             ):
                 return None
             uploads.collect(waiting)
+            head.require()
     return {name: stored[name] for name in uploads.rows}
 
 

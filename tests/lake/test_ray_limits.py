@@ -1,0 +1,148 @@
+"""A job on the user's Ray ends in good order when its head, a task or its driver is stopped, and guards its scratch."""
+
+import contextlib
+import json
+import os
+import signal
+import stat
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from kestrel import errors
+
+from .faults import require_nothing_held
+from .sandbox import Sandbox, can_isolate, descendants, finish, free_port, send, wait_for
+
+ON_RAY = ("--ray", "auto", "--workers", 1, "--regions", 4, "--scores", "--quiet")
+
+
+@pytest.fixture(scope="module")
+def sandbox(tmp_path_factory):
+    """One node, so that a worker's successor finds what it left."""
+    if not can_isolate():
+        pytest.skip("needs root, for namespaces")
+    with Sandbox(tmp_path_factory.mktemp("ray"), nodes=1) as started:
+        yield started
+
+
+@pytest.fixture
+def job(sandbox, tmp_path):
+    """The arguments of a small job, which writes `out` in `tmp_path`."""
+    np.save(tmp_path / "in.npy", np.random.default_rng(0).standard_normal((5000, 4), np.float32))
+    yield "knn", tmp_path / "in.npy", tmp_path / "out", *ON_RAY
+    sandbox.release()
+
+
+def report(folder: Path) -> dict:
+    return json.loads((folder / "out/_report.json").read_text())
+
+
+def require_one_line(done: subprocess.CompletedProcess, exit_code: int, words: str) -> None:
+    assert (done.returncode, done.stderr.count("\n")) == (exit_code, 1) and words in done.stderr, done.stderr
+
+
+def test_a_rerun_mends_a_flipped_bit(sandbox, job, tmp_path):
+    sandbox.run(*job)
+    data = bytearray((file := min(tmp_path.glob("out/*.parquet"))).read_bytes())
+    data[len(data) // 2] ^= 1
+    file.write_bytes(data)
+    sandbox.run(*job)
+    assert not file.exists()
+    sandbox.run("verify", *job[1:3])
+
+
+def test_an_absent_head_is_given_up_after_the_wait(sandbox, job, tmp_path):
+    done = sandbox.run(*job, "--ray", f"{sandbox.head.address}:{free_port()}", "--wait", "1s", check=False)
+    require_one_line(done, errors.UnavailableError.exit_code, "no head has answered")
+    assert not (tmp_path / "out").exists()
+
+
+def test_a_stuck_task_is_given_up_after_the_wait(sandbox, job, tmp_path):
+    sandbox.hold("task.home.start")
+    # A busy machine may also take longer than this to start the worker.
+    while "too few CPUs" in (done := sandbox.run(*job, "--wait", "8s", check=False)).stderr:
+        pass
+    assert done.returncode == errors.UnavailableError.exit_code and "no task has finished" in done.stderr
+    assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.parametrize("moment", ["task.home.start", "commit.before"])
+def test_a_driver_that_is_told_to_stop_says_so_and_leaves_nothing(sandbox, job, tmp_path, moment):
+    sandbox.hold(moment)
+    driver = sandbox.popen(*job)
+    hold = sandbox.wait_until_held(moment)
+    send(descendants(driver.pid)[:1], signal.SIGTERM)
+    if moment == "commit.before":
+        hold.unlink()
+    require_one_line(finish(driver, check=False), 130, "interrupted")
+    assert not (tmp_path / "out").exists()
+
+
+def test_the_scratch_of_a_node_that_went_down_is_swept(sandbox, job, tmp_path):
+    sandbox.hold("upload.before")
+    driver = sandbox.popen(*job, "--scratch", scratch := tmp_path / "scratch")
+    sandbox.wait_until_held("upload.before")
+    cleaners = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"kestrel-scratch\0{scratch}/".encode() in (process / "cmdline").read_bytes():
+                cleaners.append(int(process.name))
+    assert cleaners
+    send([*cleaners, *sandbox.workers()], signal.SIGKILL)
+    finish(driver)
+    require_nothing_held(sandbox)
+    wait_for("the scratch to go", lambda: not any(scratch.iterdir()))
+
+
+@pytest.mark.parametrize("is_link", [False, True])
+def test_a_strangers_folder_is_not_taken_for_scratch(sandbox, job, tmp_path, is_link):
+    scratch, home, planted = tmp_path / "scratch", tmp_path / "home", tmp_path / "planted"
+    for folder in (home, planted / "worker1"):
+        folder.mkdir(0o700, parents=True)
+    (home / "notes").write_text("the only copy")
+    os.utime(home / "notes", (0, 0))
+    (planted / "worker1/tmp").symlink_to(home)
+    sandbox.hold("task.home.start")
+    driver = sandbox.popen(*job, "--scratch", scratch)
+    sandbox.wait_until_held("task.home.start")
+    (root,) = scratch.iterdir()
+    mode = stat.S_IMODE(root.stat().st_mode)
+    root.rename(tmp_path / "aside")
+    if is_link:
+        root.symlink_to(planted)
+    else:
+        os.chown(planted.rename(root), 65534, 65534)
+    send(sandbox.workers(), signal.SIGKILL)
+    finish(driver)
+    assert os.listdir(home) == ["notes"] and mode == 0o700
+
+
+#: The command, with less patience for a silent head.
+IMPATIENT = """import sys
+from kestrel import cli
+from kestrel.ray import head
+
+head._SILENCE_SECONDS_MAX = 10
+sys.exit(cli.main(sys.argv[1:]))
+"""
+
+
+def test_a_lost_head_ends_the_job_and_leaves_nothing(job, tmp_path):
+    with Sandbox(tmp_path / "doomed", nodes=1) as sandbox:
+        sandbox.hold_all("upload.before")
+        driver = sandbox.popen(*job, program=[sys.executable, "-c", IMPATIENT])
+        wait_for("the worker", lambda: list(tmp_path.glob("out/_run-*-worker*")))
+        send(
+            [
+                pid
+                for pid in sandbox.head.processes()
+                if Path(f"/proc/{pid}/comm").read_text() == "gcs_server\n"
+            ],
+            signal.SIGKILL,
+        )
+        done = finish(driver, check=False)
+    assert done.returncode == errors.UnavailableError.exit_code and "Ray's head" in done.stderr, done.stderr
+    assert not (tmp_path / "out").exists()
