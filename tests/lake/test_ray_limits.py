@@ -62,9 +62,11 @@ def test_an_absent_head_is_given_up_after_the_wait(sandbox, job, tmp_path):
 
 def test_a_stuck_task_is_given_up_after_the_wait(sandbox, job, tmp_path):
     sandbox.hold("task.home.start")
-    # A busy machine may also take longer than this to start the worker.
-    while "too few CPUs" in (done := sandbox.run(*job, "--wait", "8s", check=False)).stderr:
-        pass
+    # On a busy machine the wait may run out before the task has begun.
+    for _ in range(10):
+        done = sandbox.run(*job, "--wait", "8s", check=False)
+        if sandbox.is_held("task.home.start"):
+            break
     assert done.returncode == errors.UnavailableError.exit_code and "no task has finished" in done.stderr
     assert not (tmp_path / "out").exists()
 
