@@ -24,6 +24,8 @@ _SERVER_FLAGS = (
     "--auto-compaction-retention=10m",
     f"--max-request-bytes={OWN_REQUEST_BYTES_MAX}",
     "--snapshot-count=10000",
+    # Its alarm stops every member, so it is rare, and only for damage that `corruption` could not pin on one.
+    "--experimental-corrupt-check-time=6h",
 )
 
 
