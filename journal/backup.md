@@ -1,5 +1,8 @@
 # Restoring the catalog without losing newer files
 
+Several of these choices were later found wanting. [Tombstones](bug-missing-key-deletes-a-batch.md), [labels](bug-late-labels.md),
+[jobs after a restore](bug-jobs-before-the-catalog-is-whole.md) and [lost orphans](bug-lost-orphan.md) have what holds now.
+
 **The problem.** The collector took any folder that was neither open nor sealed for dead. That holds only while time
 runs forward. When we put copies of etcd's folders back on the old code, the nodes deleted a batch acknowledged after the copy.
 Hosts that had kept running also watched for revisions that the restored etcd had not reached, never heard of the new

@@ -107,4 +107,5 @@ These were weighed on paper, not built.
 - A node that is paused while leaving, during which both of the other holders are destroyed, unlinks the last
   copy. That is two lost machines, which is beyond the promise.
 - Restoring etcd from an old backup turns time back, which the argument excludes. So a folder is dead only if the
-  catalog also remembers that it was opened: see [backup.md](backup.md).
+  catalog also remembers that it was opened: see [backup.md](backup.md). One that was ever sealed now needs a tombstone as well:
+  see [bug-missing-key-deletes-a-batch.md](bug-missing-key-deletes-a-batch.md).

@@ -128,3 +128,30 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
     cluster.wait_for(lambda status: sum(bool(node["worker_pid"]) for node in status["nodes"]) == 4)
     ingest(cluster, "after", 100)
     assert batches(cluster) == ["after", "before"]
+
+
+def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
+    """They wake while the restored catalog's hosts are out of reach, and a client asks them that never saw it."""
+    others = [host for host in cluster.config.hosts if host not in OLD]
+    cluster.kestrel("backup", tmp_path / "backup")
+    with paused(cluster, OLD):
+        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+        cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == len(others))
+        ingest(cluster, "after", 100)
+        crash(cluster, *others)
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    cluster.wait_for(
+        lambda status: [node["host"] for node in status["nodes"] if node["state"] == "up"] == OLD
+    )
+    np.save(tmp_path / "points.npy", np.eye(30, dtype=np.float32))
+    return cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False)
+
+
+def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
+    reply = ingest_on_members_that_were_only_cut_off(start_cluster(7, lease_seconds=4), tmp_path)
+    assert reply.returncode == 7 and "most hosts are out of reach" in reply.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot tell this from two dead hosts")
+def test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
+    assert ingest_on_members_that_were_only_cut_off(start_cluster(5, lease_seconds=4), tmp_path).returncode

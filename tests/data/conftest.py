@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel.cluster import etcd, membership
-from kestrel.cluster.storage import health, keys
+from kestrel.cluster.storage import health, keys, labels
 
 PATIENCE_SECONDS = 120
 
@@ -25,7 +25,8 @@ class Rig:
         env = {"KESTREL_FAILPOINTS": str(self._failpoints)}
         self.cluster = start(nodes, hosts, env=env, **quick | settings)
         self.kestrel, self.config = self.cluster.kestrel, self.cluster.config
-        self.client, self.etcd = kestrel.connect(self.cluster.file), etcd.connect(self.config)
+        self.client = kestrel.connect(self.cluster.file)
+        self.etcd = etcd.connect(self.config).across_restores()
 
     @staticmethod
     def points(count: int, first_id: int = 0, dim: int = 8) -> pa.Table:
@@ -67,8 +68,10 @@ class Rig:
         self.until(is_copied)
 
     def on_disk(self, node: str) -> set[str]:
+        """All but the labels and marks that writers leave for a moment."""
         root = self.path(node)
-        return {f"{Path(folder).name}/{name}" for folder, _, names in os.walk(root) for name in names}
+        found = ((Path(folder).name, name) for folder, _, names in os.walk(root) for name in names)
+        return {f"{folder}/{name}" for folder, name in found if not labels.is_from_writer(name)}
 
     def folders_on_disks(self) -> set[str]:
         return {name.split("/")[0] for node in self.config.nodes for name in self.on_disk(node)}

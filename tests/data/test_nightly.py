@@ -14,6 +14,23 @@ def days_ago(count: int) -> str:
     return str(date.today() - timedelta(count))
 
 
+def night(rig) -> int:
+    script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
+    script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
+    script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    return subprocess.run(["sh", "-euc", script], env=os.environ | {"PATH": path}, check=False).returncode
+
+
+def test_a_night_whose_ingest_fails_still_makes_room(rig):
+    """Here it has no feed. Full disks fail an ingest likewise, and would on every later night."""
+    rig.client.ingest("cards", rig.points(50), batch=days_ago(40))
+    rig.client.run("cards", days_ago(40))
+    assert night(rig)
+    assert not rig.client.jobs() and not rig.client.datasets()
+    rig.until(lambda: not rig.folders_on_disks())
+
+
 def test_a_night_catches_up_on_what_failed_nights_left(rig):
     kept, expired = [days_ago(29), "1-reference"], [days_ago(33), days_ago(31), days_ago(30)]
     for number, batch in enumerate(kept + expired, 1):
@@ -22,15 +39,13 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
         rig.client.run("cards", job)
     for folder in ("feeds", "reports", "backups"):
         (rig.folder / folder).mkdir()
-    (feed := rig.folder / "feeds" / days_ago(0)).mkdir()
-    rig.parquet(50).rename(feed / "part.parquet")
+    for age, first_id in ((31, 1000), (29, 50), (2, 2000), (0, 0)):
+        (feed := rig.folder / "feeds" / days_ago(age)).mkdir()
+        rig.parquet(50, first_id).rename(feed / "part.parquet")
 
-    script = re.search(r"## Each night\n.*?```sh\n(.*?)```", OPERATIONS.read_text(), re.DOTALL)[1]
-    script = script.replace("/etc/kestrel/cluster.toml", str(rig.cluster.file))
-    script = re.sub(r"/(feeds|reports|backups)/", rf"{rig.folder}/\1/", script)
-    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    kept += [days_ago(2), days_ago(0)]
     for _ in range(2):  # It is safe to repeat.
-        subprocess.run(["sh", "-euc", script], env=os.environ | {"PATH": path}, check=True)
-        assert [batch.name for batch in rig.client.batches("cards")] == [*kept, days_ago(0)]
+        assert night(rig) == 0
+        assert [batch.name for batch in rig.client.batches("cards")] == kept
         assert [job["id"] for job in rig.client.jobs()] == [days_ago(6), "1-trial", days_ago(0)]
-    assert rig.client.result(days_ago(0)).report["batches"] == [*kept, days_ago(0)]
+    assert rig.client.result(days_ago(0)).report["batches"] == kept

@@ -5,6 +5,7 @@ import json
 import pyarrow as pa
 import pytest
 from kestrel.cluster import membership
+from kestrel.cluster.etcd import Delete, Put
 from kestrel.cluster.storage import datasets, keys
 
 
@@ -209,10 +210,11 @@ def test_only_a_proven_second_copy_is_discarded_without_a_word(story):
 def test_a_result_does_not_displace_one_that_can_be_read(story):
     orphan = story.folders["taken-1"]
     # As if its holders had been down when the id was used again.
-    label = story.rig.etcd.get(keys.label(orphan))
-    story.rig.etcd.delete(label.key)
+    etcd = story.rig.etcd
+    reported = [etcd.get(keys.label(orphan)), *etcd.list(keys.orphan(orphan))]
+    etcd.txn(then=[Delete(entry.key) for entry in reported])
     story.run("taken", "taken-1", k=2)
-    story.rig.etcd.put(label.key, label.value)
+    etcd.txn(then=[Put(entry.key, entry.value, entry.lease) for entry in reported])
     reply = story.orphans("adopt", orphan, check=False)
     assert reply.returncode == 4 and "last copy" in reply.stderr and story.reads_as_before("taken-1")
 
@@ -272,7 +274,8 @@ def test_a_drop_spares_kept_columns_until_the_nodes_have_told_of_their_orphans(s
     rig.kestrel("restore", backup, "--overwrite")
     rig.until(lambda: membership.members(rig.etcd).keys() == rig.config.nodes.keys() - set(holders))
     story.drop("hasty")
-    said = rig.kestrel("run", "taken", "--job", "blind", "--detach").stderr
+    reply = rig.kestrel("run", "taken", "--job", "blind", "--detach", check=False)
     story.bring_back("hasty-1")
-    assert story.reads_as_before("hasty-1") and min(holders) in said
+    assert story.reads_as_before("hasty-1") and reply.returncode == 7
+    assert rig.config.nodes[min(holders)].host in reply.stderr
     rig.until(lambda: not rig.etcd.list(keys.UNHEARD))

@@ -35,7 +35,12 @@ class Client:
     """Threads may share one. Every call that raises `UnavailableError` is safe to make again."""
 
     def __init__(self, config: Config):
-        self._config, self._etcd = config, etcd.connect(config)
+        self._config, self._connection = config, etcd.connect(config)
+
+    @property
+    def _etcd(self) -> etcd.Etcd:
+        """For one call, which ends if the catalog is restored under it."""
+        return self._connection.anew()
 
     def __repr__(self) -> str:
         return f"<Client of {self._config.path}>"
@@ -81,9 +86,10 @@ class Client:
         The job goes on if this process ends, and the same call follows it again. `options` are
         `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
         """
-        submitted = jobs.submit(self._etcd, job, dataset, JobOptions(k, **options))
-        jobs.follow(self._etcd, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
-        result = self.result(job)
+        catalog = self._etcd
+        submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options))
+        jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
+        result = JobResult(self._config, catalog, job)
         if warning := result.report["plan"]["warning"]:
             warnings.warn(warning, stacklevel=2)
         return result

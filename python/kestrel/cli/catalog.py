@@ -48,9 +48,11 @@ def register(commands) -> None:
         _orphans,
         "list, adopt or discard files that the catalog has never heard of",
         "`adopt` makes a folder the batch or the committed job that it was. `discard` deletes it for good. "
-        "`copy FOLDER OUT` writes its Parquet files to a local folder.",
+        "`copy FOLDER OUT` writes its Parquet files to a local folder. `write-off HOST...` lets jobs run after a "
+        "restore without waiting for those hosts, whose orphans they may then leave out.",
     )
-    parser.add_argument("action", nargs="?", choices=["list", "adopt", "discard", "copy"], default="list")
+    choices = ["list", "adopt", "discard", "copy", "write-off"]
+    parser.add_argument("action", nargs="?", choices=choices, default="list")
     parser.add_argument("folders", nargs="*", metavar="FOLDER")
     parser.add_argument("--all", action="store_true", help="every orphan; for adopt, every one with a label")
     parser.add_argument(
@@ -160,6 +162,9 @@ def _orphans(arguments: argparse.Namespace) -> None:
         count = orphans.copy(config, etcd, orphans.describe(etcd, names[0]), Path(names[1]))
         print(f"Wrote {units.format_count(count, 'file')} to {names[1]}.")
         return
+    if action == "write-off":
+        _write_off(config, etcd, names)
+        return
     if action != "list" and bool(names) == arguments.all:
         raise InputError(f"name the folders to {action}, or pass --all")
     if arguments.as_dropped and not names:
@@ -171,6 +176,16 @@ def _orphans(arguments: argparse.Namespace) -> None:
         _discard(config, etcd, chosen, arguments.last_copy)
     else:
         _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names], arguments.as_dropped)
+
+
+def _write_off(config, etcd, hosts: list[str]) -> None:
+    from kestrel.cluster.storage import orphans
+
+    if not hosts:
+        raise InputError("name the hosts that will not come back: kestrel orphans write-off HOST...")
+    for host in hosts:
+        orphans.write_off(config, etcd, host)
+        print(f"Jobs no longer wait for {host}. If it returns, its orphans are listed as usual.")
 
 
 def _discard(config, etcd, chosen: list, even_last: bool) -> None:

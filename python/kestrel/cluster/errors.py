@@ -11,5 +11,9 @@ class Unknown(UnavailableError):
     """A write went unanswered. It may have taken effect, or may yet: read to find out."""
 
 
+class Restored(UnavailableError):
+    """A restore has replaced the catalog on which an operation began. What it decided there is void."""
+
+
 class Rejected(KestrelError):
     """etcd refused a request for good, as it does one that names an expired lease."""

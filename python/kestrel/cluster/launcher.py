@@ -119,7 +119,8 @@ def main(path: str, host: str, epoch: str) -> None:
     """Joins Ray and launches actors, unless the head of `epoch` has already been replaced."""
     log_to_stderr()
     config = Config.load(path)
-    etcd, registry = connect(config, fence=Fence.of_host(config, host)), ProcessRegistry(config, host)
+    etcd = connect(config, fence=Fence.of_host(config, host)).across_restores()
+    registry = ProcessRegistry(config, host)
     head = etcd.get(HEAD_KEY, fast=True)
     if not head or head.created != int(epoch):
         return

@@ -52,7 +52,7 @@ class NodeProcess:
         self._store = self._open_store()
         page = {
             "/metrics": lambda _: monitoring.node_metrics(registry, node, self._store, self._serving),
-            "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd),
+            "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page)
         keep_running("supervisor", self._watch_supervisor, self._stop)
@@ -87,7 +87,8 @@ class NodeProcess:
         )
 
     def _stay(self) -> None:
-        """One stay in the cluster: from reconciling the disk until the lease is lost."""
+        """One stay in the cluster: from reconciling the disk until the lease is lost, or the catalog restored."""
+        self._etcd = self._etcd.anew()
         config, node, etcd = self._config, self._node, self._etcd
         self._check_voters()
         self._check_catalog()
@@ -105,7 +106,7 @@ class NodeProcess:
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
-            while not context.session.lost:
+            while not context.session.lost and not etcd.is_outlived:
                 if self._stop.wait(0.25):
                     return
             log.warning("%s lost its lease, and joins again", node.name)

@@ -6,6 +6,7 @@ Keys are relative to the cluster's own prefix, and values are anything that JSON
 from __future__ import annotations
 
 import contextlib
+import copy
 import json
 import logging
 import threading
@@ -14,7 +15,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Self
 
 from kestrel import _native
-from kestrel.cluster.errors import Rejected, Unknown
+from kestrel.cluster.errors import Rejected, Restored, Unknown
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, UnavailableError
 
@@ -103,10 +104,34 @@ READ_VERBS = ("get", "keys")
 _THROUGH_THE_LOG = Delete("barrier")
 
 
+class _Generation:
+    """The one generation of the catalog to which a client belongs, from its first answer on."""
+
+    def __init__(self) -> None:
+        self.number: int | None = None
+        self._entering = threading.Lock()
+        self.has_ended = False
+
+    def enter(self, number: int) -> None:
+        with self._entering:
+            if self.number is None:
+                self.number = number
+        self.check(number)
+
+    def check(self, number: int) -> None:
+        if self.has_ended or self.number not in (None, number):
+            self.has_ended = True
+            raise Restored(
+                "the catalog was restored from a backup meanwhile: see `kestrel orphans`, and try again"
+            )
+
+
 class Etcd:
     """A client that threads may share. It retries for `patience` seconds, then raises `UnavailableError`.
 
-    With a `fence`, a catalog that is older than one already seen counts as unavailable.
+    With a `fence`, a catalog that is older than one already seen counts as unavailable. The client also
+    belongs to the generation that first answers it, and raises `Restored` once there is a newer one, so that
+    nothing decided before a restore is done after it. See `anew` and `across_restores`.
     """
 
     def __init__(self, client: Any, cluster_id: str, patience: float, fence: Fence | None = None) -> None:
@@ -114,6 +139,27 @@ class Etcd:
         self._fence = fence
         self.patience = patience
         self._root = f"/kestrel/{cluster_id}/"
+        self._generation: _Generation | None = _Generation()
+
+    def anew(self) -> Self:
+        """A client on the same connection, for an operation that begins now."""
+        client = copy.copy(self)
+        client._generation = _Generation()
+        return client
+
+    def across_restores(self) -> Self:
+        """A client on the same connection that moves on to each newer catalog.
+
+        It suits only those who keep no conclusion from one transaction to the next.
+        """
+        client = copy.copy(self)
+        client._generation = None
+        return client
+
+    @property
+    def is_outlived(self) -> bool:
+        """Whether it has raised `Restored`, as it will from then on."""
+        return bool(self._generation and self._generation.has_ended)
 
     def txn(
         self,
@@ -137,13 +183,17 @@ class Etcd:
         deadline, which = time.monotonic() + self.patience, Get(RESTORED, prefix=True)
         while True:
             seen = fence.seen()
+            if self._generation:
+                seen = max(seen, self._generation.number or 0)  # The fence's disk may have failed.
+                self._generation.check(seen)
             guard = Exists(f"{RESTORED}{seen}") if seen else Absent(RESTORED, prefix=True)
             outcome = self._send([guard, *when], then, [which, *otherwise], idempotent, fast)
             if outcome.succeeded or not outcome.reads:  # No reads: a comparison after the guard failed.
-                return outcome
+                break
             generation = max((entry.value for entry in outcome.reads[0]), default=0)
             if generation == seen:
-                return outcome._replace(reads=outcome.reads[1:])
+                outcome = outcome._replace(reads=outcome.reads[1:])
+                break
             if admits(seen, generation):
                 fence.advance(generation)
             elif time.monotonic() < deadline:
@@ -153,6 +203,9 @@ class Etcd:
                     f"a restore has replaced the catalog that answers, as {fence.folders[0]}/restored-{seen} "
                     "records: start the hosts of the restored one, and the old members will stop"
                 )
+        if self._generation:
+            self._generation.enter(seen)
+        return outcome
 
     def _send(
         self,

@@ -19,7 +19,8 @@ OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
     """Connects lazily. A read-only credential gets a client that can only read, by way of the hosts.
 
-    A host's processes pass the host's `fence`. The default is the user's.
+    A host's processes pass the host's `fence`. The default is the user's. The client serves one generation
+    of the catalog.
     """
     secrets, fence = config.secrets, fence or Fence.of_user(config)
     if secrets.read_only:
@@ -32,7 +33,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
         return Etcd(_native.EtcdClient(urls, tls), config.settings.id, patience)
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
-    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence)
+    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
 
 
 def request_bytes_max(config: Config) -> int:
@@ -46,6 +47,6 @@ def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fen
 
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
-    """A client of servers that hold this cluster's certificates."""
+    """A client of servers that hold this cluster's certificates, whichever generation they are of."""
     client = _native.EtcdClient(urls, (config.secrets.authority, *config.secrets.identity()))
-    return Etcd(client, config.settings.id, patience, fence)
+    return Etcd(client, config.settings.id, patience, fence).across_restores()

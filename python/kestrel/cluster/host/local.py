@@ -100,7 +100,7 @@ def _check_ports(config: Config) -> None:
 
 
 def _wait_until_ready(config: Config, registries: dict[str, ProcessRegistry], nodes: list[str]) -> None:
-    etcd = connect(config, patience=0)
+    etcd = connect(config, patience=0).across_restores()
     deadline = time.monotonic() + 120 + len(config.nodes)
     while True:
         try:
@@ -176,7 +176,7 @@ def _kill(registries: dict[str, ProcessRegistry], spare: str = "") -> None:
 
 def _drop_leased_keys(config: Config) -> None:
     """Spares the next `up` from waiting for dead leases to expire."""
-    etcd = connect(config, patience=0)
+    etcd = connect(config, patience=0).across_restores()
     found = etcd.txn(then=[Get("", prefix=True, keys_only=True)])
     leased = [Delete(entry.key) for entry in found.reads[0] if entry.lease]
     for start in range(0, len(leased), 100):

@@ -23,6 +23,7 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect, gateway
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
+from kestrel.cluster.etcd.corruption import CorruptionCheck
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials
@@ -111,10 +112,10 @@ class HostSupervisor:
             remedy = "correct /etc/hosts here, or give addresses as numbers"
             raise ConfigError(f"some hosts of {self._config.path} are on loopback and some are not: {remedy}")
         fence = Fence.of_host(self._config, registry.host.name)
-        ray = RayHost(registry, connect(self._config, fence=fence), stop)
+        ray = RayHost(registry, connect(self._config, fence=fence).across_restores(), stop)
         routes = {}
         if registry.host in self._config.control_hosts:
-            catalog = connect(self._config, patience=3, fence=fence)
+            catalog = connect(self._config, patience=3, fence=fence).across_restores()
             routes[gateway.PATH] = lambda body: gateway.answer(catalog, body)
             routes[gateway.ALARMS_PATH] = lambda _: json.dumps(catalog.alarms())
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
@@ -125,6 +126,7 @@ class HostSupervisor:
             if member:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2)
+                keep_running("etcd check", CorruptionCheck(registry).step, stop, pause=2)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import logging
 import threading
 import time
 from collections.abc import Callable
@@ -10,15 +9,13 @@ from dataclasses import asdict
 
 from kestrel import _native
 from kestrel.cluster import schema
-from kestrel.cluster.errors import Unknown
+from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Delete, Etcd, Exists, Get, Mirror, Session
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
-from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.cluster.storage import catalog, completeness, datasets, keys
 from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
-
-log = logging.getLogger(__name__)
 
 #: A client that hears nothing for this long checks that etcd and a coordinator are still there.
 _QUIET_SECONDS = 2.0
@@ -27,57 +24,43 @@ _FORECAST_LEASE_SECONDS = 20
 
 def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
     """Queues a new job on the batches acknowledged so far, or a failed one on those it had. A job that
-    is queued, running or committed is returned as it is."""
+    is queued, running or committed is returned as it is. After a restore, see `completeness`."""
     datasets.check_name("job", job_id)
     offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
-    found, batches = etcd.txn(then=reads).reads
+    reads.append(Get(keys.pin(dataset, job_id), keys_only=True))
+    found, batches, pin = etcd.txn(then=reads).reads
     while True:
         old = Job.decode(found[0]) if found else None
         if old:
             _check_same(old, dataset, options)
-            if old.is_active or old.state == records.COMMITTED or old.folder in offered:
+            if old.is_active or old.folder in offered:
                 return old
-        elif not batches:
+        completeness.check_job_id(etcd, job_id)
+        if old and old.state == records.COMMITTED:
+            completeness.check_result(etcd, job_id, old.folder)
+            return old
+        completeness.check_dataset(etcd, dataset)
+        if not pin and not batches:
             raise _empty(dataset)
-        _check_no_orphan(etcd, job_id)
         # No request is sent twice: the first may have landed, and its folder have died since.
         folder, revision = catalog.new_folder("job"), old.revision if old else 0
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = [job.put(), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
-        writes += [] if old else catalog.pin(dataset, job_id)
+        writes += [] if pin else catalog.pin(dataset, job_id)
         # A dataset goes with its last batch, and a job that pinned nothing could never run.
-        has_points = [] if old else [Exists(keys.dataset(dataset))]
+        has_points = [] if pin else [Exists(keys.dataset(dataset))]
         try:
             outcome = etcd.txn([job.is_unchanged, *has_points], writes + reads, reads)
         except Unknown:
             if time.monotonic() > deadline:
                 raise
-            found, batches = etcd.txn(then=reads).reads
+            found, batches, pin = etcd.txn(then=reads).reads
             continue
-        found, batches = outcome.reads
+        found, batches, pin = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
-
-
-def _check_no_orphan(etcd: Etcd, job_id: str) -> None:
-    """After a restore, the id may belong to a committed result that the catalog has forgotten."""
-    labels, unheard = catalog.read(etcd, [Get(keys.label("job-"), True), Get(keys.UNHEARD, True)]).reads
-    for label in labels:
-        if keys.result(job_id) in label.value["records"]:
-            folder = label.key.removeprefix(keys.LABELS)
-            raise ConflictError(
-                f"job {job_id} committed before the catalog was restored, and might now have other rows: "
-                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
-            )
-    if nodes := catalog.unheard(unheard):
-        log.error(
-            "%s have not been up since the catalog was restored: if they hold a result of job %s, "
-            "this run may commit other rows under its id",
-            ", ".join(nodes[:5]),
-            job_id,
-        )
 
 
 def _empty(dataset: str) -> NotFoundError:
@@ -115,6 +98,8 @@ def follow(
         while job.is_active:
             if not changed.wait(_QUIET_SECONDS):
                 vigil.check(f"job {job.id} may still commit, and the same command follows it again")
+                if jobs.revision < job.revision:
+                    _check_not_set_back(etcd, job)
             changed.clear()
             progress = progresses.entries().get(PROGRESS + job.id)
             if progress and progress != shown:
@@ -137,6 +122,16 @@ def follow(
     return job
 
 
+def _check_not_set_back(etcd: Etcd, job: Job) -> None:
+    """An etcd that was restored by its own tools shows that only by its revision."""
+    try:
+        revision = etcd.txn(then=[Get(JOBS + job.id, keys_only=True)]).revision
+    except UnavailableError:
+        return  # The vigil decides how long that may last.
+    if revision < job.revision:
+        raise Restored(f"etcd was set back to before job {job.id}: see `kestrel orphans`, and try again")
+
+
 def _same_job(old: Job, new: Job) -> Job:
     """A retry by another client is still this job. One that took its id after a deletion is not."""
     if new.pinned != old.pinned:
@@ -155,6 +150,8 @@ class _Vigil:
         asked = time.monotonic()
         try:
             trouble = None if self._etcd.get(COORDINATOR, fast=True) else "no node is coordinating"
+        except Restored:
+            raise
         except UnavailableError:
             trouble = "etcd does not answer"
         self._missed_since = (self._missed_since or asked) if trouble else None
@@ -196,7 +193,7 @@ def delete(etcd: Etcd, job_id: str) -> None:
     job = records.find(etcd, job_id)
     while True:
         writes = [Delete(JOBS + job_id), Delete(PROGRESS + job_id)]
-        writes += catalog.delete_result(job_id, job.dataset, job.folder)
+        writes += catalog.delete_result(job_id, job.dataset, job.folder, job.state == records.COMMITTED)
         outcome = etcd.txn([job.is_unchanged], writes, [Get(JOBS + job_id)], idempotent=True)
         if outcome.succeeded or not outcome.reads[0] or outcome.reads[0][0].created != job.pinned:
             return

@@ -2,11 +2,15 @@
 
 from __future__ import annotations
 
+import time
+
+from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.jobs.records import COMMITTED, Job
-from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage import catalog, completeness, keys
 from kestrel.cluster.storage.manifest import DurableFile, Result
+from kestrel.errors import JobFailedError
 
 _SPANS_MAX = 25_000
 _FAULTS_MAX = 1_000
@@ -16,6 +20,14 @@ _SPARE_BYTES = 16 << 10
 _HOLDER_BYTES = 80
 #: What the job's record leaves out of the report.
 _DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
+
+
+def wait_for_most_hosts(context: Context) -> None:
+    """Holds a commit back while another catalog may be at work, and fails the job if that lasts."""
+    deadline = time.monotonic() + context.config.settings.stall_seconds
+    while doubt := completeness.why_cut_off(context.config, context.etcd):
+        if time.monotonic() > deadline or context.stop.wait(1.0):
+            raise JobFailedError(doubt)
 
 
 def commit_writes(

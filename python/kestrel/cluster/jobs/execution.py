@@ -12,14 +12,14 @@ from dataclasses import replace
 
 from kestrel import _native
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
+from kestrel.cluster.etcd import Clause, Delete, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
-from kestrel.cluster.jobs.commit import commit_writes
+from kestrel.cluster.jobs.commit import commit_writes, wait_for_most_hosts
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
-from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage import catalog, completeness, keys, labels
 from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError
 from kestrel.runtime.driver import (
@@ -177,6 +177,10 @@ class Execution:
         If a holder has left or restarted since, etcd refuses. The job is then still running, so the
         coordinator takes it up again, and makes the missing copies.
         """
+        wait_for_most_hosts(self._context)
+        if reason := completeness.against_commit(self._etcd, job.id, job.dataset, job.folder):
+            # Its snapshot may lack a batch, so a retry takes a new one.
+            return self.fail(job, reason, Delete(keys.pin(job.dataset, job.id)))
         files = [
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
@@ -193,16 +197,17 @@ class Execution:
         }
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
         writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
+        labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
         _native.failpoint("commit.before")
         outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder) + holders_stay, writes)
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if outcome.succeeded else "the commit was refused")
 
-    def fail(self, job: Job, reason: str) -> None:
+    def fail(self, job: Job, reason: str, *also: Clause) -> None:
         """Records why the job failed, and gives its folder up to garbage collection."""
         log.warning("job %s failed: %s", job.id, reason)
-        writes = [job.put(state=records.FAILED, error=reason), *catalog.abandon_folder(job.folder)]
+        writes = [job.put(state=records.FAILED, error=reason), *catalog.abandon_folder(job.folder), *also]
         self._etcd.txn(self._guards(job), writes, idempotent=True)
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:

@@ -8,7 +8,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Iterable
 
-from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put
+from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put
 from kestrel.cluster.storage import keys
 from kestrel.cluster.storage.manifest import (
     Batch,
@@ -36,6 +36,12 @@ def batch_purpose(dataset: str) -> str:
     return f"batch-{dataset}"
 
 
+def dataset_of(folder: str) -> str | None:
+    """The dataset of a batch's folder. None for any other folder."""
+    purpose, prefix = folder.rpartition("-")[0], batch_purpose("")
+    return purpose.removeprefix(prefix) if purpose.startswith(prefix) else None
+
+
 def open_folder(folder: str, note: dict | None = None, lease: int = 0) -> list[Clause]:
     """Keeps the collector away from `folder`. Must take effect before a byte is stored there."""
     return [Put(keys.writing(folder), note or {}, lease), Put(keys.known(folder), [])]
@@ -51,8 +57,8 @@ def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Cla
 
     `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
     """
-    known = Put(keys.known(folder), records)
-    return [Put(keys.manifest(folder), manifest.encode()), known, Delete(keys.writing(folder))]
+    notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True)]
+    return [Put(keys.manifest(folder), manifest.encode()), *notes, Delete(keys.writing(folder))]
 
 
 def abandon_folder(folder: str) -> list[Clause]:
@@ -61,9 +67,27 @@ def abandon_folder(folder: str) -> list[Clause]:
 
 
 def discard_folder(folder: str) -> list[Clause]:
-    """Gives up a folder, sealed or not."""
+    """Has every node delete a folder, whatever it holds."""
     manifest = [Delete(keys.manifest(folder)), Delete(keys.copies(folder), prefix=True)]
-    return abandon_folder(folder) + manifest
+    tombstone = [Put(keys.discarded(folder), True), Delete(keys.sealed(folder))]
+    return abandon_folder(folder) + manifest + tombstone + forget_orphan(folder)
+
+
+def is_unclaimed(folder: str) -> list[Clause]:
+    """The condition of any transaction that takes `folder` for an orphan."""
+    return [Absent(key(folder)) for key in (keys.writing, keys.manifest, keys.discarded)]
+
+
+def forget_orphan(folder: str) -> list[Clause]:
+    """Removes what the nodes have reported of a folder."""
+    return [Delete(keys.orphan(folder), prefix=True), Delete(keys.label(folder))]
+
+
+def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:
+    """Whether one of these keys, or the record of a dropped batch, names `folder`."""
+    gets = [Get(key) for key in (keys.dropped(dataset_of(folder) or "", folder), *records)]
+    values = (entry.value for found in read(etcd, gets).reads for entry in found)
+    return any(isinstance(value, dict) and value.get("folder") == folder for value in values)
 
 
 def pin(dataset: str, job: str) -> list[Clause]:
@@ -96,10 +120,13 @@ def pin_kept_columns(key: str, report: dict) -> list[Clause]:
     return [Put(key, {"folders": report["batch_folders"]})] if report.get("kept") else []
 
 
-def delete_result(job: str, dataset: str, folder: str) -> list[Clause]:
-    """Forgets all that the catalog holds of a job, in whatever state it is."""
+def delete_result(job: str, dataset: str, folder: str, is_committed: bool) -> list[Clause]:
+    """Forgets all that the catalog holds of a job, in whatever state it is.
+
+    The folder of one that seems not to have committed gets no tombstone: after a restore it may be an orphan.
+    """
     records = [keys.result(job), keys.report(job), keys.pin(dataset, job)]
-    return discard_folder(folder) + [Delete(key) for key in records]
+    return (discard_folder if is_committed else abandon_folder)(folder) + [Delete(key) for key in records]
 
 
 def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
@@ -155,10 +182,11 @@ def draining(etcd: Etcd) -> set[str]:
 def unheard(entries: list[Entry]) -> list[str]:
     """The nodes that may have orphans of which nothing is known, from the entries under `keys.UNHEARD`.
 
-    A label is on two hosts, so one silent host hides nothing.
+    A label is on two hosts, so one silent host hides nothing. Those that are written off are not waited for.
     """
-    hosts = {entry.value for entry in entries}
-    return [entry.key.removeprefix(keys.UNHEARD) for entry in entries] if len(hosts) > 1 else []
+    if len({entry.value for entry in entries}) < 2:
+        return []
+    return [entry.key.removeprefix(keys.UNHEARD) for entry in entries if entry.value]
 
 
 def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:

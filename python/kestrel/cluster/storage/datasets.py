@@ -205,7 +205,8 @@ def purge_dropped(etcd: Etcd) -> None:
             continue
         if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
-            etcd.txn([Unchanged(of_dataset, outcome.revision)], writes, idempotent=True)
+            unchanged = [Modified(entry.key, entry.modified), Unchanged(of_dataset, outcome.revision)]
+            etcd.txn(unchanged, writes, idempotent=True)
 
 
 def _holds(pin: Entry, batch: Batch, dropped_at: int) -> bool:

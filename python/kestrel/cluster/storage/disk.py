@@ -47,6 +47,10 @@ class Disk:
         """In bytes; 0 if it is not here."""
         return sum(file.bytes for file in self._folder.list(file_or_folder))
 
+    def read(self, file: str) -> bytes:
+        """A whole file, checked against its own checksum."""
+        return self._folder.get(file)
+
     def examine(self, folder: str, file: DurableFile) -> State:
         """Reads every byte."""
         try:
@@ -58,4 +62,8 @@ class Disk:
     def delete(self, file_or_folder: str) -> None:
         """Done when it returns. A request over the network could arrive after its fence was lifted."""
         _native.failpoint("collect.before_delete")
+        self.unlink(file_or_folder)
+
+    def unlink(self, file_or_folder: str) -> None:
+        """The same, for what holds no data."""
         self._folder.delete(file_or_folder)

@@ -5,10 +5,12 @@ from collections.abc import Callable
 
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Etcd, Get, Put
-from kestrel.cluster.storage import catalog, health, keys
+from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.storage import catalog, health, keys, orphans
 from kestrel.cluster.storage.manifest import COPY_COUNT
-from kestrel.errors import UnavailableError
+from kestrel.errors import ConflictError, UnavailableError
+
+_OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
 
 
 def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None] = lambda _: None) -> None:
@@ -18,19 +20,23 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     ingests and jobs are still in the way.
     """
     config.node(node)
-    _staying(etcd, node)
-    opened = Get(keys.WRITING, prefix=True, keys_only=True)
-    # Those that began before the mark may yet put files on the node.
-    under_way = {
-        e.key for e in etcd.txn(then=[Put(keys.draining(node), {}), opened], idempotent=True).reads[0]
-    }
+    _check_no_orphans(etcd, node)
+    mark, under_way = _mark(etcd, node)
     while True:
-        under_way &= {entry.key for entry in etcd.txn(then=[opened]).reads[0]}
-        staying = _staying(etcd, node)
+        marks, opened = etcd.txn(then=[Get(mark.key), _OPEN_FOLDERS]).reads
+        if not marks:
+            raise ConflictError(f"the drain of {node} was undone meanwhile; the same command begins it again")
+        under_way &= {entry.key for entry in opened}
+        try:
+            staying = _staying(etcd, node)
+        except _TooFewHosts:
+            if mark.created == mark.modified:  # No other drain of this node has been promised anything.
+                etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
+            raise
         held = [file for _, _, file in health.all_files(etcd) if node in file.nodes]
         left = len(under_way) + sum(len(health.hosts_of(file.nodes, staying)) < COPY_COUNT for file in held)
         if not left:
-            return
+            return _check_no_orphans(etcd, node)
         progress(left)
         time.sleep(config.settings.maintenance_seconds / 2)
 
@@ -40,11 +46,43 @@ def undrain(config: Config, etcd: Etcd, node: str) -> None:
     etcd.delete(keys.draining(config.node(node).name))
 
 
+class _TooFewHosts(UnavailableError):
+    """Without the node, two copies would have nowhere to go."""
+
+
+def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
+    """Marks the node, unless too few hosts would stay. Also returns the open folders, which may yet put files there."""
+    key = keys.draining(node)
+    while True:
+        # Two drains that each counted on the other's node must not both go ahead.
+        no_new_marks = Unchanged(keys.DRAINING, etcd.txn(then=[Get(key)]).revision)
+        _staying(etcd, node)
+        outcome = etcd.txn([no_new_marks], [Put(key, {}), Get(key), _OPEN_FOLDERS], idempotent=True)
+        if outcome.succeeded:
+            (mark,), opened = outcome.reads
+            return mark, {entry.key for entry in opened}
+
+
+def _check_no_orphans(etcd: Etcd, node: str) -> None:
+    """Nothing moves an orphan, and only a node that is up says which it holds."""
+    gets = [Get(keys.ORPHANS, True, keys_only=True), Get(membership.NODES + node), Get(keys.unheard(node))]
+    shares, is_up, unheard = catalog.read(etcd, gets).reads
+    if unheard and unheard[0].value:
+        raise UnavailableError(
+            f"{node} has not been up since the catalog was restored, and may hold newer files: start it, "
+            f"or `kestrel orphans write-off {unheard[0].value}`"
+        )
+    held = [share.key.split("/")[1] for share in shares if share.key.endswith(f"/{node}")]
+    if folders := held if is_up else orphans.folders(etcd):
+        raise ConflictError(
+            f"{node} {'holds' if is_up else 'is down, and may hold'} the orphan {folders[0]}, which a drain "
+            "cannot move: adopt or discard what `kestrel orphans` lists, and drain it again"
+        )
+
+
 def _staying(etcd: Etcd, node: str) -> dict[str, membership.Member]:
     leaving = catalog.draining(etcd) | {node}
     staying = {name: member for name, member in membership.members(etcd).items() if name not in leaving}
     if (hosts := len(health.hosts_of(staying, staying))) < COPY_COUNT:
-        raise UnavailableError(
-            f"without {node}, {hosts} hosts are up, and two copies need two; add a host first"
-        )
+        raise _TooFewHosts(f"without {node}, {hosts} hosts are up, and two copies need two; add a host first")
     return staying

@@ -24,7 +24,7 @@ class _Sealed:
     """A manifest, kept packed but for the few of its thousands of files that concern this node."""
 
     def __init__(self, packed: dict, node: str):
-        self._packed = packed
+        self.packed = packed
         self._known = {file.name: file for file in Manifest.decode(packed).files if node in file.nodes}
         #: The files that the manifest itself puts on this node.
         self.first_here = set(self._known)
@@ -32,7 +32,7 @@ class _Sealed:
     def files(self, names: AbstractSet[str]) -> dict[str, DurableFile]:
         """Those of `names` that the manifest has."""
         if unknown := names - self._known.keys():
-            self._known |= {f.name: f for f in Manifest.decode(self._packed).files if f.name in unknown}
+            self._known |= {f.name: f for f in Manifest.decode(self.packed).files if f.name in unknown}
         return {name: self._known[name] for name in names if name in self._known}
 
 
@@ -45,11 +45,13 @@ class Holdings:
         self._moved: dict[str, dict[str, Copies]] = {}
 
     def load_manifests(self, entries: Iterable[Entry]) -> None:
-        """Takes the current manifests. Those already seen are not decoded again, since they never change."""
+        """Takes the current manifests. Those already seen are not decoded again."""
         known, self._sealed = self._sealed, {}
         for entry in entries:
             folder = entry.key.removeprefix(keys.MANIFESTS)
-            self._sealed[folder] = known.get(folder) or _Sealed(entry.value, self._node)
+            # An etcd that was set back to the middle of a job has it seal its folder a second time.
+            is_same = folder in known and known[folder].packed == entry.value
+            self._sealed[folder] = known[folder] if is_same else _Sealed(entry.value, self._node)
 
     def load_copies(self, entries: Iterable[Entry]) -> None:
         """Takes the current records of the files that repair has moved."""

@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.cluster.storage import catalog, completeness, datasets, keys, labels
 from kestrel.cluster.storage.manifest import Batch, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
@@ -131,9 +131,13 @@ def _add(
             keyed_digest=offer.keyed_digest,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
+        if doubt := completeness.why_cut_off(config, etcd):
+            raise UnavailableError(doubt)
+        labels.store_label(config.store_client(), etcd, upload.folder, room.clauses(batch, manifest)[1])
         _native.failpoint("ingest.before_record")
         try:
             if room.record(etcd, batch, manifest, upload.holders_stay()):
+                labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
                 _native.failpoint("ingest.after_record")
                 return Acknowledgement(batch, is_new=True)
         except Unknown as error:

@@ -3,13 +3,16 @@
 Files belong to *folders*. A folder's name is used once, by one upload or one attempt at a job, and
 it only ever moves forward:
 
-    open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (neither exists)
+    open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (discarded/F exists)
 
-A folder that the catalog has never heard of is not dead but an *orphan*: see `orphans`.
+One that is closed without being sealed is dead too. A folder that the catalog has never heard of, or that has lost
+its manifest without being discarded, is not dead but an *orphan*: see `orphans`.
 
     known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
     writing/FOLDER              who may still add files; put before the first byte is stored
     manifests/FOLDER            the durable files and where they were first put; never changes
+    sealed/FOLDER               only `discarded/FOLDER` lets the nodes delete it; earlier releases wrote neither
+    discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it
     datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
     batches/DATASET/BATCH       an acknowledged batch
@@ -23,12 +26,16 @@ A folder that the catalog has never heard of is not dead but an *orphan*: see `o
     draining/NODE               the node is to hand over its files
     orphans/FOLDER/NODE         how much of an orphan that node holds
     labels/FOLDER               the records that an orphan had, as a node saved them
-    unheard/NODE                its host; the node has not reported its orphans since the catalog was restored
+    adopted/DATASET             written whenever a batch of the dataset is adopted
+    unheard/NODE                the node has not reported its orphans since the catalog was restored;
+                                its host, or nothing once a person has written it off
 """
 
 KNOWN = "known/"
 WRITING = "writing/"
 MANIFESTS = "manifests/"
+SEALED = "sealed/"
+DISCARDED = "discarded/"
 COPIES = "copies/"
 DATASETS = "datasets/"
 BATCHES = "batches/"
@@ -40,6 +47,7 @@ REPORTS = "reports/"
 DRAINING = "draining/"
 ORPHANS = "orphans/"
 LABELS = "labels/"
+ADOPTED = "adopted/"
 UNHEARD = "unheard/"
 #: `kestrel.cluster.jobs.records` describes these.
 JOBS = "jobs/"
@@ -60,6 +68,11 @@ def label(folder: str) -> str:
     return LABELS + folder
 
 
+def adopted(dataset: str) -> str:
+    """The key whose revision tells when the dataset last gained a batch by adoption."""
+    return ADOPTED + dataset
+
+
 def unheard(node: str) -> str:
     """The key that stands until a node reports its orphans after a restore."""
     return UNHEARD + node
@@ -73,6 +86,16 @@ def writing(folder: str) -> str:
 def manifest(folder: str) -> str:
     """The key that seals a folder, and lists its durable files."""
     return MANIFESTS + folder
+
+
+def sealed(folder: str) -> str:
+    """The key that keeps a folder's files, even if its manifest should go missing."""
+    return SEALED + folder
+
+
+def discarded(folder: str) -> str:
+    """The tombstone of a folder that was sealed, or was an orphan."""
+    return DISCARDED + folder
 
 
 def copies(folder: str, file: str = "") -> str:

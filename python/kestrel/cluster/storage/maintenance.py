@@ -33,6 +33,10 @@ _SCRUB_SHARE_WHEN_BUSY = 1 / 16
 
 def reconcile(context: Context) -> None:
     """Before the node serves: owns up to each copy that its disk has lost, deletes what is dead, and reports its orphans."""
+    # The last stay may be about to delete a file, by a catalog that a restore has since replaced.
+    if not _one_at_a_time.acquire(timeout=1):
+        raise UnavailableError("the maintenance of its last stay has not ended")
+    _one_at_a_time.release()
     etcd, node, disk = context.etcd, context.node.name, Disk(context.node.dir)
     holdings = Holdings(node)
     manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
@@ -51,7 +55,8 @@ def reconcile(context: Context) -> None:
         log.warning(
             "this disk lacks %d files that it once held; their other holders will send them", len(lost)
         )
-    Labels(etcd, context.node, disk).report(collect(etcd, disk, listing, holdings), context.session.id)
+    labels = Labels(etcd, context.node, disk)
+    labels.report(collect(etcd, disk, listing, holdings, labels), context.session.id)
 
 
 def maintain(context: Context) -> None:
@@ -96,8 +101,9 @@ class _Maintenance:
         self._absences = Absences(context.config.settings.repair_after_seconds)
         self._labels = Labels(context.etcd, context.node, self._disk)
         self._sealed_changed = threading.Event()
-        self._mirrors = {prefix: Mirror(context.etcd, prefix) for prefix in (keys.COPIES, keys.DRAINING)}
-        self._mirrors[keys.MANIFESTS] = Mirror(context.etcd, keys.MANIFESTS, self._sealed_changed.set)
+        self._mirrors = {keys.DRAINING: Mirror(context.etcd, keys.DRAINING)}
+        for prefix in (keys.MANIFESTS, keys.COPIES):
+            self._mirrors[prefix] = Mirror(context.etcd, prefix, self._sealed_changed.set)
         self._closed = threading.Event()
         keep_running("labels", self._save_labels, self._closed)
         self._loaded: dict[str, object] = {}
@@ -106,7 +112,7 @@ class _Maintenance:
         self._stuck = _Backoff()
 
     def _save_labels(self) -> None:
-        """At once, and not at the pace of maintenance: a folder that has no label yet cannot be adopted."""
+        """At once, and not at the pace of maintenance: a file that repair has moved is to have its label too."""
         manifests = self._mirrors[keys.MANIFESTS]
         self._sealed_changed.wait(self._context.config.settings.maintenance_seconds)
         self._sealed_changed.clear()
@@ -127,7 +133,7 @@ class _Maintenance:
         if node == min(members):
             datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
-        unknown = collect(etcd, self._disk, listing, self._holdings)
+        unknown = collect(etcd, self._disk, listing, self._holdings, self._labels)
         self._labels.report(unknown, self._context.session.id)
 
         self._absences.forget(members)

@@ -1,4 +1,4 @@
-"""Folders that the catalog has never heard of, as after its restore from a backup that is older than they are.
+"""Folders that the catalog does not account for, as after its restore from a backup that is older than they are.
 
 An orphan stays where it is on its nodes' disks. Nothing reads, repairs or deletes it until a person adopts it,
 which writes its records back from its label (see `labels`), or discards it.
@@ -16,10 +16,10 @@ from pathlib import Path
 from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Absent, Clause, Delete, Etcd, Get, Modified, Put
+from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.cluster.storage.failures import explain, is_loss
-from kestrel.cluster.storage.labels import job_in
+from kestrel.cluster.storage.labels import batch_in, job_in
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, Result, is_shard
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
@@ -36,6 +36,7 @@ class Orphan:
     folder: str
     #: Such as "batch monday of dataset cards". None if it has no label: then it was most likely never finished.
     owner: str | None
+    #: Empty if its holders have gone down, or have lost it, since they reported its label.
     nodes: list[str]
     #: Over all copies.
     bytes: int
@@ -43,14 +44,15 @@ class Orphan:
 
 def folders(etcd: Etcd) -> list[str]:
     """The names alone, in order, which puts batches before the jobs that read them."""
-    reports = etcd.txn(then=[Get(keys.ORPHANS, prefix=True, keys_only=True)], fast=True).reads[0]
-    return sorted({entry.key.split("/")[1] for entry in reports})
+    gets = [Get(prefix, prefix=True, keys_only=True) for prefix in (keys.ORPHANS, keys.LABELS)]
+    reports, labels = etcd.txn(then=gets, fast=True).reads
+    return sorted({entry.key.split("/")[1] for entry in reports + labels})
 
 
 def describe(etcd: Etcd, folder: str) -> Orphan:
     """Raises `NotFoundError` unless it is an orphan."""
     reports, label = catalog.read(etcd, [Get(keys.orphan(folder), True), Get(keys.label(folder))]).reads
-    if not reports:
+    if not reports and not label:
         raise NotFoundError(f"no node that is up has an orphan {folder}; `kestrel orphans` lists them")
     owner = label[0].value["manifest"]["owner"] if label else None
     nodes = [entry.key.removeprefix(keys.orphan(folder)) for entry in reports]
@@ -74,12 +76,15 @@ def adopt(config: Config, etcd: Etcd, orphan: Orphan, *, as_dropped: bool = Fals
     if missing := sum(not file.nodes for file in files):
         raise DataLostError(
             f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has "
-            "reported: start every host, and try again"
+            f"reported: start every host and try again, or `kestrel orphans discard {folder} --last-copy`"
         )
     manifest = replace(manifest, files=files)
     if job := job_in(label.value):
         return _adopt_job(config, etcd, *job, label.value["records"], manifest)
-    return _adopt_batch(config, etcd, *_batch_in(label.value), manifest, as_dropped)
+    if catalog.is_recorded(etcd, folder, records := sorted(label.value["records"])):
+        _record(etcd, folder, manifest, [], catalog.seal_folder(folder, manifest, records))
+        return f"Adopted {manifest.owner}, of which the catalog had lost only the list of files."
+    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped)
 
 
 def _adopt_batch(
@@ -120,7 +125,8 @@ def _adopt_batch(
     room = datasets.admit(etcd, dataset, batch.name, batch.digest, batch.dim, batch.metric, batch.kept)
     if isinstance(room, Batch):
         raise _overtaken(manifest)
-    _record(etcd, folder, manifest, *room.clauses(batch, manifest))
+    when, then = room.clauses(batch, manifest)
+    _record(etcd, folder, manifest, when, [*then, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
 
@@ -139,7 +145,7 @@ def _adopt_job(
                 f"the catalog has another job {result.job}, and {result.folder} is the last copy of this one: "
                 f"to have it in the other's place, {remedy} and adopt again"
             )
-        replaced = catalog.delete_result(result.job, other["dataset"], other["folder"])
+        replaced = catalog.delete_result(result.job, other["dataset"], other["folder"], bool(committed))
     writes = [
         *catalog.seal_folder(result.folder, manifest, sorted(records)),
         *(Put(key, value) for key, value in records.items()),
@@ -159,7 +165,9 @@ def _adopt_job(
 
 
 def _record(etcd: Etcd, folder: str, manifest: Manifest, when: list[Clause], then: list[Clause]) -> None:
-    if not etcd.txn([Absent(keys.known(folder)), *when], then + _forget(folder)).succeeded:
+    # Its files are where `manifest` says, wherever repair may once have moved them.
+    stale = [*catalog.forget_orphan(folder), Delete(keys.copies(folder), prefix=True)]
+    if not etcd.txn([*catalog.is_unclaimed(folder), *when], then + stale).succeeded:
         raise _overtaken(manifest)
 
 
@@ -179,7 +187,7 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
         return orphan.owner
     if readers := _readers(etcd, orphan.folder):
         return f"the kept columns of {readers}"
-    dataset, batch = _batch_in(label.value)
+    dataset, batch = batch_in(label.value)
     if not _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"])):
         return orphan.owner
     return _unseen_readers(config, etcd, batch)
@@ -187,10 +195,18 @@ def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
 
 def discard(etcd: Etcd, orphan: Orphan) -> None:
     """Declares it dead, so that every node deletes it, now or whenever it returns. Ask `loss` first."""
-    known, label = keys.known(orphan.folder), etcd.get(keys.label(orphan.folder))
+    folder, label = orphan.folder, etcd.get(keys.label(orphan.folder))
     job = label and job_in(label.value)
-    unpin = [Delete(keys.orphan_pin(job[0].dataset, orphan.folder))] if job else []
-    etcd.txn([Absent(known)], [Put(known, []), *_forget(orphan.folder), *unpin], idempotent=True)
+    unpin = [Delete(keys.orphan_pin(job[0].dataset, folder))] if job else []
+    writes = [Put(keys.known(folder), []), *catalog.discard_folder(folder), *unpin]
+    etcd.txn(catalog.is_unclaimed(folder), writes, idempotent=True)
+
+
+def write_off(config: Config, etcd: Etcd, host: str) -> None:
+    """Lets jobs run without the orphans of a host that has not been up since the restore."""
+    for node in config.nodes_on(config.host(host).name):
+        key = keys.unheard(node.name)
+        etcd.txn([Exists(key)], [Put(key, "")], idempotent=True)
 
 
 def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
@@ -210,10 +226,10 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     return len(files)
 
 
-def _batch_in(label: dict) -> tuple[str, Batch]:
-    """The dataset and the record in a batch's label."""
-    ((key, value),) = label["records"].items()
-    return key.split("/")[1], Batch.decode(value)
+def is_second_copy(etcd: Etcd, label: dict) -> bool:
+    """Whether, by the records alone, the dataset has a batch with the name and the contents of this orphan."""
+    (dataset, batch), manifest = batch_in(label), Manifest.decode(label["manifest"])
+    return any(_is_copy(etcd, live, batch, manifest) for live in _live(etcd, dataset))
 
 
 def _live(etcd: Etcd, dataset: str) -> list[Batch]:
@@ -261,7 +277,7 @@ def _is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
         kept = sorted(file.checksum for file in files if not is_shard(file))
         return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
 
-    return live.digest == batch.digest and (
+    return (live.digest == batch.digest and live.folder != batch.folder) and (
         contents(live, catalog.locate(etcd, live.folder)) == contents(batch, manifest.files)
     )
 
@@ -322,7 +338,3 @@ def _holders(
     except StoreError as error:
         raise explain(f"cannot list {folder}", [error]) from None
     return held
-
-
-def _forget(folder: str) -> list[Clause]:
-    return [Delete(keys.orphan(folder), prefix=True), Delete(keys.label(folder))]

@@ -48,7 +48,8 @@ class JobResult:
         self.record, report = catalog.committed(etcd, job)
         #: What `_report.json` holds.
         self.report: dict = report
-        self._config, self._etcd = config, etcd
+        # Its files never change, so it can be read under any catalog that names them.
+        self._config, self._etcd = config, etcd.across_restores()
 
     def __repr__(self) -> str:
         return f"<JobResult {self.record.job}: {self.record.points:,} points, k = {self.record.k}>"

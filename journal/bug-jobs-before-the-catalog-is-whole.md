@@ -1,0 +1,24 @@
+# After a restore, jobs ran before the catalog was whole
+
+**How it showed.** A job before the adoption had 500 of 1,000 acknowledged points. A client that kept repeating `run` got in before the
+nodes had reported, and gave a committed id other rows. `run` exited with 0 for a restored record whose files had been deleted.
+
+**Cause.** Only a new submission looked at the orphans, only for its own id, and it merely warned of nodes that had not reported.
+
+**Fix.** `storage/completeness.py` refuses a submission while the nodes of two hosts are unheard, while its id is an orphan's, and while its
+dataset has an orphan that has a label or was sealed. An ingest that the restore cut short has neither, and a second copy of a live batch
+adds nothing, so those hold nothing up. A repeated `run` of a committed job makes the first two checks, and sees that each file has a holder
+that has been heard.
+
+The commit checks again, and also that no batch was adopted meanwhile. A job that fails there gives up its pin, or its retry would leave out
+the same batch.
+
+A person overrules the wait with `kestrel orphans write-off HOST`. We chose that over an option of `run`, which a nightly script would have
+to carry for as long as the hosts stayed away, and so through the next restore.
+
+**Test.** `tests/data/test_across_a_restore.py`: `test_no_job_is_taken_while_the_nodes_are_unheard`,
+`test_no_job_leaves_out_a_batch_that_is_an_orphan`, `test_a_repeated_run_does_not_vouch_for_a_result_that_is_gone` and
+`test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batch`.
+
+**Cost.** After a restore, jobs wait for the hosts and for a person, also for hosts named in `--without`. A restore by etcd's own tools
+marks no node as unheard, so there only the orphans that have been reported hold a job up.

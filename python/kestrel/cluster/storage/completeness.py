@@ -1,0 +1,127 @@
+"""Whether the catalog is whole enough for a job, and is sure to be the only one.
+
+A restored catalog lacks what was acknowledged or committed since its backup, until a person has adopted the
+orphans. A job that ran before then could leave out a batch, or give an id other rows than it had.
+"""
+
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Entry, Etcd, Get
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.etcd.quorum import latest_generation
+from kestrel.cluster.storage import catalog, keys, orphans
+from kestrel.errors import ConflictError, DataLostError, UnavailableError
+
+#: A restored catalog acknowledges nothing until it has this many voters, each on a control host.
+_HOSTS_FOR_A_RESTORE = 2
+
+
+class _Unheard(UnavailableError):
+    """Enough hosts are silent to hide an orphan."""
+
+
+def check_job_id(etcd: Etcd, job: str) -> None:
+    """Raises if the id belongs to a committed result that the catalog has forgotten, or if that cannot be known."""
+    gets = [Get(keys.UNHEARD, True), Get(keys.label("job-"), True), Get(keys.ORPHANS + "job-", True)]
+    unheard, labels, shares = catalog.read(etcd, gets).reads
+    labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
+    for folder, label in labelled.items():
+        if keys.result(job) in label["records"]:
+            raise ConflictError(
+                f"job {job} committed before the catalog was restored, and might now have other rows: "
+                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
+            )
+    if catalog.unheard(unheard):
+        hosts = sorted({entry.value for entry in unheard} - {""})
+        raise _Unheard(
+            f"not every node of {_few(hosts)} has been up since the catalog was restored, and they may hold "
+            "newer batches or results: start them, or if they are gone for good, `kestrel orphans write-off HOST...`"
+        )
+    if nameless := sorted(_once_sealed(shares) - labelled.keys()):
+        raise ConflictError(
+            f"the orphan {nameless[0]} has lost its label, and may be a result of job {job}: "
+            "start every host, or `kestrel orphans discard` it"
+        )
+
+
+def check_dataset(etcd: Etcd, dataset: str) -> None:
+    """Raises if the dataset has an orphan that may have been acknowledged. Call `check_job_id` first."""
+    start = catalog.batch_purpose(dataset) + "-"
+    labels, shares = catalog.read(etcd, [Get(keys.label(start), True), Get(keys.ORPHANS + start, True)]).reads
+    labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
+    left_out = [
+        folder
+        for folder in sorted(labelled.keys() | _once_sealed(shares))
+        if catalog.dataset_of(folder) == dataset
+        and not (folder in labelled and orphans.is_second_copy(etcd, labelled[folder]))
+    ]
+    if left_out:
+        raise ConflictError(
+            f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
+            "`kestrel orphans adopt --all`, or discard them"
+        )
+
+
+def against_commit(etcd: Etcd, job: str, dataset: str, folder: str) -> str | None:
+    """Why the job that writes to `folder` must not commit, if it must not. A node may have reported while it ran."""
+    try:
+        check_job_id(etcd, job)
+        check_dataset(etcd, dataset)
+    except (ConflictError, _Unheard) as error:
+        return str(error)
+    opened, adopted = catalog.read(etcd, [Get(keys.writing(folder)), Get(keys.adopted(dataset))]).reads
+    if opened and adopted and adopted[0].modified > opened[0].created:
+        return f"a batch of dataset {dataset} was adopted while it ran; run it again"
+    return None
+
+
+def check_result(etcd: Etcd, job: str, folder: str) -> None:
+    """Raises if a committed job's files are gone, as they are if it was deleted after the backup was made."""
+    files, unheard = catalog.locate(etcd, folder), etcd.list(keys.UNHEARD)
+    silent = {entry.key.removeprefix(keys.UNHEARD) for entry in unheard}
+    if not all(file.nodes for file in files):
+        raise DataLostError(
+            f"job {job} has committed, but every copy of a part of its result is gone; "
+            f"`kestrel delete {job}` and run it again"
+        )
+    if doubtful := next((file.nodes for file in files if silent.issuperset(file.nodes)), None):
+        raise UnavailableError(
+            f"a part of the result of job {job} is at best on {' and '.join(doubtful)}, not heard from since "
+            f"the catalog was restored: start it, or `kestrel delete {job}` and run the job again"
+        )
+
+
+def why_cut_off(config: Config, etcd: Etcd) -> str | None:
+    """None, unless most hosts are out of reach, and enough control hosts among them to have restored the catalog.
+
+    Nothing tells members that are cut off that they were named in a restore's `--without`.
+    """
+    if config.settings.etcd_endpoints:
+        return None
+    joined = {member.host for member in membership.members(etcd).values()}
+    absent_control = {host.name for host in config.control_hosts} - joined
+    if len(absent_control) < _HOSTS_FOR_A_RESTORE:
+        return None
+    # A host is not missed if it was retired, or if this catalog's own restore went ahead without it.
+    excused = catalog.draining(etcd) | {e.key.removeprefix(keys.UNHEARD) for e in etcd.list(keys.UNHEARD)}
+    absent = {node.host for node in config.nodes.values() if node.name not in excused} - joined
+    if len(absent) <= len(joined):
+        return None
+    reports = ask_hosts(config, absent_control)
+    is_replaced = reports and latest_generation(reports) > etcd.get(DESIRED_MEMBERS).value["generation"]
+    if is_replaced or len(absent_control - reports.keys()) >= _HOSTS_FOR_A_RESTORE:
+        return (
+            f"most hosts are out of reach, and the catalog may have been restored on {_few(sorted(absent_control))}: "
+            "start those, or `kestrel drain` the nodes that are gone for good"
+        )
+    return None
+
+
+def _once_sealed(shares: list[Entry]) -> set[str]:
+    """The folders that a holder knows to have been sealed, from entries under `keys.ORPHANS`."""
+    return {share.key.split("/")[1] for share in shares if share.value.get("sealed")}
+
+
+def _few(names: list[str]) -> str:
+    return ", ".join(names[:5]) + (f" and {len(names) - 5:,} more" if len(names) > 5 else "")
