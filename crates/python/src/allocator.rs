@@ -20,6 +20,12 @@ pub fn set_retention(kept_ms: c_long, is_short: bool) {
     mimalloc::collect(is_short);
 }
 
+/// Hands all freed memory back to the system, for work that goes on with another allocator.
+#[pyo3::pyfunction]
+pub fn release_freed_memory() {
+    mimalloc::collect(true);
+}
+
 /// Runs `work`, and keeps no freed memory whenever the process has grown by a good part of `limit_bytes`.
 pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
     let threshold = resident_bytes() + (PLENTIFUL_SHARE * limit_bytes as f64) as u64;

@@ -24,6 +24,8 @@ mod _native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
+    use crate::allocator::release_freed_memory;
+    #[pymodule_export]
     use crate::certificates::{new_authority, new_identity};
     #[pymodule_export]
     use crate::etcd::{EtcdClient, EtcdError};

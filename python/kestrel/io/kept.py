@@ -38,9 +38,10 @@ _READ_ROWS = 1 << 12
 #: A join holds at most this many rows in each of its threads, and the rest on disk.
 JOIN_ROWS = 1 << 21
 #: The memory of a join that is given no limit. It also keeps a thread's text far below the 2 GiB of Arrow's offsets.
-JOIN_MEMORY = 2 << 30
-#: A thread's rows may be in memory this many times, as they are read, gathered, chosen and handed on.
-_JOIN_COPIES = 8
+JOIN_MEMORY = 4 << 30
+#: A thread's rows may take this many times their size, as they are read, gathered, chosen and handed on, and
+#: since Arrow keeps freed memory for a while.
+_JOIN_COPIES = 16
 #: A join has another thread for each time that it has this much memory, up to the second number.
 _THREAD_MEMORY, _JOIN_THREADS = 256 << 20, 4
 #: How many files a join writes to at once.

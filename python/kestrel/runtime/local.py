@@ -68,6 +68,7 @@ def run_job(
         from kestrel.io.kept import add_to_folder, types_of
 
         _native.failpoint("knn.before_kept")
+        _native.release_freed_memory()
         add_to_folder(folder, kept, memory)
         report["kept"] = types_of(kept.schema)
     for source in filter(None, (points, queries)):
