@@ -1,6 +1,7 @@
 """Globs, Delta Lake and Iceberg tables, and what a commit needs of a store. Ray plays no part here."""
 
 import datetime
+import decimal
 import json
 import os
 import signal
@@ -386,3 +387,26 @@ def test_a_key_that_two_files_share_is_refused_before_any_worker_starts(tmp_path
     for read in (kestrel.knn, lambda path: PinnedInput([path], Reading())):
         with pytest.raises(errors.InputError, match=f"the key 'p7' appears in both {url}/.*--keep"):
             read(url)
+
+
+PARTITIONS = [
+    pa.scalar(datetime.datetime(2026, 3, 1, 9, 30, tzinfo=datetime.UTC)),
+    pa.scalar(datetime.date(2026, 3, 1)),
+    pa.scalar(decimal.Decimal("-1.50")),
+    pa.scalar(b"\xff"),
+    pa.scalar(True),
+    pa.scalar(7),
+]
+
+
+@pytest.mark.parametrize("value", PARTITIONS, ids=lambda value: str(value.type))
+def test_a_table_may_be_partitioned_by_any_type(tmp_path, value):
+    given = rows(0, 100).append_column("part", pa.repeat(value, 100))
+    write_deltalake(tmp_path / "delta", given, partition_by="part")
+    assert_reads(tmp_path / "delta", range(100))
+    table = iceberg_table(tmp_path, given.schema)
+    table.update_spec().add_identity("part").commit()
+    table.append(given)
+    (task,) = table.scan().plan_files()
+    pq.write_table(pq.ParquetFile(file := store.locate(task.file.file_path)).read(["id", "vector"]), file)
+    assert kestrel.knn(table.metadata_location, keep="part").kept["part"].to_pylist() == [value.as_py()] * 100

@@ -53,6 +53,8 @@ def test_parquet_is_read_under_the_names_that_writers_give_it(given, publish):  
         ("b.csv", b"id,x\n"),
         ("000000_0", b"7\x010.5\x020.25\n"),
         ("b.txt", b"0.5 -0.25\n"),
+        ("c.txt", b"card,x,y\na,1,2\n"),
+        ("c.json", b'{"x": 1, "y": 2}\n{"x": 3, "y": 4}\n'),
         ("b.json", b'{"id": 7, "vector": [0.5, 0.25]}\n'),
     ],
 )

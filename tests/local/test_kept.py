@@ -224,7 +224,8 @@ def test_a_pandas_index_of_evenly_spaced_ids_is_not_renumbered(tmp_path):
     numbered = kestrel.knn(frame.rename_axis("card"), 1, keep="card")
     assert numbered.kept["card"].to_pylist() == [100, 102, 104] and numbered.distances.max() == 8
     with pytest.raises(errors.InputError, match="preserve_index=True"):
-        kestrel.knn(pa.table(frame)[1:], 1)
+        kestrel.knn(pa.table(frame).sort_by([("x", "descending")]), 1)
+    assert len(kestrel.knn(pa.table(frame.rename_axis("row"))[1:], 1).ids) == 2
     frame.assign(y=0.0).to_parquet(path := tmp_path / "a.parquet")
     with pytest.raises(errors.InputError, match="write it with index=True"):
         kestrel.knn(path, 1, vector_column="x,y")

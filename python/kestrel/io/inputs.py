@@ -154,7 +154,7 @@ def _table(source, vector_column: str):
                 )
             }
         )
-    return _with_indexes(table)
+    return _with_indexes(table) if hasattr(source, "iloc") else table
 
 
 def _with_indexes(table):
@@ -162,14 +162,19 @@ def _with_indexes(table):
     from kestrel.io.lake.pinning import range_indexes
 
     for name, values in range_indexes(table.schema).items():
-        if name in table.column_names:
-            continue
-        if len(values) != len(table):
-            raise InputError(
-                f"the table has lost its pandas index {name!r}; convert it with preserve_index=True"
-            )
-        table = table.append_column(name, [np.arange(values.start, values.stop, values.step)])
+        if name not in table.column_names:
+            table = table.append_column(name, [np.arange(values.start, values.stop, values.step)])
     return table
+
+
+def _refuse_lost_index(table, id_column: str) -> None:
+    """A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there."""
+    from kestrel.io.lake.pinning import range_indexes
+
+    if range_indexes(table.schema).get(id_column, range(len(table))) != range(len(table)):
+        raise InputError(
+            f"the table lacks its pandas index {id_column!r}; give the frame itself, or convert it with preserve_index=True"
+        )
 
 
 def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool):
@@ -182,6 +187,8 @@ def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool
             )
         return table[name]
 
+    if ids is None and id_column not in table.column_names:
+        _refuse_lost_index(table, id_column)
     # Only a name that the caller chose must exist. Without the usual ones, rows are numbered and every column is a feature.
     if ids is None and (id_column in table.column_names or id_column != "id"):
         ids = column(id_column, "id")

@@ -34,14 +34,22 @@ REQUESTS_AT_ONCE = 32
 
 #: Of the files that count if they begin as Parquet. Under any other name, Parquet may be a draft or a spare copy.
 _OTHER_PARQUET_SUFFIX = re.compile(r"(\.(gz|gzip|snappy|zst|zstd|lz4|br|brotli|c\d{3}))?")
-#: Of the files that are passed over if they begin as text without a row of numbers.
+#: Of the files that are passed over if they are short text with nothing like a row.
 _TEXT_SUFFIX = re.compile(r"(\.(txt|json))?")
 #: Of those that are passed over unless they begin as Parquet or as a matrix.
 _ROWLESS_SUFFIX = re.compile(
     r"\.(md|rst|html|pdf|png|jpe?g|svg|log|ya?ml|toml|ini|cfg|py|ipynb|sh|sql|crc|md5|sha\d+|ivecs|ibin)"
 )
-_NUMBERS_OR_BINARY = re.compile(rb"(?m)\d\.\d\S*[,;\s]+-?\d+\.\d|(^|\[)-?\d+[,;\t ]+-?\d+\b|[\x00-\x08]")
-_HEAD_BYTES = 4096
+_LIKE_ROWS = re.compile(
+    rb"""  \d\.\d[\deE+-]{0,30}[,;|\s]+-?\d+\.\d        # Two fractions in a row.
+         | (^|[\[,;|\t])-?\d+[,;|\t]\ ?-?\d  # Two integers.
+         | ^-?\d+\ +-?\d
+         | \}\s*\n\{ | \A\s*\[\s*\{          # Records of JSON.
+         | [\x00-\x08]                      # Not text at all.
+    """,
+    re.MULTILINE | re.VERBOSE,
+)
+_TEXT_BYTES_MAX = 64 << 10
 _WILDCARD = re.compile(r"[*?\[]")
 
 #: What may be left of a pattern after the segments of a path so far. Without any, nothing below is selected.
@@ -94,10 +102,10 @@ def partition_values(url: str) -> dict[str, str | None]:
 
 def _is_input(file: store.Object) -> bool:
     """For a file whose name does not say so. Raises `InputError` if it is not, and yet might hold rows."""
-    head, suffix = bytes(store.read(file, 0, _HEAD_BYTES)), os.path.splitext(file.url)[1].lower()
+    head, suffix = bytes(store.read(file, 0, _TEXT_BYTES_MAX)), os.path.splitext(file.url)[1].lower()
     if head.startswith(b"PAR1") and _OTHER_PARQUET_SUFFIX.fullmatch(suffix):
         return True
-    is_prose = _TEXT_SUFFIX.fullmatch(suffix) and not _NUMBERS_OR_BINARY.search(head)
+    is_prose = _TEXT_SUFFIX.fullmatch(suffix) and file.size <= len(head) and not _LIKE_ROWS.search(head)
     if not head.startswith((b"PAR1", b"\x93NUMPY")) and (
         not head or is_prose or _ROWLESS_SUFFIX.fullmatch(suffix)
     ):
