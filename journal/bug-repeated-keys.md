@@ -4,7 +4,7 @@
 
 **Cause.** Rows with keys are numbered, so the job's check of ids saw nothing. A batch's digest covers those numbers, and so the order.
 
-**Fix.** `io/keys.py` sorts the keys' hashes in the temporary folder, and compares the keys of any that repeat. Every input is checked as it is opened. Across batches the coordinator checks, before a job starts: only a job has a fixed set of batches, and a check at `ingest` would read the whole dataset for every slice. A batch also records a digest of its keys and vectors that ignores their order, by which `ingest` knows it again. The older digest still gives the ids, so none has changed.
+**Fix.** `io/keys.py` sorts the keys' hashes in the temporary folder, and compares the keys of any that repeat. Every input is checked as it is opened, and by `verify`. Across batches the coordinator checks, before a job starts: only a job has a fixed set of batches, and a check at `ingest` would read the whole dataset for every slice. A batch also records a digest of its keys and vectors that ignores their order, by which `ingest` knows it again. The older digest still gives the ids, so none has changed.
 
 **Test.** `test_a_repeated_key_is_refused`, `test_a_key_that_two_files_share_is_refused_before_any_worker_starts`, `test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_it`, `test_keyed_rows_in_another_order_are_the_same_batch`.
 

@@ -207,6 +207,14 @@ def test_a_repeated_key_is_refused(tmp_path, capsys, kind):
             kestrel.knn(**given)
 
 
+def test_a_result_with_a_repeated_key_fails_verification(tmp_path, capsys):
+    table = transactions().select(["vector"]).append_column("card", [list(map(str, [7, *range(1, ROWS)]))])
+    assert knn(tmp_path, table, "--keep=card") == 0
+    verify = ["verify", str(tmp_path / "in"), str(tmp_path / "out"), "--id-column=card"]
+    assert cli.main(verify) == errors.WrongResultError.exit_code
+    assert "the key '7' appears twice" in capsys.readouterr().err
+
+
 def test_keys_are_compared_on_disk_and_nulls_are_no_repeats(monkeypatch):
     monkeypatch.setattr("kestrel.io.keys.HASHES_AT_ONCE", 500)
     names = [None, "", None, *map(str, range(ROWS - 3))]

@@ -270,11 +270,19 @@ def columns_of(
 def with_kept_columns(result: RowReader, leaders: pa.Table, where: dict, batch: str | None) -> pa.Table:
     """Those of `leaders` that pass the filter, in their order, with their kept columns."""
     found = columns_of(result, leaders["id"].combine_chunks(), where, batch)
+    found = pa.table(list(map(_widened, found.columns)), found.column_names)
     places = pc.index_in(leaders["id"], found["id"].combine_chunks())
     leaders, found = leaders.filter(places.is_valid()), found.take(places.drop_null())
     for name in found.column_names[1:]:
         leaders = leaders.append_column(_KEPT + name, found[name])
     return leaders
+
+
+def _widened(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """`by` may look at every row, and one array of plain text holds only 2 GiB."""
+    if column.nbytes < 2**31 or column.type not in (pa.string(), pa.binary()):
+        return column
+    return column.cast(pa.large_string() if column.type == pa.string() else pa.large_binary())
 
 
 def _first_of_each(leaders: pa.Table, by: str, top: int) -> tuple[pa.Table, bool]:

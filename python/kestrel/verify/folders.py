@@ -13,7 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import kept_files
+from kestrel.io import kept_files, keys
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.io.lake.listing import RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
@@ -158,6 +158,8 @@ def check_folder(
     if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
         points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
     _check_id_types(points + asked, results)
+    for pieces in (points, asked):
+        _refuse_repeated_keys(pieces, columns[0])
     rows = asked or points
     points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
     verdict = check(points, results, claims, effort, spread_on_threads, asked)
@@ -217,6 +219,21 @@ def _numbered_as_batches(
         first_id = kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
         pieces += _pieces(local_files(paths), list(columns), first_id=first_id * source.is_numbered)
     return pieces
+
+
+def _refuse_repeated_keys(pieces: list[Piece], id_column: str) -> None:
+    """An earlier release searched such rows, and made each its own neighbour."""
+
+    def read() -> Iterator[tuple[str, pa.Array]]:
+        for piece in pieces:
+            is_numbered = isinstance(piece, _RowGroups) and piece.first_id is not None
+            if is_numbered and piece.rows and id_column in pq.read_schema(piece.path).names:
+                yield from (
+                    (str(piece.path), batch[1]) for batch in _KeptValues(piece, [id_column]).batches()
+                )
+
+    if repeat := keys.find_repeat(read, sum(piece.rows for piece in pieces)):
+        raise WrongResultError(f"{repeat}; {keys.REMEDY}")
 
 
 def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
