@@ -78,7 +78,7 @@ class Failures:
         )
 
     def _state(self) -> dict:
-        return status.describe(self._config, self._etcd, {})
+        return status.describe(self._config, self._etcd, {}, {})
 
     def _etcd_member(self, leader: bool, number: int) -> float:
         victim, *others = sorted(self._state()["etcd"], key=lambda member: member["leader"] != leader)

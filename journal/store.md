@@ -36,6 +36,7 @@ HTTP/2's keep-alive times a pong that may queue behind megabytes. A call fails w
 arrived on its connection for 4 s (1 s for a mirror), while pings go out every 250 ms. The time is counted
 in short sleeps, so a caller that was itself paused blames no one. This was not enough for 256 nodes on 32
 shared cores, where false alarms kept a job from finishing; the limits now stretch with the nodes to a core.
+A node whose disk hangs is not silent, and [says so itself](bug-stuck-disk-hangs.md).
 
 ## What it costs
 

@@ -1,21 +1,29 @@
 """A node's store in a process of its own, with its disk failing, and paused or killed mid-write."""
 
+import contextlib
 import json
 import os
+import resource
 import signal
+import socket
+import ssl
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import grpc
 import pytest
 from kestrel import _native
 
 SERVE = """
 import json, sys
 from kestrel import _native
-server = _native.StoreServer(**json.loads(input()))
+options = json.loads(input())
+stall_seconds = options.pop("stall_seconds")
+server = _native.StoreServer(**options)
+server.set_stall_seconds(stall_seconds)
 server.set_serving(True)
 print(server.port, flush=True)
 sys.stdin.read()
@@ -25,7 +33,8 @@ WRITE_POINTS = ["store.write", "store.before_sync", "store.after_sync", "store.a
 
 
 class Store:
-    def __init__(self, folder: Path):
+    def __init__(self, folder: Path, stall_seconds: float = 600):
+        self.stall_seconds = stall_seconds
         self.disk, self.points = folder / "disk", folder / "points"
         self.points.mkdir()
         self.authority, self.authority_key = _native.new_authority()
@@ -36,6 +45,7 @@ class Store:
         cert, key = _native.new_identity(self.authority_key, ["kestrel"])
         options = {"path": str(self.disk), "listen": "127.0.0.1:0", "node": "n", "cluster": "c"}
         options.update(write_token="w", read_token="r", ca_pem=self.authority, cert_pem=cert, key_pem=key)
+        options.update(stall_seconds=self.stall_seconds)
         env = {**os.environ, "KESTREL_FAILPOINTS": str(self.points)}
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
         self.process = subprocess.Popen([sys.executable, "-c", SERVE], env=env, process_group=0, **pipes)
@@ -127,3 +137,78 @@ def test_a_paused_node_is_given_up_on_over_an_open_connection_and_reached_again_
     store.process.send_signal(signal.SIGCONT)
     assert store.client.get([store.peer], "f") == DATA
     assert store.names() == ["f"]
+
+
+@pytest.fixture
+def hasty_store(tmp_path):
+    store = Store(tmp_path, stall_seconds=4)
+    yield store
+    store.stop()
+
+
+def test_every_call_ends_on_a_stuck_disk_and_succeeds_once_it_moves(hasty_store):
+    store, client = hasty_store, hasty_store.client
+    checksum = client.put(store.peer, "f", DATA).checksum
+    points = ["store.read", "store.write", "store.after_rename"]
+    for point in points:
+        store.arm(point, "always hold")
+    calls = [
+        (client.put, "g", DATA),
+        (client.verify, "f"),
+        (client.confirm, [("f", checksum)]),
+        (client.find_row, [("f", checksum)], 0),
+        (lambda peer: client.get([peer], "f"),),
+    ]
+    # More than the store has threads for, so that some wait only for their turn.
+    with ThreadPoolExecutor(60) as threads:
+        assert set(threads.map(lambda call: store.failure(*call), calls * 12)) == {"disk"}
+    assert client.suspects(store.peer)
+    for point in points:
+        (store.points / point).unlink()
+    assert client.get([store.peer], "f") == DATA
+
+
+def test_a_disk_that_is_slow_but_moving_is_waited_for_beyond_the_limit(hasty_store):
+    store = hasty_store
+    stored = store.client.put(store.peer, "f", DATA * 10)
+    store.arm("store.read", "always sleep 250")  # For each of 25 batches.
+    assert store.client.verify(store.peer, "f").checksum == stored.checksum
+
+
+def test_idle_strangers_cannot_use_up_the_descriptors(store):
+    store.client.put(store.peer, "f", DATA)
+    resource.prlimit(store.process.pid, resource.RLIMIT_NOFILE, (200, 200))
+    tls = ssl.create_default_context(cadata=store.authority)
+    tls.set_alpn_protocols(["h2"])
+    with contextlib.ExitStack() as strangers:
+        for _ in range(300):
+            plain = socket.create_connection(store.peer[1].split(":"), timeout=60)
+            strangers.enter_context(tls.wrap_socket(plain, server_hostname="kestrel"))
+        reader = _native.StoreClient(cluster="c", token="r", ca_pem=store.authority)
+        for client in (reader, store.client):
+            assert client.get([store.peer], "f") == DATA
+
+
+def test_a_reader_who_never_reads_its_downloads_stalls_nobody(store):
+    store.client.put(store.peer, "f", DATA)
+    request = json.dumps({"files": [["f", None]] * 100, "key": None}).encode()
+    ticket = bytes([0x0A, len(request) & 127 | 128, len(request) >> 7]) + request  # As Flight frames it.
+    headers = {
+        "authorization": "Bearer r",
+        "kestrel-version": "1",
+        "kestrel-cluster": "c",
+        "kestrel-node": "n",
+    }
+    options = {"enable_http_proxy": 0, "ssl_target_name_override": "kestrel", "use_local_subchannel_pool": 1}
+    options = [(f"grpc.{name}", value) for name, value in (options | {"http2.bdp_probe": 0}).items()]
+    tls, downloads = grpc.ssl_channel_credentials(store.authority.encode()), []
+    with contextlib.ExitStack() as channels:
+        for _ in range(5):
+            channel = channels.enter_context(grpc.secure_channel(store.peer[1], tls, options))
+            get = channel.unary_stream("/arrow.flight.protocol.FlightService/DoGet")
+            downloads += [get(ticket, metadata=list(headers.items())) for _ in range(60)]
+        for download in downloads:
+            download.initial_metadata()
+        reader = _native.StoreClient(cluster="c", token="r", ca_pem=store.authority)
+        for client in (store.client, reader) * 10:
+            assert client.get([store.peer], "f") == DATA

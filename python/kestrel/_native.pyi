@@ -37,7 +37,8 @@ class StoredFile:
 class StoreFolder:
     """A node's files, straight from its disk. Several processes may open one folder."""
 
-    def __init__(self, path: str | PathLike[str]) -> None: ...
+    def __init__(self, path: str | PathLike[str], stall_seconds: float | None = None) -> None:
+        """With ``stall_seconds``, a call fails once the disk has been stuck for that long."""
     def put(self, name: str, data: bytes) -> StoredFile:
         """Return once the file is fsynced. Putting the same bytes again is harmless."""
     def get(self, name: str, checksum: str | None = None) -> bytes: ...
@@ -49,6 +50,18 @@ class StoreFolder:
     def space(self) -> tuple[int, int]:
         """Free and total bytes."""
 
+class DiskWatch:
+    """The unfinished steps of this process on the disk of one folder."""
+
+    def __init__(self, path: str | PathLike[str]) -> None: ...
+    def step(self, work: Any) -> Any:
+        """Call ``work`` as one such step."""
+    def stalled_seconds(self) -> float:
+        """The age of the oldest. Steps age only while this is asked, about once a second or more."""
+
+def inode_identity(path: str | PathLike[str]) -> int:
+    """Tells a file or folder from one that later takes its name."""
+
 class StoreClient:
     """Calls to nodes, over one lazy connection to each."""
 
@@ -56,6 +69,8 @@ class StoreClient:
         """``slack`` stretches every time limit, for machines that run more nodes than they have cores."""
     def impatient(self, *, silence: float = 4.0, timeout: float | None = None) -> StoreClient:
         """The same connections, giving up on a peer after that much silence, or that long in all."""
+    def suspects(self, peer: _Peer) -> bool:
+        """Whether the peer or its disk has just failed, so that it had better be tried last."""
     def put(self, peer: _Peer, name: str, data: bytes | Blob) -> StoredFile: ...
     def get(self, peers: _list[_Peer], name: str, checksum: str | None = None) -> bytes:
         """Read the first good copy."""
@@ -102,6 +117,10 @@ class StoreServer:
         neighbours: dict[str, str] = ...,
     ) -> None: ...
     def set_serving(self, serving: bool) -> None: ...
+    def salvage(self) -> None:
+        """Until the next ``set_serving``, change nothing, and serve only files whose checksum the caller names."""
+    def set_stall_seconds(self, seconds: float) -> None:
+        """Calls fail once the disk has been stuck for this long."""
     def counters(self) -> dict[str, int]: ...
     def stop(self) -> None: ...
 

@@ -114,6 +114,13 @@ def start_rig(start_cluster, tmp_path):
 
 
 @pytest.fixture(scope="module")
+def start_module_rig(start_module_cluster, tmp_path_factory):
+    return lambda nodes, **settings: Rig(
+        start_module_cluster, tmp_path_factory.mktemp("rig"), nodes, None, settings
+    )
+
+
+@pytest.fixture(scope="module")
 def rig(start_module_cluster, tmp_path_factory):
     """Six nodes on three hosts, which the tests of a module share and must leave running."""
     return Rig(start_module_cluster, tmp_path_factory.mktemp("rig"), 6, 3, {})

@@ -42,7 +42,10 @@ mod _native {
     #[pymodule_export]
     use crate::schedule::Schedule;
     #[pymodule_export]
-    use crate::store::{Blob, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint};
+    use crate::store::{
+        Blob, DiskWatch, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint,
+        inode_identity,
+    };
     #[pymodule_export]
     use crate::worker::Worker;
 

@@ -1,14 +1,15 @@
 //! A node's files: on its own disk, served to others, and fetched from them.
 
 use std::collections::HashMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::Mutex;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use kestrel_store::{
-    Checksum, Client, Credentials, Durability, Folder, Listed, Name, Peer, Result, Server, ServerConfig,
-    Stat, Stop,
+    Checksum, Client, Credentials, Durability, Folder, Gate, Listed, Name, Peer, Result, Server,
+    ServerConfig, Stat, Stop, Watch,
 };
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
@@ -66,45 +67,92 @@ impl StoredFile {
 }
 
 /// A [`Folder`]: this node's own files. Its writes are durable when they return.
+///
+/// With `stall_seconds`, a call fails once the disk has been stuck for that long, and may take effect later.
 #[pyclass(frozen, module = "kestrel._native")]
-pub struct StoreFolder(Folder);
+pub struct StoreFolder {
+    folder: Folder,
+    stall_limit: Option<Duration>,
+}
+
+impl StoreFolder {
+    fn with<T: Send + 'static>(
+        &self,
+        py: Python<'_>,
+        work: impl FnOnce(Folder) -> Result<T> + Send + 'static,
+    ) -> PyResult<T> {
+        let folder = self.folder.clone();
+        unless_stuck(py, self.folder.watch(), self.stall_limit, || work(folder))
+    }
+}
 
 #[pymethods]
 impl StoreFolder {
     #[new]
-    fn new(py: Python<'_>, path: PathBuf) -> PyResult<Self> {
-        on_disk(py, || Folder::open(path).map(Self))
+    #[pyo3(signature = (path, stall_seconds=None))]
+    fn new(py: Python<'_>, path: PathBuf, stall_seconds: Option<f64>) -> PyResult<Self> {
+        let stall_limit = stall_seconds.map(duration).transpose()?;
+        Ok(Self {
+            folder: unless_stuck(py, &Watch::of(&path), stall_limit, || Folder::open(path))?,
+            stall_limit,
+        })
     }
 
-    fn put(&self, py: Python<'_>, name: &str, data: &[u8]) -> PyResult<StoredFile> {
-        let stat = on_disk(py, || self.0.write_blob(&Name::new(name)?, data, Durability::Now))?;
-        Ok(StoredFile::new(name, stat))
+    fn put(&self, py: Python<'_>, name: String, data: PyBackedBytes) -> PyResult<StoredFile> {
+        self.with(py, move |folder| {
+            Ok(StoredFile::new(&name, folder.write_blob(&Name::new(&name)?, &data, Durability::Now)?))
+        })
     }
 
     #[pyo3(signature = (name, checksum=None))]
-    fn get(&self, py: Python<'_>, name: &str, checksum: Option<&str>) -> PyResult<Vec<u8>> {
-        on_disk(py, || self.0.read_blob(&Name::new(name)?, checksum.map(str::parse).transpose()?))
+    fn get(&self, py: Python<'_>, name: String, checksum: Option<String>) -> PyResult<Vec<u8>> {
+        self.with(py, move |folder| {
+            folder.read_blob(&Name::new(&name)?, checksum.as_deref().map(str::parse).transpose()?)
+        })
     }
 
-    #[pyo3(signature = (prefix=""))]
-    fn list(&self, py: Python<'_>, prefix: &str) -> PyResult<Vec<StoredFile>> {
-        on_disk(py, || self.0.list(under(prefix)?.as_ref()).map(StoredFile::all))
+    #[pyo3(signature = (prefix=String::new()))]
+    fn list(&self, py: Python<'_>, prefix: String) -> PyResult<Vec<StoredFile>> {
+        self.with(py, move |folder| folder.list(under(&prefix)?.as_ref()).map(StoredFile::all))
     }
 
     fn folders(&self, py: Python<'_>) -> PyResult<Vec<String>> {
-        on_disk(py, || Ok(self.0.folders()?.iter().map(Name::to_string).collect()))
+        self.with(py, |folder| Ok(folder.folders()?.iter().map(Name::to_string).collect()))
     }
 
-    fn delete(&self, py: Python<'_>, name_or_prefix: &str) -> PyResult<()> {
-        on_disk(py, || self.0.delete(&Name::new(name_or_prefix)?))
+    fn delete(&self, py: Python<'_>, name_or_prefix: String) -> PyResult<()> {
+        self.with(py, move |folder| folder.delete(&Name::new(&name_or_prefix)?))
     }
 
-    fn verify(&self, py: Python<'_>, name: &str) -> PyResult<StoredFile> {
-        on_disk(py, || Ok(StoredFile::new(name, self.0.verify(&Name::new(name)?)?)))
+    fn verify(&self, py: Python<'_>, name: String) -> PyResult<StoredFile> {
+        self.with(py, move |folder| Ok(StoredFile::new(&name, folder.verify(&Name::new(&name)?)?)))
     }
 
     fn space(&self, py: Python<'_>) -> PyResult<(u64, u64)> {
-        on_disk(py, || self.0.space().map(|space| (space.free_bytes, space.total_bytes)))
+        self.with(py, |folder| folder.space().map(|space| (space.free_bytes, space.total_bytes)))
+    }
+}
+
+/// A [`Watch`] on the disk of a folder.
+#[pyclass(frozen, module = "kestrel._native")]
+pub struct DiskWatch(Arc<Watch>);
+
+#[pymethods]
+impl DiskWatch {
+    #[new]
+    fn new(path: PathBuf) -> Self {
+        Self(Watch::of(&path))
+    }
+
+    /// Calls `work` as one step on the disk.
+    fn step<'py>(&self, work: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        work.py().detach(|| self.0.find_device());
+        let _step = self.0.writing();
+        work.call0()
+    }
+
+    fn stalled_seconds(&self, py: Python<'_>) -> f64 {
+        py.detach(|| self.0.stalled_for().as_secs_f64())
     }
 }
 
@@ -125,6 +173,10 @@ impl StoreClient {
     #[pyo3(signature = (*, silence=4.0, timeout=None))]
     fn impatient(&self, silence: f64, timeout: Option<f64>) -> PyResult<Self> {
         Ok(Self(self.0.impatient(duration(silence)?, timeout.map(duration).transpose()?)))
+    }
+
+    fn suspects(&self, peer: Address) -> bool {
+        self.0.suspects(&to_peer(peer))
     }
 
     fn put(&self, py: Python<'_>, peer: Address, name: &str, data: Contents<'_>) -> PyResult<StoredFile> {
@@ -305,6 +357,16 @@ impl StoreServer {
         self.server.lock().unwrap().iter().for_each(|server| server.set_serving(serving));
     }
 
+    fn salvage(&self) {
+        self.server.lock().unwrap().iter().for_each(|server| server.set_gate(Gate::Salvage));
+    }
+
+    fn set_stall_seconds(&self, seconds: f64) -> PyResult<()> {
+        let limit = duration(seconds)?;
+        self.server.lock().unwrap().iter().for_each(|server| server.set_stall_limit(limit));
+        Ok(())
+    }
+
     fn counters(&self) -> HashMap<&'static str, u64> {
         self.server.lock().unwrap().iter().flat_map(Server::counters).collect()
     }
@@ -314,15 +376,38 @@ impl StoreServer {
     }
 }
 
+/// Tells a file or folder from one that later takes its name: by its time of birth, or failing that its number.
+#[pyfunction]
+pub fn inode_identity(py: Python<'_>, path: PathBuf) -> PyResult<u128> {
+    let metadata = py.detach(|| std::fs::metadata(path))?;
+    let age = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    Ok(age.map_or(metadata.ino().into(), |age| age.as_nanos()))
+}
+
 /// Lets a test hold, fail or kill Python code at a named place.
 #[pyfunction]
 pub fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {
-    Ok(py.detach(|| kestrel_store::failpoint::hit(name))?)
+    py.detach(|| kestrel_store::failpoint::hit(name)).map_err(|error| match error.raw_os_error() {
+        Some(errno) => PyOSError::new_err((errno, error.to_string())),
+        None => error.into(),
+    })
 }
 
 /// Runs `work` without the GIL, and raises its error as a `StoreError`.
 pub fn on_disk<T: Send>(py: Python<'_>, work: impl FnOnce() -> Result<T> + Send) -> PyResult<T> {
     py.detach(work).map_err(raise)
+}
+
+fn unless_stuck<T: Send + 'static>(
+    py: Python<'_>,
+    watch: &Watch,
+    limit: Option<Duration>,
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> PyResult<T> {
+    on_disk(py, || match limit {
+        Some(limit) => watch.unless_stuck(limit, work),
+        None => work(),
+    })
 }
 
 fn remotely<T: Send>(py: Python<'_>, call: impl FnOnce(Stop) -> Result<T> + Send) -> PyResult<T> {

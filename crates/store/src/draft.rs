@@ -11,7 +11,7 @@ use crate::file::StoredFile;
 use crate::frame::{BLOB_SCHEMA, CHUNK_BYTES, Frame, encode_schema};
 use crate::index::{Index, MAGIC, prefix};
 use crate::sync::{sync_data, sync_names};
-use crate::{Folder, Name, Result, Stat, failpoint};
+use crate::{Folder, Name, Result, Stat};
 
 /// When a file reaches the disk itself. One that a power cut catches before then is afterwards
 /// whole, missing or corrupt; it never reads as other data.
@@ -47,6 +47,7 @@ pub(crate) struct Draft {
 impl Draft {
     pub fn create(folder: &Folder, name: &Name, schema_message: &[u8]) -> Result<Self> {
         let index = Index::new(Bytes::copy_from_slice(schema_message))?;
+        let _step = folder.watch().writing();
         let (path, file) = folder.create_temporary()?;
         let mut writer = BufWriter::with_capacity(128 << 10, file);
         writer.write_all(&[MAGIC, &prefix(schema_message.len()), schema_message].concat())?;
@@ -55,15 +56,18 @@ impl Draft {
 
     pub fn append(&mut self, frame: &Frame) -> Result<()> {
         self.index.push(frame)?;
+        let _step = self.folder.watch().writing();
         self.writer.write_all(&prefix(frame.header.len()))?;
         self.writer.write_all(&frame.header)?;
         Ok(self.writer.write_all(&frame.body)?)
     }
 
     pub fn seal(mut self) -> Result<Sealed> {
-        failpoint::hit("store.write")?;
+        self.folder.watch().failpoint("store.write")?;
+        let step = self.folder.watch().writing();
         self.writer.write_all(&self.index.footer())?;
         let file = self.writer.into_inner().map_err(io::IntoInnerError::into_error)?;
+        drop(step);
         let (stat, index) = (self.index.stat(), Arc::new(self.index));
         let stored = StoredFile { folder: self.folder, name: self.name, file, index, stat };
         Ok(Sealed { stored, path: self.path })
@@ -89,7 +93,7 @@ impl Sealed {
         let (folder, name, stat) = (stored.folder.clone(), stored.name.clone(), stored.stat);
         let publish = || {
             if durability == Durability::Now {
-                sync_data(&stored.file)?;
+                sync_data(&stored)?;
                 folder.replace(&path.0, &name, stat)?;
                 return sync_names(&folder, [&name]);
             }

@@ -19,7 +19,7 @@ pub enum ErrorKind {
     Conflict,
     /// The peer refused the connection, dropped it or fell silent. A write may or may not have happened.
     Unreachable,
-    /// The peer has not yet reconciled its disk with the catalog.
+    /// The peer has not yet reconciled its disk with the catalog, or has found that it fails.
     NotServing,
     /// The token is wrong, or may only read.
     Denied,
@@ -31,7 +31,7 @@ pub enum ErrorKind {
     Invalid,
     /// The holder's disk, or its quota, is full.
     DiskFull,
-    /// The holder's disk failed in some other way.
+    /// The holder's disk failed in some other way, or is stuck.
     Disk,
     /// The caller raised its [`Stop`](crate::Stop).
     Cancelled,

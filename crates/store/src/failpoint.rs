@@ -11,6 +11,10 @@ use rustix::process::{Signal, kill_current_process_group};
 static FOLDER: LazyLock<Option<PathBuf>> =
     LazyLock::new(|| env::var_os("KESTREL_FAILPOINTS").filter(|path| !path.is_empty()).map(PathBuf::from));
 
+pub(crate) fn are_enabled() -> bool {
+    FOLDER.is_some()
+}
+
 /// Does what the file `$KESTREL_FAILPOINTS/point` says, if there is one.
 pub fn hit(point: &str) -> io::Result<()> {
     let Some(folder) = FOLDER.as_ref() else { return Ok(()) };

@@ -60,6 +60,7 @@ impl StoredFile {
     pub fn frame(&self, position: usize) -> Result<Frame> {
         let entry = self.index.entries[position];
         let read = || {
+            let _step = self.folder.watch().reading();
             failpoint::hit("store.read")?;
             let start = entry.offset + PREFIX_BYTES as u64;
             let mut header = Bytes::from(read_at(&self.file, start, entry.stored_bytes() - PREFIX_BYTES)?);
@@ -122,7 +123,9 @@ impl StoredFile {
 
     /// Reads every batch, and the footer too, whatever the cache says of it.
     pub fn verify(&self) -> Result<()> {
+        let step = self.folder.watch().reading();
         Index::read(&self.file, self.file.metadata()?.len()).map_err(|error| self.failed(error))?;
+        drop(step);
         self.frames(None).try_for_each(|frame| frame.map(drop))
     }
 

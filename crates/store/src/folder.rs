@@ -23,7 +23,9 @@ use crate::draft::Draft;
 use crate::file::{IndexCache, StoredFile};
 use crate::frame::{Frame, encode_schema};
 use crate::sync::{MODE_FRESH, Syncer, sync_names, sync_published};
-use crate::{BlobWriter, Checksum, Durability, ErrorKind, Name, Result, Sealed, Sections, Stat, StoreError};
+use crate::{
+    BlobWriter, Checksum, Durability, ErrorKind, Name, Result, Sealed, Sections, Stat, StoreError, Watch,
+};
 
 /// Ample for a writer to lock the draft that it has just created.
 const DRAFT_GRACE: Duration = Duration::from_secs(10);
@@ -61,25 +63,41 @@ struct Shared {
     syncer: OnceLock<Syncer>,
     ancestors_synced: OnceLock<()>,
     quarantined: AtomicU64,
+    watch: Arc<Watch>,
 }
 
 impl Folder {
     /// Creates the folder if need be, and clears away what crashed writers left in it.
     pub fn open(root: impl AsRef<Path>) -> Result<Self> {
         let root = std::path::absolute(root)?;
-        fs::create_dir_all(&root).map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
+        let watch = Watch::of(&root);
+        watch.find_device();
+        let step = watch.writing();
+        // On a frozen disk, even an attempt to create what exists would wait.
+        if !root.is_dir() {
+            fs::create_dir_all(&root)
+                .map_err(|error| ErrorKind::Disk.because(error).about(root.display()))?;
+        }
+        drop(step);
         let (indexes, syncer, ancestors_synced, quarantined) = Default::default();
-        let folder =
-            Self(Arc::new(Shared { root, is_own: true, indexes, syncer, ancestors_synced, quarantined }));
+        let folder = Self(Arc::new(Shared {
+            root,
+            is_own: true,
+            indexes,
+            syncer,
+            ancestors_synced,
+            quarantined,
+            watch,
+        }));
         folder.sweep();
         Ok(folder)
     }
 
     /// Another node's folder, to read from. Setting a corrupt file aside is left to that node.
     pub(crate) fn beside(&self, root: &Path) -> Self {
-        let (root, indexes) = (root.to_owned(), Arc::clone(&self.0.indexes));
+        let (watch, root, indexes) = (Watch::of(root), root.to_owned(), Arc::clone(&self.0.indexes));
         let (syncer, ancestors_synced, quarantined) = Default::default();
-        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, ancestors_synced, quarantined }))
+        Self(Arc::new(Shared { root, is_own: false, indexes, syncer, ancestors_synced, quarantined, watch }))
     }
 
     /// Starts a blob that is written piece by piece.
@@ -153,7 +171,7 @@ impl Folder {
         let mut pending = under.map_or_else(|| self.folders(), |name| Ok(vec![name.clone()]))?;
         let mut files = Vec::new();
         while let Some(name) = pending.pop() {
-            if self.path(&name).is_dir() {
+            if self.is_folder(&name) {
                 pending.extend(self.children(&format!("{name}/"))?);
                 continue;
             }
@@ -178,7 +196,16 @@ impl Folder {
     pub fn delete(&self, name: &Name) -> Result<()> {
         let path = self.path(name);
         // No lock and no rename: deleting has to work on a full disk.
-        let removed = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        let is_folder = self.is_folder(name);
+        if is_folder {
+            // A step for each file, since all of a job's may take long. What fails here fails again below.
+            for child in self.children(&format!("{name}/")).unwrap_or_default() {
+                let _step = self.watch().writing();
+                let _ = fs::remove_file(self.path(&child));
+            }
+        }
+        let _step = self.watch().writing();
+        let removed = if is_folder { fs::remove_dir_all(path) } else { fs::remove_file(path) };
         self.sweep();
         match removed.map_err(StoreError::from) {
             Err(error) if error.kind != ErrorKind::Missing => Err(error.about(name)),
@@ -188,8 +215,14 @@ impl Folder {
 
     /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
+        let _step = self.watch().reading();
         let disk = rustix::fs::statvfs(self.root()).map_err(io::Error::from)?;
         Ok(Space { free_bytes: disk.f_bavail * disk.f_frsize, total_bytes: disk.f_blocks * disk.f_frsize })
+    }
+
+    /// What this process is waiting for on the folder's disk.
+    pub fn watch(&self) -> &Watch {
+        &self.0.watch
     }
 
     pub(crate) fn root(&self) -> &Path {
@@ -207,6 +240,7 @@ impl Folder {
     /// Syncs, once, the directories above this one: whoever made them may not have.
     pub(crate) fn sync_ancestors(&self) -> Result<()> {
         if self.0.ancestors_synced.get().is_none() {
+            let _step = self.watch().writing();
             let device = fs::metadata(self.root())?.dev();
             // One that this user may not open is not one that it made.
             for above in self.root().ancestors().skip(1).filter_map(|path| File::open(path).ok()) {
@@ -224,6 +258,7 @@ impl Folder {
     }
 
     pub(crate) fn open_file(&self, name: &Name, checksum: Option<Checksum>) -> Result<StoredFile> {
+        let _step = self.watch().reading();
         let file = File::open(self.path(name)).map_err(|error| StoreError::from(error).about(name))?;
         let (index, stat) =
             self.0.indexes.read(&file).map_err(|error| self.read_failed(name, &file, error))?;
@@ -241,6 +276,7 @@ impl Folder {
     /// Takes `name` away from `file`, so that repair sees it as missing. A good copy that has
     /// meanwhile replaced it is left alone.
     pub(crate) fn quarantine(&self, name: &Name, file: &File) {
+        let _step = self.watch().writing();
         let set_aside = || {
             let (_lock, path) = (self.lock()?, self.path(name));
             if fs::metadata(&path)?.ino() == file.metadata()?.ino() {
@@ -272,9 +308,9 @@ impl Folder {
         if self.holder(name, stat)?.is_some_and(|holder| holder.verify().is_ok()) {
             return Ok(false);
         }
-        let lock = self.lock()?;
+        let (step, lock) = (self.watch().writing(), self.lock()?);
         if path.exists() {
-            drop(lock);
+            drop((step, lock));
             return self.open_file(name, Some(stat.checksum))?.verify().map(|()| false);
         }
         with_parent(&path, || fs::rename(draft, &path))?;
@@ -283,6 +319,7 @@ impl Folder {
 
     /// Names a synced draft, in place of any copy of the same bytes: that one may be neither synced nor intact.
     pub(crate) fn replace(&self, draft: &Path, name: &Name, stat: Stat) -> Result<()> {
+        let _step = self.watch().writing();
         let (_lock, path) = (self.lock()?, self.path(name));
         match File::open(&path).map_err(StoreError::from).and_then(|file| self.0.indexes.read(&file)) {
             Ok((_, held)) => drop(held.expect(Some(stat.checksum))?),
@@ -308,7 +345,13 @@ impl Folder {
         Ok(directory)
     }
 
+    fn is_folder(&self, name: &Name) -> bool {
+        let _step = self.watch().reading();
+        self.path(name).is_dir()
+    }
+
     fn children(&self, prefix: &str) -> Result<Vec<Name>> {
+        let _step = self.watch().reading();
         let entries = match fs::read_dir(self.root().join("files").join(prefix)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries?,
@@ -323,6 +366,7 @@ impl Folder {
 
     /// Removes the drafts of dead writers, and old quarantined files. What fails waits for the next sweep.
     fn sweep(&self) {
+        let _step = self.watch().writing();
         for (directory, kept) in [("tmp", DRAFT_GRACE), ("quarantine", QUARANTINE_KEPT)] {
             for entry in fs::read_dir(self.root().join(directory)).into_iter().flatten().flatten() {
                 let Ok(file) = File::open(entry.path()) else { continue };

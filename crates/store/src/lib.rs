@@ -19,12 +19,14 @@ mod index;
 mod lookup;
 mod name;
 mod sync;
+mod watch;
 
 pub use draft::{BlobWriter, Durability, Sealed};
 pub use error::{ErrorKind, Result, StoreError};
-pub use flight::{Client, Credentials, Held, Peer, Server, ServerConfig, Stop};
+pub use flight::{Client, Credentials, Gate, Held, Peer, Server, ServerConfig, Stop};
 pub use folder::{Folder, Listed, Space};
 pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
 pub use lookup::{IDS_READ_MAX, ROWS_READ_MAX, Row};
 pub use name::Name;
+pub use watch::{Stepping, Watch};

@@ -12,7 +12,7 @@ use std::thread;
 
 use crate::draft::Draft;
 use crate::file::StoredFile;
-use crate::{Durability, Folder, Name, Result, failpoint};
+use crate::{Durability, Folder, Name, Result};
 
 /// No `fsync` has been tried.
 pub(crate) const MODE_FRESH: u32 = 0o600;
@@ -24,37 +24,42 @@ const MODE_SYNCED: u32 = 0o400;
 const QUEUED_FILES_MAX: usize = 256;
 
 /// The caller holds the file's lock, and discards the file if this fails.
-pub(crate) fn sync_data(file: &File) -> Result<()> {
+pub(crate) fn sync_data(stored: &StoredFile) -> Result<()> {
+    let (file, watch) = (&stored.file, stored.folder.watch());
+    let _step = watch.syncing(stored.stat.bytes);
     file.set_permissions(Permissions::from_mode(MODE_IN_DOUBT))?;
-    failpoint::hit("store.before_sync")?;
+    watch.failpoint("store.before_sync")?;
     file.sync_all()?;
     file.set_permissions(Permissions::from_mode(MODE_SYNCED))?;
-    Ok(failpoint::hit("store.after_sync")?)
+    Ok(watch.failpoint("store.after_sync")?)
 }
 
 /// Syncs every directory from the files' up to the node's own: any of them may be new.
 pub(crate) fn sync_names<'a>(folder: &Folder, names: impl IntoIterator<Item = &'a Name>) -> Result<()> {
-    failpoint::hit("store.after_rename")?;
+    folder.watch().failpoint("store.after_rename")?;
     let paths: Vec<_> = names.into_iter().map(|name| folder.path(name)).collect();
     let directories: BTreeSet<_> = paths.iter().flat_map(|path| path.ancestors().skip(1)).collect();
     for directory in directories.into_iter().rev().filter(|path| path.starts_with(folder.root())) {
+        let _step = folder.watch().writing();
         File::open(directory)?.sync_all()?;
     }
     folder.sync_ancestors()?;
-    Ok(failpoint::hit("store.durable")?)
+    Ok(folder.watch().failpoint("store.durable")?)
 }
 
 /// Returns once the data of a published file is on the disk, whoever put it there. A file that this
 /// process did not write itself `may_be_torn` by a power cut.
 pub(crate) fn sync_published(stored: StoredFile, may_be_torn: bool) -> Result<()> {
+    let another_sync = stored.folder.watch().syncing(stored.stat.bytes);
     stored.file.lock()?;
+    drop(another_sync);
     match stored.file.metadata()?.permissions().mode() & 0o777 {
         MODE_SYNCED => Ok(()),
         MODE_FRESH => {
             if may_be_torn {
                 stored.verify()?;
             }
-            sync_data(&stored.file).inspect_err(|_| stored.folder.quarantine(&stored.name, &stored.file))
+            sync_data(&stored).inspect_err(|_| stored.folder.quarantine(&stored.name, &stored.file))
         }
         _ => {
             // If it was set aside while this waited for the lock, it must not come back.

@@ -41,6 +41,9 @@ def _lines(state: dict):
         sum(bool(node["worker_pid"]) for node in nodes),
     )
     yield f"nodes   {up} of {len(nodes)} up, {workers} with a worker"
+    for node in nodes:
+        if node["disk_fault"]:
+            yield f"DISK    of {node['name']} has failed, and its copies do not count: {node['disk_fault']}"
     if state["etcd"]:
         roles = {(True, True): " (leader)", (True, False): ""}
         seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])

@@ -7,6 +7,7 @@ import math
 import os
 import socket
 import tomllib
+from collections.abc import Iterable
 from dataclasses import dataclass, field, fields
 from functools import cached_property
 from pathlib import Path
@@ -97,6 +98,8 @@ class Settings:
     etcd_quota_mib: int = 8192
     #: A job in which nothing can run for this long fails.
     stall_seconds: float = 60
+    #: A disk on which one read, write or sync takes this long counts as failed, until it answers again.
+    disk_stall_seconds: float = 30
     #: The files of a node that has been away for this long are copied again.
     repair_after_seconds: float = 10
     #: How often files are repaired and collected, and how fast each node rereads its disk.
@@ -115,6 +118,8 @@ class Settings:
                 raise ConfigError(f"the setting {each.name} is {value!r}, and must be of type {each.type}")
         if self.lease_seconds < 2:
             raise ConfigError("lease_seconds must be at least 2, the shortest that etcd grants")
+        if not self.disk_stall_seconds >= 1:
+            raise ConfigError("disk_stall_seconds must be at least 1")
 
 
 @dataclass(frozen=True)
@@ -192,6 +197,11 @@ class Config:
             return 1.0
         return max(1.0, sum(node.cores for node in self.nodes.values()) / os.cpu_count())
 
+    @property
+    def disk_stall_seconds(self) -> float:
+        """The setting, stretched where nodes share a machine's cores, and so its disk."""
+        return self.settings.disk_stall_seconds * self.oversubscription
+
     def nodes_on(self, host: str) -> list[Node]:
         """The nodes of one host, in the file's order."""
         return [node for node in self.nodes.values() if node.host == host]
@@ -225,4 +235,16 @@ def _parse(path: Path, top: dict) -> Config:
             if row["name"] in records:
                 raise ValueError(f"the name {row['name']!r} is used twice")
             records[row["name"]] = kind(**{**row, "dir": path.parent / row["dir"]})
+    _check_folders(path, nodes.values())
     return Config(path, Settings(**top), hosts, nodes)
+
+
+def _check_folders(path: Path, nodes: Iterable[Node]) -> None:
+    """Each of two nodes in one folder would take the other's files for spare copies of its own."""
+    owners: dict[tuple[str, str], Node] = {}
+    for node in nodes:
+        for machine in (node.host, node.address):
+            if (owner := owners.setdefault((machine, os.path.normpath(node.dir)), node)) != node:
+                raise ConfigError(
+                    f"{path} gives {node.dir} to both {owner.name} and {node.name}: give each a dir of its own"
+                )

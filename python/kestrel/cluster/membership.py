@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
 from kestrel.cluster import schema
 from kestrel.cluster.etcd import Clause, Created, Entry, Etcd, Mirror
@@ -11,12 +12,29 @@ from kestrel.runtime.member import Member
 PREFIX = "members/"
 NODES = PREFIX + "nodes/"
 WORKERS = PREFIX + "workers/"
+#: A node whose disk has failed is no member. Under this it says why, and where it still serves what it can read.
+FAILING = PREFIX + "failing/"
 #: Held by the host that runs the head of Ray.
 HEAD_KEY = "ray/head"
 
 
+class FailingNode(NamedTuple):
+    """A node that runs, but whose copies do not count."""
+
+    name: str
+    endpoint: str
+    pid: int
+    #: What is wrong with its disk.
+    fault: str
+
+    @property
+    def peer(self) -> tuple[str, str]:
+        """As the store's client names it."""
+        return self.name, self.endpoint
+
+
 def is_unchanged(member: Member) -> Clause:
-    """Holds until the node leaves or restarts, after which it may lack what it confirmed.
+    """Holds until the node leaves, restarts or doubts its disk, after which it may lack what it confirmed.
 
     Every transaction that records a copy needs this. A node that comes back owns up only to the
     lost copies that are on record by then.
@@ -45,6 +63,18 @@ def assemble(entries: Iterable[Entry]) -> dict[str, Member]:
 def members(etcd: Etcd) -> dict[str, Member]:
     """The nodes that are serving now. One that is still reconciling its disk is not among them."""
     return assemble(etcd.list(PREFIX, fast=True))
+
+
+def assemble_failing(entries: Iterable[Entry]) -> dict[str, FailingNode]:
+    """The nodes whose disks have failed, from the keys under `PREFIX` or `FAILING`."""
+    notices = {e.key.removeprefix(FAILING): e.value for e in entries if e.key.startswith(FAILING)}
+    return {name: FailingNode(name, **schema.split(FailingNode, each)[0]) for name, each in notices.items()}
+
+
+def members_and_failing(etcd: Etcd) -> tuple[dict[str, Member], dict[str, FailingNode]]:
+    """Both at one revision. A node that is on its way out of the members may be in both."""
+    entries = etcd.list(PREFIX, fast=True)
+    return assemble(entries), assemble_failing(entries)
 
 
 class Membership:

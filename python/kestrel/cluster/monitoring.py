@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import os
 import shutil
 from collections.abc import Iterable
@@ -29,10 +30,10 @@ _JOBS_SHOWN = 20
 def cluster_state(config: Config, etcd: Etcd) -> dict:
     """What `kestrel status --json` prints. Raises `UnavailableError` if etcd has no quorum."""
     try:
-        members = membership.members(etcd)
+        members, failing = membership.members_and_failing(etcd)
     except UnavailableError as error:
         raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
-    state, draining = status.describe(config, etcd, members), catalog.draining(etcd)
+    state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
     for node in state["nodes"]:
         node["draining"] = node["name"] in draining
     short = short_of_copies(etcd, members)
@@ -67,14 +68,21 @@ class _Page:
         return generate_latest(self).decode()
 
 
-def node_metrics(registry: ProcessRegistry, node: Node, store: _native.StoreServer, serving: bool) -> str:
+def node_metrics(
+    registry: ProcessRegistry, node: Node, store: _native.StoreServer, serving: bool, is_failing: bool
+) -> str:
     """The figures of this node, which need nothing from any other."""
     page, worker = _Page(node=node.name, host=node.host), registry.find(f"{node.name}.worker")
-    disk = shutil.disk_usage(node.dir)
     page.add("node_serving", "Whether the node has joined and serves its files.", serving)
     page.add("worker_up", "Whether the node has a worker.", worker is not None)
-    page.add("disk_free_bytes", "Free space on the node's disk.", disk.free)
-    page.add("disk_size_bytes", "Size of the node's disk.", disk.total)
+    page.add(
+        "disk_failing", "Whether the node's disk has failed, so that its copies do not count.", is_failing
+    )
+    if not is_failing:  # Or asking might hang.
+        with contextlib.suppress(OSError):
+            disk = shutil.disk_usage(node.dir)
+            page.add("disk_free_bytes", "Free space on the node's disk.", disk.free)
+            page.add("disk_size_bytes", "Size of the node's disk.", disk.total)
     for name, process in {"store": Process.of(os.getpid()), "worker": worker}.items():
         if process:
             page.add("cpu_seconds_total", "CPU time of the process.", process.cpu_seconds, process=name)
@@ -104,6 +112,8 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
     page.add("etcd_alarms", "Alarms under which etcd refuses writes.", len(state["etcd_alarms"]))
     page.add("nodes", "Nodes in the cluster.", len(state["nodes"]))
     page.add("nodes_up", "Nodes that are up.", sum(node["state"] == "up" for node in state["nodes"]))
+    failing = sum(node["state"] == "failing" for node in state["nodes"])
+    page.add("nodes_failing", "Nodes that run, but whose disks have failed.", failing)
     page.add(
         "files_short_of_copies", "Durable files that fewer than two hosts serve.", state["short_of_copies"]
     )

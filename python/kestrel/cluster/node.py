@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import os
 import signal
+import threading
 
 from kestrel import _native
 from kestrel.cluster import monitoring, web
@@ -15,9 +16,10 @@ from kestrel.cluster.etcd import Absent, Delete, Get, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host.liveness import LivenessProbe
-from kestrel.cluster.membership import NODES
+from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
 from kestrel.cluster.storage import keys, maintenance
+from kestrel.cluster.storage.proof import DiskProof
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
 from kestrel.core.system import allow_many_connections
@@ -25,14 +27,20 @@ from kestrel.errors import ConflictError, UnavailableError
 
 log = logging.getLogger(__name__)
 
+#: A node whose disk has failed leaves within this time, even if saying why hangs on that disk.
+_NOTICE_SECONDS = 3
+
 
 class NodeProcess:
-    """Serves one node's store, and joins the cluster again each time that its lease is lost."""
+    """Serves one node's store, and joins the cluster again each time that its lease is lost or its disk recovers."""
 
     def __init__(self, config: Config, name: str) -> None:
         self._config, self._node = config, config.node(name)
         self._registry = ProcessRegistry(config, self._node.host).create()
         self._serving = False
+        self._proof = DiskProof(config, self._node)
+        #: The fault of its disk that the node has made known, and the lease of that notice.
+        self._notice: tuple[str, Session] | None = None
 
     def run(self) -> None:
         """Returns on SIGTERM or SIGINT."""
@@ -50,8 +58,12 @@ class NodeProcess:
         confine(config, node.name)
         self._etcd = connect(config, patience=3, fence=Fence.of_host(config, node.host, [node.name]))
         self._store = self._open_store()
+        self._store.set_stall_seconds(config.disk_stall_seconds)
+        self._proof.start(self._stop)
         page = {
-            "/metrics": lambda _: monitoring.node_metrics(registry, node, self._store, self._serving),
+            "/metrics": lambda _: monitoring.node_metrics(
+                registry, node, self._store, self._serving, self._proof.fault() is not None
+            ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page)
@@ -59,13 +71,18 @@ class NodeProcess:
         try:
             while not self._stop.is_set():
                 try:
-                    self._stay()
+                    if fault := self._proof.fault():
+                        self._sit_out(fault)
+                        self._stop.wait(0.25)
+                    elif self._proof.has_verdict.wait(0.25):
+                        self._stay()
                 except (UnavailableError, Rejected, OSError) as error:
                     log.warning("cannot join yet: %s", error)
                     self._stop.wait(0.25)
         finally:
             self._stop.set()
             self._store.stop()
+            self._withdraw_notice()
             self._release_supervisor()
 
     def _open_store(self) -> _native.StoreServer:
@@ -87,9 +104,13 @@ class NodeProcess:
         )
 
     def _stay(self) -> None:
-        """One stay in the cluster: from reconciling the disk until the lease is lost, or the catalog restored."""
+        """One stay in the cluster: from reconciling the disk until it is in doubt, the lease is lost, or the
+        catalog restored."""
         self._etcd = self._etcd.anew()
-        config, node, etcd = self._config, self._node, self._etcd
+        config, node, etcd, proof = self._config, self._node, self._etcd, self._proof
+        doubts = proof.doubts
+        if proof.fault():
+            return
         self._check_voters()
         self._check_catalog()
         if former := etcd.get(NODES + node.name):
@@ -97,23 +118,58 @@ class NodeProcess:
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
         try:
             maintenance.reconcile(context)
+            if proof.doubts != doubts:
+                return
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
-            etcd.txn(then=joins, idempotent=True)
+            etcd.txn(then=[*joins, Delete(FAILING + node.name)], idempotent=True)
+            self._withdraw_notice()
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
             while not context.session.lost and not etcd.is_outlived:
                 if self._stop.wait(0.25):
                     return
+                if (fault := proof.fault()) or proof.doubts != doubts:
+                    context.stop.set()
+                    threading.Timer(_NOTICE_SECONDS, context.session.close).start()
+                    self._sit_out(fault or "it failed for a moment")
+                    return
             log.warning("%s lost its lease, and joins again", node.name)
         finally:
             self._set_serving(False)
+            if proof.fault():
+                self._store.salvage()
             self._registry.kill(f"{node.name}.worker")
             context.close()
+
+    def _sit_out(self, fault: str) -> None:
+        """Out of the members, none of the node's copies count. Others may still need to read them."""
+        node, etcd = self._node, self._etcd.anew()
+        self._serving = False
+        self._store.salvage()
+        if self._notice and self._notice[1].lost:
+            self._withdraw_notice()
+        known, session = self._notice or ("", Session(etcd, self._config.settings.lease_seconds))
+        self._notice = known, session
+        if fault != known:
+            etcd.put(
+                FAILING + node.name,
+                {"endpoint": node.endpoint, "pid": os.getpid(), "fault": fault},
+                session.id,
+            )
+            self._notice = fault, session
+            # From another thread, since the log may be on the same disk.
+            words = "the copies of %s do not count until its disk proves itself: %s", node.name, fault
+            threading.Thread(target=log.error, args=words, daemon=True).start()
+
+    def _withdraw_notice(self) -> None:
+        if self._notice:
+            self._notice[1].close()
+            self._notice = None
 
     def _set_serving(self, serving: bool) -> None:
         self._serving = serving

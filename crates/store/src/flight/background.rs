@@ -7,7 +7,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::Result;
 
-pub const DISK_THREADS_MAX: usize = 24;
+pub const DISK_THREADS_MAX: usize = 56;
 
 /// A runtime that can be dropped anywhere, even with a thread stuck on a disk.
 pub struct Background(Option<Runtime>);

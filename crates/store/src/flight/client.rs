@@ -1,4 +1,5 @@
-//! Calls to other nodes' stores. Each blocks its caller, and ends soon after its peer falls silent.
+//! Calls to other nodes' stores. Each blocks its caller, and ends soon after its peer falls silent,
+//! or finds its disk stuck.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -25,7 +26,7 @@ use crate::{
 const SILENCE_DEFAULT: Duration = Duration::from_secs(4);
 /// An old connection is not replaced for less silence than this, since a new one needs several round trips.
 const PROBATION_MIN: Duration = Duration::from_secs(1);
-/// For this long, a peer that did not answer is tried after the other holders of a file.
+/// For this long, a peer that did not answer, or whose disk failed, is tried after the other holders of a file.
 const SUSPICION: Duration = Duration::from_secs(10);
 /// For this long, calls to a peer that has been given up on fail: enough to catch those about to begin.
 const GIVEN_UP: Duration = Duration::from_millis(500);
@@ -333,6 +334,7 @@ impl Client {
                 biased;
                 answer = request(connection.clone()) => match answer {
                     Err(error) if error.kind == ErrorKind::Unreachable => error,
+                    Err(error) if error.kind == ErrorKind::Disk => return Err(self.suspect(peer, error)),
                     answer => {
                         self.pool.last_failures.lock().unwrap().remove(peer);
                         return answer.map_err(|error| blame(peer, error));
@@ -348,10 +350,14 @@ impl Client {
             };
             self.pool.discard(peer, &connection);
             if !std::mem::take(&mut may_retry) {
-                self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
-                return Err(blame(peer, error));
+                return Err(self.suspect(peer, error));
             }
         }
+    }
+
+    fn suspect(&self, peer: &Peer, error: StoreError) -> StoreError {
+        self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
+        blame(peer, error)
     }
 }
 

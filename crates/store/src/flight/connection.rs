@@ -183,9 +183,3 @@ impl AsyncWrite for Counted {
         Pin::new(&mut self.socket).poll_shutdown(cx)
     }
 }
-
-impl tonic::transport::server::Connected for Counted {
-    type ConnectInfo = ();
-
-    fn connect_info(&self) {}
-}

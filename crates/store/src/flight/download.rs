@@ -18,7 +18,7 @@ use crate::{Checksum, ErrorKind, Folder, Name, Result, Sealed, Sections};
 /// A peer's word for a blob's length reserves no more than this.
 const RESERVED_BYTES_MAX: u64 = 1 << 30;
 
-/// A peer whose disk hangs still answers pings. After this long without a batch, another copy is tried.
+/// A peer reports a stuck disk itself. If it sends no batch for this long all the same, another copy is tried.
 const STALL: Duration = Duration::from_secs(60);
 
 /// The outer error ends the whole stream; the inner, one file.

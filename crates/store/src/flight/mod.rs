@@ -6,8 +6,10 @@ mod connection;
 mod download;
 mod server;
 mod service;
+mod visitors;
 mod wire;
 
 pub use client::{Client, Held, Stop};
 pub use connection::{Credentials, Peer};
 pub use server::{Server, ServerConfig};
+pub use service::Gate;

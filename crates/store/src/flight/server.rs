@@ -1,7 +1,7 @@
 //! Starting and stopping a node's Flight server.
 
 use std::collections::HashMap;
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -14,7 +14,8 @@ use tonic::transport::{Identity, ServerTlsConfig};
 
 use super::background::Background;
 use super::connection::{Counted, Traffic};
-use super::service::{Node, Service};
+use super::service::{Gate, Node, Service};
+use super::visitors::{Socket, Visitors};
 use super::{Credentials, wire};
 use crate::{ErrorKind, Folder, Result};
 
@@ -76,11 +77,10 @@ impl Server {
         // An interceptor runs before the body is read, so a stranger cannot have a message buffered.
         let guarded = InterceptedService::new(flight, move |request| guard.admit(request));
         let traffic = Arc::<Traffic>::default();
-        let sockets =
-            futures::stream::unfold((listener, Arc::clone(&traffic)), |(listener, traffic)| async {
-                let socket = accept(&listener, &traffic).await;
-                Some((std::io::Result::Ok(socket), (listener, traffic)))
-            });
+        let door = (listener, Arc::clone(&traffic), Arc::clone(&node.visitors));
+        let sockets = futures::stream::unfold(door, |door| async {
+            Some((std::io::Result::Ok(accept(&door.0, &door.1, &door.2).await), door))
+        });
         runtime.get().spawn(server.serve_with_incoming(guarded, sockets));
         Ok(Self { port, node, traffic, _runtime: runtime })
     }
@@ -90,10 +90,19 @@ impl Server {
         self.port
     }
 
-    /// While the gate is closed the node can be repaired (copy, delete, verify, space), but vouches
-    /// for nothing: its disk may be old.
+    /// Opens the gate, or closes it.
     pub fn set_serving(&self, serving: bool) {
-        self.node.serving.store(serving, Ordering::SeqCst);
+        self.set_gate(if serving { Gate::Open } else { Gate::Closed });
+    }
+
+    /// Decides what the node does for its callers from now on.
+    pub fn set_gate(&self, gate: Gate) {
+        *self.node.gate.lock().unwrap() = gate;
+    }
+
+    /// Calls fail once a step on the disk has taken this long. See [`crate::Watch`].
+    pub fn set_stall_limit(&self, limit: Duration) {
+        *self.node.stall_limit.lock().unwrap() = limit;
     }
 
     /// Totals since the server started. Bytes are those on its sockets.
@@ -119,9 +128,12 @@ fn listen(address: &str) -> std::io::Result<TcpListener> {
     socket.listen(4096)
 }
 
-async fn accept(listener: &TcpListener, traffic: &Arc<Traffic>) -> Counted {
+async fn accept(listener: &TcpListener, traffic: &Arc<Traffic>, visitors: &Arc<Visitors>) -> Socket {
+    let receive = |(socket, address): (_, SocketAddr)| {
+        Ok(visitors.receive(Counted::new(socket, Arc::clone(traffic))?, address.ip()))
+    };
     loop {
-        match listener.accept().await.and_then(|(socket, _)| Counted::new(socket, Arc::clone(traffic))) {
+        match listener.accept().await.and_then(receive) {
             Ok(socket) => return socket,
             // Out of descriptors, or the client left: neither is a reason to stop serving.
             Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,

@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightService;
 use arrow_flight::{
@@ -14,32 +16,86 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use subtle::ConstantTimeEq;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
+use tonic::transport::server::TlsConnectInfo;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::background::DISK_THREADS_MAX;
+use super::visitors::{Access, Visit, Visitors};
 use super::wire::{self, Command, Get, Opening, Put};
 use super::{Client, ServerConfig};
 use crate::draft::Draft;
 use crate::file::StoredFile;
 use crate::frame::CHUNK_BYTES;
+use crate::watch::LOOK_INTERVAL;
 use crate::{Checksum, ErrorKind, Folder, Name, Result, Stat};
 
-/// Calls that may wait long for the disk or a peer get only some of the threads, so reads never starve.
-const SLOW_CALLS_MAX: usize = DISK_THREADS_MAX * 2 / 3;
 const UPLOADS_MAX: usize = 32;
-/// The bytes that all downloads together may have read and not yet sent.
+/// The bytes that all downloads together may have read and not yet sent. Those who may only read have their own.
 const SENDING_BYTES_MAX: usize = 256 << 20;
+const READERS_SENDING_BYTES_MAX: usize = 128 << 20;
+/// While other readers wait for those bytes, one that takes none of its own for this long loses its connection.
+const UNREAD_MAX: Duration = Duration::from_secs(5);
+const STALL_LIMIT_DEFAULT: Duration = Duration::from_secs(30);
 
+/// What a node does for its callers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Gate {
+    /// It can be repaired (copy, delete, verify, space), but vouches for nothing: its disk may be old.
+    Closed,
+    /// Its disk is failing. It changes nothing, and reads only for callers who know what checksum to expect.
+    Salvage,
+    /// Everything.
+    Open,
+}
+
+/// Each kind of work has threads of its own, so that one that is stuck or abused leaves the others theirs.
 #[derive(Clone, Copy, PartialEq)]
-enum Access {
+enum Lane {
     Read,
     Write,
+    /// It may wait long for the disk or for a peer.
+    Slow,
+    /// It reads the folder of a neighbour, which may be on another disk.
+    Relay,
+    /// Whatever is asked with the token that may only read.
+    Reader,
+}
+
+/// In the order of [`Lane`].
+const LANE_THREADS: [usize; 5] = [12, 8, 16, 12, 8];
+const _: () = {
+    let [read, write, slow, relay, reader] = LANE_THREADS;
+    assert!(read + write + slow + relay + reader <= DISK_THREADS_MAX);
+};
+
+/// Who has sent a request.
+#[derive(Clone)]
+struct Caller {
+    access: Access,
+    visit: Option<Arc<Visit>>,
+}
+
+impl Caller {
+    fn of<T>(request: &Request<T>) -> Self {
+        request.extensions().get().cloned().unwrap_or(Self { access: Access::None, visit: None })
+    }
+
+    fn may_write(&self) -> bool {
+        self.access == Access::Write
+    }
+
+    fn lane(&self, usual: Lane) -> Lane {
+        if self.may_write() { usual } else { Lane::Reader }
+    }
 }
 
 pub struct Node {
     pub folder: Folder,
-    pub serving: AtomicBool,
+    pub gate: Mutex<Gate>,
+    pub stall_limit: Mutex<Duration>,
+    pub visitors: Arc<Visitors>,
     pub requests: AtomicU64,
     pub errors: AtomicU64,
     pub denied: AtomicU64,
@@ -47,31 +103,32 @@ pub struct Node {
     neighbours: HashMap<String, Folder>,
     /// Most nodes never copy, and need not keep its threads.
     client: OnceLock<Result<Client>>,
-    slow_calls: Arc<Semaphore>,
+    lanes: [Arc<Semaphore>; 5],
     uploads: Semaphore,
     sending_bytes: Arc<Semaphore>,
+    readers_sending_bytes: Arc<Semaphore>,
 }
 
 impl Node {
     pub fn new(folder: Folder, config: ServerConfig) -> Self {
-        let (serving, requests, errors, denied, client) = Default::default();
-        let slow_calls = Arc::new(Semaphore::new(SLOW_CALLS_MAX));
-        let (uploads, sending_bytes) =
-            (Semaphore::new(UPLOADS_MAX), Arc::new(Semaphore::new(SENDING_BYTES_MAX)));
+        let (visitors, requests, errors, denied, client) = Default::default();
         let neighbours =
             config.neighbours.iter().map(|(node, root)| (node.clone(), folder.beside(root))).collect();
         Self {
             folder,
-            serving,
+            gate: Mutex::new(Gate::Closed),
+            stall_limit: Mutex::new(STALL_LIMIT_DEFAULT),
+            visitors,
             requests,
             errors,
             denied,
             config,
             neighbours,
             client,
-            slow_calls,
-            uploads,
-            sending_bytes,
+            lanes: LANE_THREADS.map(|threads| Arc::new(Semaphore::new(threads))),
+            uploads: Semaphore::new(UPLOADS_MAX),
+            sending_bytes: Arc::new(Semaphore::new(SENDING_BYTES_MAX)),
+            readers_sending_bytes: Arc::new(Semaphore::new(READERS_SENDING_BYTES_MAX)),
         }
     }
 
@@ -87,6 +144,9 @@ impl Node {
             (_, true) => Access::Read,
             _ => return Err(self.deny("the credential is missing, or is not this cluster's").into()),
         };
+        let visit =
+            request.extensions().get::<TlsConnectInfo<Arc<Visit>>>().map(|tls| Arc::clone(tls.get_ref()));
+        visit.iter().for_each(|visit| self.visitors.recognise(visit, access));
         let version = header(wire::VERSION_HEADER);
         if version != wire::WIRE_VERSION {
             return Err(self.failed(ErrorKind::Version.because(format_args!(
@@ -98,7 +158,7 @@ impl Node {
             let found = format!("node {node} of cluster {} answers at that address", credentials.cluster);
             return Err(self.failed(ErrorKind::WrongPeer.because(found)));
         }
-        request.extensions_mut().insert(access);
+        request.extensions_mut().insert(Caller { access, visit });
         Ok(request)
     }
 
@@ -112,23 +172,44 @@ impl Node {
         error.into()
     }
 
-    fn expect_writer<T>(&self, request: &Request<T>) -> Result<()> {
-        let may_write = request.extensions().get() == Some(&Access::Write);
-        if may_write { Ok(()) } else { Err(self.deny("the credential is read-only")) }
+    fn expect_writer(&self, caller: &Caller) -> Result<()> {
+        if caller.may_write() { Ok(()) } else { Err(self.deny("the credential is read-only")) }
     }
 
-    fn expect_serving(&self) -> Result<()> {
-        let refusal = || ErrorKind::NotServing.because("the node has not yet reconciled its disk");
-        if self.serving.load(Ordering::SeqCst) { Ok(()) } else { Err(refusal()) }
+    /// Passes if the gate is open, or is one of `others`.
+    fn expect_gate(&self, others: &[Gate]) -> Result<()> {
+        match *self.gate.lock().unwrap() {
+            Gate::Open => Ok(()),
+            gate if others.contains(&gate) => Ok(()),
+            Gate::Closed => Err(ErrorKind::NotServing.because("the node has not yet reconciled its disk")),
+            Gate::Salvage => Err(ErrorKind::NotServing.because("the node's disk is failing")),
+        }
     }
 
-    async fn slowly<T: Send + 'static>(
+    /// Keeps the disk off the threads that answer pings. A panic fails one request, and so does a stuck disk.
+    async fn on_disk<T: Send + 'static>(
         &self,
+        lane: Lane,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        // The permit goes with the thread, which outlives a request that is abandoned.
-        let permit = Arc::clone(&self.slow_calls).acquire_owned().await;
-        on_disk_thread(move || (work(), permit).0).await
+        let mut done = pin!(async {
+            // The permit goes with the thread, which outlives a request that is abandoned.
+            let permit = Arc::clone(&self.lanes[lane as usize]).acquire_owned().await;
+            let thread = tokio::task::spawn_blocking(move || (work(), permit).0);
+            thread.await.map_err(|error| ErrorKind::Invalid.because(error))?
+        });
+        let mut waited = Duration::ZERO;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(LOOK_INTERVAL, &mut done).await {
+                return outcome;
+            }
+            waited += LOOK_INTERVAL;
+            let limit = *self.stall_limit.lock().unwrap();
+            self.folder.watch().bear(waited, limit)?;
+            if matches!(lane, Lane::Relay | Lane::Reader) {
+                self.neighbours.values().try_for_each(|folder| folder.watch().bear(waited, limit))?;
+            }
+        }
     }
 
     fn folder_of(&self, holder: Option<String>) -> Result<&Folder> {
@@ -139,21 +220,30 @@ impl Node {
         self.neighbours.get(&holder).ok_or_else(unknown)
     }
 
-    fn get(self: &Arc<Self>, ticket: &Ticket) -> Result<Answers<FlightData>> {
-        self.expect_serving()?;
-        let Get { files, key, holders } = wire::decode_request(&ticket.ticket)?;
+    fn get(self: &Arc<Self>, request: &Request<Ticket>) -> Result<Answers<FlightData>> {
+        let Get { files, key, holders } = wire::decode_request(&request.get_ref().ticket)?;
+        let is_checked = holders.is_empty() && files.iter().all(|(_, checksum)| checksum.is_some());
+        self.expect_gate(if is_checked { &[Gate::Salvage] } else { &[] })?;
         // Only a job's shuffle files: batches and results come from a node that has reconciled its own disk.
         if key.is_none() && !holders.is_empty() {
             return Err(wire::invalid("a neighbour's files are served only by section"));
         }
+        let (caller, is_relay) = (Caller::of(request), holders.iter().any(|node| *node != self.config.node));
+        let lane = caller.lane(if is_relay { Lane::Relay } else { Lane::Read });
         let (files, holders) = (files.into_iter(), holders.into_iter());
-        let sending = Sending { node: Arc::clone(self), files, holders, key, open: None };
-        // A step's permit is held until the next is asked for, which is when its bytes have left.
-        let steps = stream::try_unfold((sending, None), |(mut sending, permit)| async move {
-            drop(permit);
+        let sending = Sending { node: Arc::clone(self), caller, files, holders, key, open: None };
+        // A step's bytes count as unsent until the next is asked for, which is when they have left.
+        let steps = stream::try_unfold((sending, None), move |(mut sending, unsent)| async move {
+            drop(unsent);
             let Some(bytes) = sending.next_step_bytes() else { return Result::Ok(None) };
-            let permit = Arc::clone(&sending.node.sending_bytes).acquire_many_owned(bytes as u32).await.ok();
-            on_disk_thread(move || Ok(Some((sending.step(bytes), (sending, permit))))).await
+            let node = Arc::clone(&sending.node);
+            let budget =
+                if sending.caller.may_write() { &node.sending_bytes } else { &node.readers_sending_bytes };
+            let permit = Arc::clone(budget).acquire_many_owned(bytes as u32).await.ok();
+            let step = move || Ok((sending.step(bytes), sending, permit));
+            let (messages, sending, permit) = node.on_disk(lane, step).await?;
+            let unsent = Unsent::new(permit, &sending.caller);
+            Ok(Some((messages, (sending, Some(unsent)))))
         });
         Ok(steps
             .map_ok(|messages| stream::iter(messages).map(Ok))
@@ -163,8 +253,8 @@ impl Node {
     }
 
     async fn put(&self, request: Request<Streaming<FlightData>>) -> Result<Stat> {
-        self.expect_writer(&request)?;
-        self.expect_serving()?;
+        self.expect_writer(&Caller::of(&request))?;
+        self.expect_gate(&[])?;
         let _permit = self.uploads.acquire().await;
         let mut messages = request.into_inner();
         let mut next = async || messages.message().await?.ok_or_else(|| wire::invalid("a put ends early"));
@@ -172,56 +262,48 @@ impl Node {
         let descriptor = first.flight_descriptor.ok_or_else(|| wire::invalid("a put has no descriptor"))?;
         let Put { name, durability } = wire::decode_request(&descriptor.cmd)?;
         let folder = self.folder.clone();
-        let mut draft = on_disk_thread(move || Draft::create(&folder, &name, &first.data_header)).await?;
+        let mut draft =
+            self.on_disk(Lane::Write, move || Draft::create(&folder, &name, &first.data_header)).await?;
         let checksum: Checksum = loop {
             let message = next().await?;
             if !wire::is_frame(&message) {
                 break wire::decode_request(&message.app_metadata)?;
             }
-            draft = on_disk_thread(move || draft.append(&message.try_into()?).map(|()| draft)).await?;
+            draft =
+                self.on_disk(Lane::Write, move || draft.append(&message.try_into()?).map(|()| draft)).await?;
         };
         let publish = move || {
             let sealed = draft.seal()?;
             sealed.stat().expect(Some(checksum)).map_err(|_| wire::invalid("a put fails its checksum"))?;
             sealed.publish(durability)
         };
-        if durability == crate::Durability::Now {
-            self.slowly(publish).await
-        } else {
-            on_disk_thread(publish).await
-        }
+        self.on_disk(if durability == crate::Durability::Now { Lane::Slow } else { Lane::Write }, publish)
+            .await
     }
 
     /// The answer is a `Result` too, so that a peer that a copy could not reach is not taken for this one.
     async fn act(self: &Arc<Self>, request: Request<Action>) -> Result<Bytes> {
         let command: Command = wire::decode_request(&request.get_ref().body)?;
+        let caller = Caller::of(&request);
         if matches!(command, Command::Confirm(_) | Command::Copy { .. } | Command::Delete(_)) {
-            self.expect_writer(&request)?;
+            self.expect_writer(&caller)?;
         }
-        if matches!(
-            command,
-            Command::Ping
-                | Command::List(_)
-                | Command::FindRow { .. }
-                | Command::FindIds { .. }
-                | Command::ReadIds { .. }
-                | Command::ReadRows { .. }
-                | Command::Confirm(_)
-        ) {
-            self.expect_serving()?;
-        }
-        let node = Arc::clone(self);
-        match command {
-            Command::Ping => Ok(wire::encode(&Result::Ok(()))),
-            Command::Copy { .. }
-            | Command::Confirm(_)
-            | Command::Verify(_)
-            | Command::FindRow { .. }
+        let (other_gates, lane): (&[Gate], _) = match command {
+            Command::Ping => return self.expect_gate(&[]).map(|()| wire::encode(&Result::Ok(()))),
+            Command::List(_) => (&[], Lane::Read),
+            Command::Confirm(_) => (&[], Lane::Slow),
+            Command::Space => (&[Gate::Closed, Gate::Salvage], Lane::Read),
+            Command::Verify(_) => (&[Gate::Closed], Lane::Slow),
+            Command::Copy { .. } => (&[Gate::Closed], Lane::Slow),
+            Command::Delete(_) => (&[Gate::Closed], Lane::Write),
+            Command::FindRow { .. }
             | Command::FindIds { .. }
             | Command::ReadIds { .. }
-            | Command::ReadRows { .. } => self.slowly(move || Ok(perform(command, &node))).await,
-            _ => on_disk_thread(move || Ok(perform(command, &node))).await,
-        }
+            | Command::ReadRows { .. } => (&[Gate::Salvage], Lane::Slow),
+        };
+        self.expect_gate(other_gates)?;
+        let node = Arc::clone(self);
+        self.on_disk(caller.lane(lane), move || Ok(perform(command, &node))).await
     }
 }
 
@@ -247,14 +329,37 @@ fn perform(command: Command, node: &Node) -> Bytes {
     }
 }
 
-/// Keeps the disk off the threads that answer pings. A panic fails one request.
-async fn on_disk_thread<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| ErrorKind::Invalid.because(error))?
+/// A download's share of the bytes for sending, while it waits for its caller to take them.
+struct Unsent {
+    _permit: Option<OwnedSemaphorePermit>,
+    eviction: Option<JoinHandle<()>>,
+}
+
+impl Unsent {
+    fn new(permit: Option<OwnedSemaphorePermit>, caller: &Caller) -> Self {
+        let reader = caller.visit.clone().filter(|_| !caller.may_write());
+        let budget = permit.as_ref().map(|permit| Arc::clone(permit.semaphore()));
+        let evict = |(visit, budget): (Arc<Visit>, Arc<Semaphore>)| async move {
+            tokio::time::sleep(UNREAD_MAX).await;
+            while budget.available_permits() > 0 {
+                tokio::time::sleep(UNREAD_MAX).await;
+            }
+            visit.end();
+        };
+        Self { _permit: permit, eviction: reader.zip(budget).map(evict).map(tokio::spawn) }
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.eviction.iter().for_each(JoinHandle::abort);
+    }
 }
 
 /// How far a `DoGet` has come.
 struct Sending {
     node: Arc<Node>,
+    caller: Caller,
     files: std::vec::IntoIter<(Name, Option<Checksum>)>,
     holders: std::vec::IntoIter<String>,
     key: Option<u32>,
@@ -330,7 +435,7 @@ impl FlightService for Service {
     type ListFlightsStream = Answers<FlightInfo>;
 
     async fn do_get(&self, request: Request<Ticket>) -> Reply<Self::DoGetStream> {
-        self.0.get(request.get_ref()).map(Response::new).map_err(|error| self.0.failed(error))
+        self.0.get(&request).map(Response::new).map_err(|error| self.0.failed(error))
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {

@@ -13,7 +13,7 @@ import struct
 from kestrel.cluster.config import Node
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Get
-from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
+from kestrel.cluster.membership import FAILING, HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import ProcessRegistry
 
 log = logging.getLogger(__name__)
@@ -76,11 +76,11 @@ class LivenessProbe:
     def _revoke_leases(self, node: Node) -> None:
         """Revokes the leases that were granted before a refusal, and so cannot be a successor's."""
         host = self._context.config.hosts[node.host]
-        keys = [Get(NODES + node.name), Get(WORKERS + node.name), Get(HEAD_KEY)]
-        member, worker, head = self._etcd.txn(then=keys, fast=True).reads
+        keys = [Get(NODES + node.name), Get(WORKERS + node.name), Get(FAILING + node.name), Get(HEAD_KEY)]
+        member, worker, failing, head = self._etcd.txn(then=keys, fast=True).reads
         dead: list[Entry] = []
         if _is_listening(node.address, node.port) is False:
-            dead += member + worker
+            dead += member + worker + failing
         if head and head[0].value["host"] == host.name and _is_listening(host.address, host.port) is False:
             dead += head
         for entry in dead:

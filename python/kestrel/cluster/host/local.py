@@ -18,7 +18,7 @@ from kestrel.cluster.host import credentials, ray_launch
 from kestrel.cluster.host.layout import is_free
 from kestrel.cluster.host.status import etcd_members, why_no_quorum
 from kestrel.cluster.host.supervisor import request_node
-from kestrel.cluster.membership import members
+from kestrel.cluster.membership import members_and_failing
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import KestrelError, UnavailableError
 from kestrel.runtime.member import Member
@@ -135,8 +135,10 @@ def _what_is_missing(
         worker = member and registries[member.host].find(f"{member.name}.worker")
         return bool(worker) and worker.pid == member.worker_pid
 
-    alive = members(etcd)
+    alive, failing = members_and_failing(etcd)
     if late := next((name for name in nodes if not ready(alive.get(name))), None):
+        if late in failing:
+            return f"the disk of {late} has failed ({failing[late].fault})"
         return f"{late} has no worker" if late in alive else f"{late} has not joined"
     if not all(member["healthy"] for member in etcd_members(config, etcd)):
         return "etcd is short of a member"

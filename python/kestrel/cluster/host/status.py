@@ -9,7 +9,7 @@ from kestrel.cluster.config import Config, Host
 from kestrel.cluster.etcd import Etcd, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
-from kestrel.cluster.membership import HEAD_KEY
+from kestrel.cluster.membership import HEAD_KEY, FailingNode
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import KestrelError
 from kestrel.runtime.member import Member
@@ -18,11 +18,13 @@ from kestrel.runtime.member import Member
 _MEMBER_PATIENCE_SECONDS = 3.0
 
 
-def describe(config: Config, etcd: Etcd, nodes: dict[str, Member]) -> dict:
+def describe(config: Config, etcd: Etcd, nodes: dict[str, Member], failing: dict[str, FailingNode]) -> dict:
     """The pids of supervisors, raylets and etcd are known only for the hosts of this machine."""
     head = etcd.get(HEAD_KEY, fast=True)
     return {
-        "nodes": [_node(config, name, nodes.get(name)) for name in {**config.nodes, **nodes}],
+        "nodes": [
+            _node(config, name, nodes.get(name), failing.get(name)) for name in {**config.nodes, **nodes}
+        ],
         "hosts": [_host(ProcessRegistry(config, name)) for name in config.hosts],
         "ray": {
             "head": head and head.value["host"],
@@ -35,13 +37,14 @@ def describe(config: Config, etcd: Etcd, nodes: dict[str, Member]) -> dict:
     }
 
 
-def _node(config: Config, name: str, member: Member | None) -> dict:
-    known = member or config.nodes[name]
+def _node(config: Config, name: str, member: Member | None, failing: FailingNode | None) -> dict:
+    known, running = member or config.nodes[name], member or failing
     return {
         "name": name,
         "host": known.host,
-        "pid": member and member.pid,
-        "state": "up" if member else "down",
+        "pid": running and running.pid,
+        "state": "up" if member else "failing" if failing else "down",
+        "disk_fault": failing and failing.fault,
         "dir": str(known.dir),
         "address": known.endpoint,
         "worker_pid": (member and member.worker_pid) or None,

@@ -37,7 +37,8 @@ class CopyList:
     def add(self, holder: Member) -> None:
         """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
         node = holder.name
-        self._swap((*self.copies.nodes, node), _without(self.copies.leaving, node), is_unchanged(holder))
+        nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
+        self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder))
 
     def strike(self, node: str) -> None:
         """The node has no good copy, and is unlinking nothing."""

@@ -1,9 +1,9 @@
 """Which durable files have fewer copies than they should."""
 
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.storage import catalog, keys
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
 from kestrel.runtime.member import Member
@@ -37,7 +37,11 @@ def hosts_of(nodes: Collection[str], members: Mapping[str, Member]) -> set[str]:
 def all_files(etcd: Etcd) -> Iterator[tuple[str, str, DurableFile]]:
     """The folder, owner and current copies of every durable file in the cluster."""
     ranges = [Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]
-    manifests, copies = etcd.txn(then=ranges, fast=True).reads
+    yield from files_in(*etcd.txn(then=ranges, fast=True).reads)
+
+
+def files_in(manifests: Iterable[Entry], copies: Iterable[Entry]) -> Iterator[tuple[str, str, DurableFile]]:
+    """The same, from entries under `keys.MANIFESTS` and `keys.COPIES`."""
     moved = catalog.moved_copies(copies)
     for entry in manifests:
         folder, manifest = entry.key.removeprefix(keys.MANIFESTS), Manifest.decode(entry.value)

@@ -9,11 +9,12 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.storage import catalog, completeness, datasets, keys, labels
+from kestrel.cluster.storage import completeness, datasets, keys, labels
+from kestrel.cluster.storage.confirmation import confirm_copies
 from kestrel.cluster.storage.manifest import Batch, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
-from kestrel.errors import ConflictError, DataLostError, InputError, UnavailableError
+from kestrel.errors import ConflictError, InputError, UnavailableError
 from kestrel.io import kept_files
 from kestrel.io.source import Source
 
@@ -135,6 +136,9 @@ def _add(
             raise UnavailableError(doubt)
         labels.store_label(config.store_client(), etcd, upload.folder, room.clauses(batch, manifest)[1])
         _native.failpoint("ingest.before_record")
+        if not upload.is_still_stored():
+            is_open = etcd.get(keys.writing(upload.folder)) is not None
+            continue
         try:
             if room.record(etcd, batch, manifest, upload.holders_stay()):
                 labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
@@ -145,10 +149,8 @@ def _add(
         # Read before `admit` does, so that a record that lands between the two is found.
         is_open = etcd.get(keys.writing(upload.folder)) is not None
     remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
-    if not all(file.nodes for file in catalog.locate(etcd, room.folder)):
-        raise DataLostError(
-            f"these points are batch {room.name}, but every copy of a part of it is gone; {remedy}"
-        )
+    if room.folder != upload.folder:
+        confirm_copies(config, etcd, room.folder, f"batch {room.name}", remedy)
     # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.
     if offer.kept.files and room.folder != upload.folder:
         folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)

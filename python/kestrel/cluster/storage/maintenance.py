@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Get, Mirror
+from kestrel.cluster.membership import FAILING, assemble_failing
 from kestrel.cluster.storage import datasets, keys
 from kestrel.cluster.storage.copies import CopyList, Overtaken
 from kestrel.cluster.storage.disk import Disk, State
@@ -15,8 +16,10 @@ from kestrel.cluster.storage.garbage_collection import collect
 from kestrel.cluster.storage.holdings import Holding, Holdings
 from kestrel.cluster.storage.labels import Labels
 from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.cluster.storage.rescue import Rescue
 from kestrel.core.background import keep_running
 from kestrel.errors import UnavailableError
+from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
@@ -71,6 +74,15 @@ def maintain(context: Context) -> None:
                 log.warning("maintenance is put off: %s", error)
 
 
+@contextlib.contextmanager
+def _passing_over(what: str):
+    """One file that the disk refuses must not keep all the others from being repaired."""
+    try:
+        yield
+    except OSError as error:
+        log.warning("%s is put off: %s", what, error)
+
+
 class _Backoff:
     """Tending a file reads all of it, so one that cannot be helped, as when every other disk is full,
     is tried less and less often, until it or the cluster changes."""
@@ -97,11 +109,12 @@ class _Maintenance:
     def __init__(self, context: Context):
         self._context = context
         self._disk, self._client = Disk(context.node.dir), context.config.store_client()
+        self._membership = context.membership
         self._holdings = Holdings(context.node.name)
         self._absences = Absences(context.config.settings.repair_after_seconds)
         self._labels = Labels(context.etcd, context.node, self._disk)
         self._sealed_changed = threading.Event()
-        self._mirrors = {keys.DRAINING: Mirror(context.etcd, keys.DRAINING)}
+        self._mirrors = {prefix: Mirror(context.etcd, prefix) for prefix in (keys.DRAINING, FAILING)}
         for prefix in (keys.MANIFESTS, keys.COPIES):
             self._mirrors[prefix] = Mirror(context.etcd, prefix, self._sealed_changed.set)
         self._closed = threading.Event()
@@ -110,6 +123,11 @@ class _Maintenance:
         self._unscrubbed: list[Holding] = []
         self._scrub_credit = 0.0
         self._stuck = _Backoff()
+        # On a thread of its own, since a failing disk may take long over each file.
+        self._rescue = Rescue(context.etcd)
+        keep_running(
+            "rescue", self._run_rescue, self._closed, pause=context.config.settings.maintenance_seconds
+        )
 
     def _save_labels(self) -> None:
         """At once, and not at the pace of maintenance: a file that repair has moved is to have its label too."""
@@ -118,6 +136,23 @@ class _Maintenance:
         self._sealed_changed.clear()
         self._labels.save(manifests.entries())
 
+    def _run_rescue(self) -> None:
+        context, members = self._context, self._membership.members()
+        failing = assemble_failing(self._mirrors[FAILING].entries().values())
+        if failing and context.node.name == min(members, default=None):
+            manifests, copies = (self._mirrors[prefix].entries() for prefix in (keys.MANIFESTS, keys.COPIES))
+            self._rescue.run(
+                self._repair(members), failing, manifests, copies, lambda: self._is_outdated(members)
+            )
+
+    def _repair(self, members: dict[str, Member]) -> Repair:
+        draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
+        return Repair(self._context.node.name, members, draining, self._absences, self._disk, self._client)
+
+    def _is_outdated(self, members: dict[str, Member]) -> bool:
+        """A long pass would go on sending files to nodes that have died since it began."""
+        return self._context.stop.is_set() or self._membership.members().keys() != members.keys()
+
     def close(self) -> None:
         self._closed.set()
         for mirror in self._mirrors.values():
@@ -125,7 +160,7 @@ class _Maintenance:
 
     def run(self, scrub_bytes: float) -> None:
         etcd, node = self._context.etcd, self._context.node.name
-        members = self._context.membership.members()
+        members = self._membership.members()
         if node not in members or not all(mirror.revision for mirror in self._mirrors.values()):
             return
         self._load(keys.MANIFESTS, self._holdings.load_manifests)
@@ -133,23 +168,23 @@ class _Maintenance:
         if node == min(members):
             datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
-        unknown = collect(etcd, self._disk, listing, self._holdings, self._labels)
-        self._labels.report(unknown, self._context.session.id)
+        unknown = []
+        with _passing_over("garbage collection"):
+            unknown = collect(etcd, self._disk, listing, self._holdings, self._labels)
+            self._labels.report(unknown, self._context.session.id)
 
         self._absences.forget(members)
-        draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}
-        repair = Repair(node, members, draining, self._absences, self._disk, self._client)
+        repair = self._repair(members)
         held = list(self._holdings.compare(listing))
         if not all(map(self._holdings.is_sealed, listing.keys() - unknown)):
             scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
-        due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), draining))
+        due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), repair.draining))
         for holding in [*self._scrub(held, scrub_bytes), *due]:
-            # A long pass would go on sending files to nodes that have died since it began.
-            if self._context.stop.is_set() or self._context.membership.members().keys() != members.keys():
+            if self._is_outdated(members):
                 return
             listed = CopyList.read(etcd, holding.folder, holding.file)
             before = listed.revision
-            with contextlib.suppress(Overtaken):
+            with contextlib.suppress(Overtaken), _passing_over(f"the repair of {listed}"):
                 repair.tend(listed)
                 self._stuck.note(holding, is_stuck=listed.revision == before)
 

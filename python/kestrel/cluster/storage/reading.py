@@ -118,7 +118,8 @@ class SealedFolder:
         """Looks the copies up again after a failure, since repair may have moved them."""
         was_lost = False
         while True:
-            file, errors = self._located[file.name], []
+            # Asked before the read: after a long wait for a stuck disk, the copies deserve another look.
+            file, errors, is_last_try = self._located[file.name], [], time.monotonic() > deadline
             if peers := self._peers(file):
                 try:
                     return read(peers)
@@ -126,13 +127,14 @@ class SealedFolder:
                     errors.append(error)
             what = f"{file.name} (part of {self._owner})"
             is_lost = len(peers) == len(file.nodes) and all(map(is_loss, errors))
+            is_lost &= self._failing.keys().isdisjoint(file.nodes)  # Such a disk may yet come back whole.
             if is_lost and was_lost:
                 raise DataLostError(f"every copy of {what} is gone or corrupt; {self._remedy}")
             was_lost = is_lost
-            if any(error.kind == "denied" for error in errors) or time.monotonic() > deadline:
+            if any(error.kind == "denied" for error in errors) or is_last_try:
                 if errors and not is_loss(errors[0]):
                     raise explain(f"cannot read {what}", errors)
-                down = " and ".join(node for node in file.nodes if node not in dict(peers))
+                down = " and ".join(node for node in file.nodes if node not in self._members)
                 raise UnavailableError(
                     f"cannot read {what}: it is only on {down or 'nodes that just lost it'}, now down; "
                     f"bring one back, or if they are gone for good, {self._remedy}"
@@ -145,13 +147,16 @@ class SealedFolder:
         return time.monotonic() + self._etcd.patience
 
     def _peers(self, file: DurableFile) -> list[Peer]:
-        members = self._members
-        return [members[node].peer for node in file.nodes if node in members]
+        """Its holders that run, the likeliest to answer first."""
+        members, failing = self._members, self._failing
+        running = [members.get(node) or failing.get(node) for node in file.nodes]
+        peers = [node.peer for node in running if node]
+        return sorted(peers, key=lambda peer: (peer[0] in failing, self._client.suspects(peer)))
 
     def _refresh(self) -> None:
         with self._refreshing:
             if time.monotonic() - self._refreshed >= _RETRY_SECONDS:
-                self._members = membership.members(self._etcd)
+                self._members, self._failing = membership.members_and_failing(self._etcd)
                 self._located = {file.name: file for file in catalog.locate(self._etcd, self.folder)}
                 self._refreshed = time.monotonic()
 

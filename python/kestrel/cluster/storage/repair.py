@@ -2,6 +2,7 @@
 
 There is no repair leader. A node owns up to the copies that it has lost, sends out those that it is
 the last to hold, and removes its own spare ones. journal/garbage-collection.md argues that this is safe.
+Only a node whose disk has failed needs help: one of the members fetches its last copies.
 """
 
 import logging
@@ -63,11 +64,15 @@ class Repair:
         copies = listed.copies
         state = self.disk.examine(listed.folder, listed.file)
         if self.node in copies.nodes:
-            if state != State.GOOD:
+            if state == State.UNREADABLE and copies.nodes == (self.node,):
+                log.warning(
+                    "the last copy of %s is unreadable", listed
+                )  # It stays listed, as it may recover.
+            elif state != State.GOOD:
                 listed.strike(self.node)
                 log.warning("the copy of %s here is %s", listed, state)
             elif self._must_send(copies):
-                self._send(listed)
+                self.send(listed, [self.members[self.node].peer])
             elif self._is_spare(copies) and self._proven_elsewhere(listed, COPY_COUNT):
                 self._remove(listed)
         elif state == State.MISSING:
@@ -108,9 +113,9 @@ class Repair:
         staying = self._staying(self.members)
         return [node for node in staying if node not in barred and self.members[node].host not in taken]
 
-    def _send(self, listed: CopyList) -> None:
+    def send(self, listed: CopyList, sources: list[tuple[str, str]]) -> None:
+        """Has one more node fetch the file from `sources`, and lists it, if any will."""
         targets = self._targets(listed.copies)
-        sources = [self.members[self.node].peer]
         for target in random.sample(targets, min(len(targets), _TARGETS_TRIED)):
             _native.failpoint("repair.before_copy")
             try:

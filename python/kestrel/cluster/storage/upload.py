@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import random
+import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -18,10 +20,16 @@ from kestrel.cluster.storage.failures import explain
 from kestrel.cluster.storage.health import hosts_of
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
 from kestrel.cluster.storage.placement import Ring
+from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
 from kestrel.io.sharding import shard_bounds
 from kestrel.runtime.member import Member
+
+#: A node is given no more files once it has this often been unable to show those that it took.
+_DOUBTS_MAX = 3
+#: A client that has been held up for this long since its holders showed their files asks them again.
+_SHOWN_SECONDS = 2.0
 
 
 class FolderLost(Exception):
@@ -63,6 +71,8 @@ class Upload:
         self._stored: dict[int, _Stored] = {}
         #: What each shard adds to the digest of the points, as it was last sent.
         self._digests: dict[int, int] = {}
+        self._doubts: Counter[str] = Counter()
+        self._shown_at = 0.0
 
     def announce(self) -> None:
         """Opens the folder."""
@@ -72,7 +82,7 @@ class Upload:
         self, progress: Callable[[int], None], kept: Sequence[tuple[Path, int]] = (), id_offset: int = 0
     ) -> list[DurableFile]:
         """Sends every shard, and every file of kept columns. Called again, it resends those with a holder that has
-        died or restarted since, and so may have lost its disk."""
+        died or restarted since, and so may have lost its disk, or that no longer shows them."""
         self._kept, self._id_offset = kept, id_offset
         self._takers = takers(self._etcd)
         pending = self._in_doubt() if self._stored else self._plan()
@@ -87,6 +97,10 @@ class Upload:
     def digest(self) -> str:
         """That of the rows that were stored, which `Input.validate` gave too unless they have changed since."""
         return f"{sum(self._digests.values()) % 2**128:032x}"
+
+    def is_still_stored(self) -> bool:
+        """For the last moment before the record. If it is false, call `store` again."""
+        return time.monotonic() - self._shown_at < _SHOWN_SECONDS or not self._in_doubt()
 
     def holders_stay(self) -> list[Clause]:
         """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
@@ -122,11 +136,23 @@ class Upload:
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
         stays = {(member.name, member.incarnation) for member in self._takers.values()}
-        return {
-            index: shard.file.nodes
-            for index, shard in self._stored.items()
-            if any((member.name, member.incarnation) not in stays for member in shard.members)
+        holders = list({member for shard in self._stored.values() for member in shard.members})
+        holders = [member for member in holders if (member.name, member.incarnation) in stays]
+        shown = dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
+        self._shown_at = time.monotonic()
+        lacking = {
+            index: [m for m in members if (file.path(self.folder), file.checksum) not in shown.get(m, ())]
+            for index, (file, members) in self._stored.items()
         }
+        self._doubts.update({m.name for members in lacking.values() for m in members if m in shown})
+        return {index: self._stored[index].file.nodes for index, members in lacking.items() if members}
+
+    def _files_on(self, member: Member) -> set[tuple[str, str]]:
+        try:
+            return {(file.name, file.checksum) for file in self._client.list(member.peer, self.folder)}
+        except _native.StoreError as error:
+            self._failures[member.name] = error
+            return set()
 
     def _file(self, index: int) -> tuple[str, _native.Blob | bytes, int]:
         """Its name, its bytes and its rows."""
@@ -140,7 +166,8 @@ class Upload:
 
     def _store(self, index: int, planned: Iterable[str]) -> _Stored:
         name, data, rows = self._file(index)
-        path, nodes = f"{self.folder}/{name}", self._takers
+        path = f"{self.folder}/{name}"
+        nodes = {node: member for node, member in self._takers.items() if self._doubts[node] < _DOUBTS_MAX}
         holders: list[Member] = []
         checksum = ""
         order = [*planned, *random.sample(list(nodes), len(nodes))]

@@ -43,7 +43,7 @@ class Access:
 
     def __init__(self, config: Config, node: str | None = None):
         self._config, self._etcd = config, connect(config)
-        self._disk = node and _native.StoreFolder(str(config.node(node).dir))
+        self._disk = node and _native.StoreFolder(config.node(node).dir, config.disk_stall_seconds)
         self._folders: dict[str, SealedFolder] = {}
         self._node, self._client = node, config.store_client()
 

@@ -1,0 +1,106 @@
+"""Shows afresh that a recorded batch is on two hosts. The record alone does not: a holder that is off, or whose disk
+has failed, never says what it has lost."""
+
+import contextlib
+import random
+import time
+from collections.abc import Mapping
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Etcd
+from kestrel.cluster.storage import catalog
+from kestrel.cluster.storage.copies import CopyList, Overtaken
+from kestrel.cluster.storage.failures import explain, is_loss
+from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.storage.upload import takers
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import DataLostError, KestrelError, UnavailableError
+from kestrel.runtime.member import Member
+
+#: Repair may be moving the same files, and holders may come and go.
+_ATTEMPTS = 4
+_RETRY_SECONDS = 0.25
+
+
+def confirm_copies(config: Config, etcd: Etcd, folder: str, owner: str, remedy: str) -> None:
+    """Returns once two hosts have read each file of a sealed folder through. It makes the copies that are lacking.
+
+    `owner` and `remedy` word the error for a file of which no copy can be read.
+    """
+    client = config.store_client()
+    for _ in range(_ATTEMPTS):
+        attempt = _Attempt(client, etcd, folder, owner, remedy)
+        try:
+            confirmed = in_parallel(attempt.holders, catalog.locate(etcd, folder))
+            holders = {member for members in confirmed for member in members}
+        except (Overtaken, DataLostError, UnavailableError) as error:
+            failure = error
+            time.sleep(_RETRY_SECONDS)
+            continue
+        if etcd.txn([membership.is_unchanged(member) for member in holders]).succeeded:
+            return
+        failure = Overtaken()
+    if isinstance(failure, KestrelError):
+        raise failure
+    raise UnavailableError(f"these points are {owner}, whose holders keep changing; run it again")
+
+
+class _Attempt:
+    def __init__(self, client: _native.StoreClient, etcd: Etcd, folder: str, owner: str, remedy: str) -> None:
+        self._client, self._etcd, self._folder = client, etcd, folder
+        self._owner, self._remedy = owner, remedy
+        self._members: Mapping[str, Member] = membership.members(etcd)
+        self._takers = takers(etcd)
+        #: The error of each node that is not to be asked again.
+        self._failures: dict[str, _native.StoreError] = {}
+
+    def holders(self, file: DurableFile) -> list[Member]:
+        """Members on two hosts that have a good copy, and are listed for it."""
+        listed = CopyList.read(self._etcd, self._folder, file)
+        asked = [self._members[node] for node in listed.copies.nodes if node in self._members]
+        good = [member for member in asked if self._holds(member, listed)]
+        if not good:
+            raise self._no_copy(listed)
+        for target in random.sample(list(self._takers.values()), len(self._takers)):
+            hosts = {member.host for member in good}
+            is_fit = target.host not in hosts and target.name not in listed.copies.leaving
+            if len(hosts) < COPY_COUNT and is_fit and self._copy(listed, good, target):
+                good.append(target)
+        if len({member.host for member in good}) < COPY_COUNT:
+            what = f"these points are {self._owner}, but no second host took {file.name}"
+            raise explain(what, list(self._failures.values()))
+        return good
+
+    def _holds(self, member: Member, listed: CopyList) -> bool:
+        if member.name not in self._failures:
+            with self._noting_failure(member):
+                return self._client.verify(member.peer, str(listed)).checksum == listed.file.checksum
+        return False
+
+    def _copy(self, listed: CopyList, sources: list[Member], target: Member) -> bool:
+        if target.name not in self._failures:
+            with self._noting_failure(target):
+                self._client.copy(target.peer, str(listed), listed.file.checksum, [m.peer for m in sources])
+                listed.add(target)
+                return True
+        return False
+
+    @contextlib.contextmanager
+    def _noting_failure(self, member: Member):
+        try:
+            yield
+        except _native.StoreError as error:
+            if not is_loss(error):
+                self._failures[member.name] = error
+
+    def _no_copy(self, listed: CopyList) -> KestrelError:
+        lead = f"these points are {self._owner}, but"
+        nodes = listed.copies.nodes
+        if silent := [node for node in nodes if node not in self._members or node in self._failures]:
+            return UnavailableError(
+                f"{lead} a part of it is at best on {' and '.join(silent)}, now down or failing; "
+                f"bring one back, or if they are gone for good, {self._remedy}"
+            )
+        return DataLostError(f"{lead} every copy of a part of it is gone; {self._remedy}")
