@@ -69,10 +69,13 @@ def test_operations_that_began_before_a_restore_end_with_it(start_rig):
     assert [each.folder for each in rig.client.batches("cards")] == [batch.folder]
 
 
-def test_a_node_whose_collector_is_stalled_stays_out_of_a_restored_catalog(start_rig):
+def test_a_node_whose_collector_is_stalled_stays_out_of_a_restored_catalog_and_then_deletes_nothing(
+    start_rig,
+):
     rig = start_rig(3)
     rig.client.ingest("cards", rig.points(100), batch="b")
     rig.kestrel("backup", rig.folder / "backup")
+    (path,) = rig.listed()
     rig.arm("collect.before_delete")
     rig.client.drop("cards", "b")
     held = rig.caught("collect.before_delete")
@@ -84,7 +87,7 @@ def test_a_node_whose_collector_is_stalled_stays_out_of_a_restored_catalog(start
     assert node.name not in membership.members(rig.etcd)
     held.unlink()
     wait_for_workers(rig, 3)
-    assert all(node.name not in nodes for nodes in rig.listed().values())
+    assert rig.path(node.name, path).exists()
 
 
 @pytest.fixture(scope="module")

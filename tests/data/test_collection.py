@@ -9,6 +9,7 @@ from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.etcd import Delete, Put
 from kestrel.cluster.storage import keys
+from kestrel.cluster.storage.datasets import Vacancy
 
 
 def ingest(rig, dataset: str, **options):
@@ -94,18 +95,20 @@ def test_a_dropped_batch_that_a_result_reads_takes_its_label_along(rig):
         assert list(json.loads(path.read_text())["records"]) == [keys.batch("moved", "b")]
 
 
-def test_an_ingest_does_not_answer_until_a_holder_knows_that_its_batch_is_sealed(start_rig):
-    rig = start_rig(2, lease_seconds=120)
+def test_an_ingest_does_not_answer_until_a_holder_knows_that_its_batch_is_sealed(start_rig, monkeypatch):
+    rig, record = start_rig(2, lease_seconds=120), Vacancy.record
     pids = [member.pid for member in membership.members(rig.etcd).values()]
-    rig.arm("ingest.before_record")
-    with rig.cluster.popen("ingest", "cards", rig.parquet(100)) as client:
-        held = rig.caught("ingest.before_record")
-        try:
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-            held.unlink()
-            assert client.wait() == errors.UnavailableError.exit_code
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+
+    def record_unseen(*arguments):
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        return record(*arguments)
+
+    monkeypatch.setattr(Vacancy, "record", record_unseen)
+    try:
+        with pytest.raises(errors.UnavailableError, match="is recorded, but"):
+            rig.client.ingest("cards", rig.points(100))
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
     assert rig.client.ingest("cards", rig.points(100)).points == 100

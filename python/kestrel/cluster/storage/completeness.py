@@ -11,7 +11,7 @@ from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.quorum import latest_generation
 from kestrel.cluster.storage import catalog, keys, orphans
-from kestrel.errors import ConflictError, DataLostError, UnavailableError
+from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
 #: A restored catalog acknowledges nothing until it has this many voters, each on a control host.
 _HOSTS_FOR_A_RESTORE = 2
@@ -78,8 +78,13 @@ def against_commit(etcd: Etcd, job: str, dataset: str, folder: str) -> str | Non
 
 def check_result(etcd: Etcd, job: str, folder: str) -> None:
     """Raises if a committed job's files are gone, as they are if it was deleted after the backup was made."""
-    files, unheard = catalog.locate(etcd, folder), etcd.list(keys.UNHEARD)
-    silent = {entry.key.removeprefix(keys.UNHEARD) for entry in unheard}
+    try:
+        files = catalog.locate(etcd, folder)
+    except NotFoundError:
+        if not etcd.get(keys.discarded(folder)):
+            raise
+        return  # It was deleted just now, after its record was read.
+    silent = {entry.key.removeprefix(keys.UNHEARD) for entry in etcd.list(keys.UNHEARD)}
     if not all(file.nodes for file in files):
         raise DataLostError(
             f"job {job} has committed, but every copy of a part of its result is gone; "

@@ -65,5 +65,5 @@ class Disk:
         self.unlink(file_or_folder)
 
     def unlink(self, file_or_folder: str) -> None:
-        """The same, for what holds no data."""
+        """The same, without the failpoint."""
         self._folder.delete(file_or_folder)

@@ -8,6 +8,7 @@ files are different, and are `repair`'s. See journal/garbage-collection.md.
 import logging
 from collections.abc import Callable, Iterator, Sequence
 
+from kestrel import _native
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.storage import catalog, keys
 from kestrel.cluster.storage.disk import Disk, Listing
@@ -41,11 +42,18 @@ def collect(etcd: Etcd, disk: Disk, listing: Listing, holdings: Holdings, labels
         if any(in_use):
             continue
         if discarded or (known and not sealed and _was_given_up(etcd, folder, known.value, labels)):
-            disk.delete(folder)
-            log.info("collected %s", folder)
+            _delete(etcd, disk, folder)
         else:
             orphans.append(folder)
     return orphans
+
+
+def _delete(etcd: Etcd, disk: Disk, folder: str) -> None:
+    """Asks once more at the last moment. Deleting the folders before it took time, in which a restore may have come."""
+    _native.failpoint("collect.before_delete")
+    if not any(etcd.txn(then=[Get(key(folder), keys_only=True) for key in _IN_USE], fast=True).reads):
+        disk.unlink(folder)
+        log.info("collected %s", folder)
 
 
 def _was_given_up(etcd: Etcd, folder: str, records: list[str], labels: Labels) -> bool:

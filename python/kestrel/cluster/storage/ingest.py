@@ -151,6 +151,8 @@ def _add(
     remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
     if room.folder != upload.folder:
         confirm_copies(config, etcd, room.folder, f"batch {room.name}", remedy)
+    else:  # Its record went unanswered, and has landed.
+        labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
     # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.
     if offer.kept.files and room.folder != upload.folder:
         folder = SealedFolder(config, etcd, room.folder, f"batch {room.name}", remedy)

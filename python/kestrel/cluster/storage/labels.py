@@ -135,11 +135,14 @@ class Labels:
         self._reported: set[str] = set()
         #: The folders whose writer chose this node for its label, and that have none of the node's own yet.
         self._entrusted: set[str] = set()
-        #: The labels that this round of checks has still to read. None until the first, which reads all at once.
-        self._unchecked: list[str] | None = None
+        #: The folders whose labels were found good, in that order.
+        self._checked: list[str] = []
 
-    def save(self, manifests: dict[str, Entry]) -> None:
-        """Labels and marks the sealed folders that need it, and forgets the folders that have gone."""
+    def save(self, manifests: dict[str, Entry], checks_one: bool) -> None:
+        """Labels and marks the sealed folders that need it, and forgets the folders that have gone.
+
+        It reads each label through when it first meets it, and with `checks_one`, the one that has waited longest.
+        """
         labelled, marked = self._folders_with(".json"), self._folders_with(".sealed")
         here = set(self._disk.folders())
         for folder in (labelled | marked) - here:
@@ -149,10 +152,12 @@ class Labels:
         sealed = {folder: entry.value for folder in here if (entry := manifests.get(keys.manifest(folder)))}
         for folder in sealed.keys() - marked:  # First, since these fit on a full disk.
             self._write(self._mark_path(folder), "")
-        due = self._due_for_a_check(labelled)
+        self._checked = [folder for folder in self._checked if folder in labelled][int(checks_one) :]
+        due = labelled - set(self._checked)
         for folder, manifest in sealed.items():
             if folder in labelled:
                 needs_label = folder in due and not self._is_current(folder, manifest)
+                self._checked += [folder] if folder in due and not needs_label else []
             else:
                 needs_label = folder in self._entrusted or self._holds_a_first_file(folder, manifest)
             if needs_label and (records := self._records(folder)):
@@ -192,13 +197,6 @@ class Labels:
             log.warning(
                 "the catalog does not account for %s, which is set aside: see `kestrel orphans`", folder
             )
-
-    def _due_for_a_check(self, labelled: set[str]) -> set[str]:
-        if self._unchecked is None:
-            self._unchecked = []
-            return labelled
-        self._unchecked = self._unchecked or list(labelled)
-        return {self._unchecked.pop()} if self._unchecked else set()
 
     def _is_current(self, folder: str, manifest: dict) -> bool:
         """Whether the label is whole, has a checksum, and lists the files that the catalog does."""

@@ -30,6 +30,8 @@ _one_at_a_time = threading.Lock()
 # Beyond this many nodes, passes grow rarer, so that the load on etcd stays level.
 _NODES_AT_FULL_PACE = 100
 _PASSES_SKIPPED_MAX = 15
+# During a repair, the lists of copies change all the time.
+_LABELS_PAUSE_SECONDS = 0.25
 # While a job or an ingest is writing here. Not zero, since jobs may follow each other for ever.
 _SCRUB_SHARE_WHEN_BUSY = 1 / 16
 
@@ -118,7 +120,7 @@ class _Maintenance:
         for prefix in (keys.MANIFESTS, keys.COPIES):
             self._mirrors[prefix] = Mirror(context.etcd, prefix, self._sealed_changed.set)
         self._closed = threading.Event()
-        keep_running("labels", self._save_labels, self._closed)
+        keep_running("labels", self._save_labels, self._closed, pause=_LABELS_PAUSE_SECONDS)
         self._loaded: dict[str, object] = {}
         self._unscrubbed: list[Holding] = []
         self._scrub_credit = 0.0
@@ -132,9 +134,9 @@ class _Maintenance:
     def _save_labels(self) -> None:
         """At once, and not at the pace of maintenance: a file that repair has moved is to have its label too."""
         manifests = self._mirrors[keys.MANIFESTS]
-        self._sealed_changed.wait(self._context.config.settings.maintenance_seconds)
+        has_news = self._sealed_changed.wait(self._context.config.settings.maintenance_seconds)
         self._sealed_changed.clear()
-        self._labels.save(manifests.entries())
+        self._labels.save(manifests.entries(), checks_one=not has_news)
 
     def _run_rescue(self) -> None:
         context, members = self._context, self._membership.members()
