@@ -94,8 +94,8 @@ def test_an_outage_of_etcd_leaves_no_folder_of_verify_open(start_rig):
 def test_verify_keeps_to_the_memory_of_small_nodes(start_cluster):
     cluster = start_cluster(3, 3, "--memory=448MiB", "--cores=1")
     client = kestrel.connect(cluster.file)
-    client.ingest("cards", np.random.default_rng(0).random((6_000_000, 2), np.float32))
-    client.run("cards", "nightly", 4)
+    client.ingest("cards", np.random.default_rng(0).random((5_000_000, 3), np.float32))
+    client.run("cards", "nightly", 10, scores=True)
     workers = {node["worker_pid"] for node in cluster.status()["nodes"]}
-    assert "every neighbour exists" in cluster.kestrel("verify", "nightly", "--rows=10").stdout
+    assert "every score" in cluster.kestrel("verify", "nightly", "--rows=10", "--top=10").stdout
     assert {node["worker_pid"] for node in cluster.status()["nodes"]} == workers

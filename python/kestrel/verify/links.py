@@ -123,10 +123,10 @@ def check_links(
     """Raises `WrongResultError` if an id has two rows, a list names an id that has none, or a score or a reason
     does not follow from the lists. `check` must have passed: it shows that the rows' ids are those of the input.
 
-    `memory` is about what a step may take for one share or bucket, though a share has at least one file."""
+    `memory` is about what a step may take for one share or bucket, if no piece has more than `rows_that_fit`."""
     points = sum(piece.rows for piece in results)
     job = _Job(k, scoring, 2 if metric == "cosine" else 1, points, shuffle.bucket_count(points, memory))
-    rows_max = min(_SHARE_ROWS, points // THREADS + 1, memory // (_ROW_BYTES + k * _NEIGHBOR_BYTES))
+    rows_max = min(_SHARE_ROWS, points // THREADS + 1, rows_that_fit(memory, k))
     shares = _deal([piece for piece in results if piece.rows], rows_max, scratch)
 
     def run(step: Callable[..., _Step], *arguments) -> np.ndarray:
@@ -148,6 +148,11 @@ def check_links(
         run(_compare_combined, run(_drop_vouched))
     elif k and scoring == "lof":
         run(_compare_lof)
+
+
+def rows_that_fit(memory: int, k: int) -> int:
+    """The most rows that a share may have, if it is to take no more than `memory` bytes."""
+    return max(1, memory // (_ROW_BYTES + k * _NEIGHBOR_BYTES))
 
 
 def _deal(pieces: Sequence[Piece], rows_max: int, scratch: shuffle.Scratch) -> list[_Share]:

@@ -1,6 +1,7 @@
 """Checks a committed job against the batches that it pinned."""
 
 import contextlib
+import itertools
 import secrets
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -20,7 +21,7 @@ from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.results import JobResult
 from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
-from kestrel.verify.links import STEP_BYTES, check_links
+from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Census, Claims, Draw
 from kestrel.verify.shuffle import LocalScratch, Scratch
 
@@ -107,12 +108,14 @@ class StoredPiece:
     columns: Sequence[str]
     #: The file that holds the scores of a result file, row for row.
     scores: DurableFile | None = None
+    #: The positions of its rows, if it is only part of the file.
+    span: range | None = None
     access: Access | None = None
 
     @property
     def rows(self) -> int:
         """The number of rows that the catalog records for it."""
-        return self.file.rows
+        return len(self.span) if self.span else self.file.rows
 
     @property
     def nodes(self) -> Sequence[str]:
@@ -123,24 +126,40 @@ class StoredPiece:
         """The same piece, as read from the process that has `access`."""
         return replace(self, access=access)
 
+    def split(self, rows_max: int) -> list[Self]:
+        """The whole file as even pieces of at most `rows_max` rows."""
+        count = -(-self.file.rows // rows_max)
+        bounds = [self.file.rows * number // max(count, 1) for number in range(count + 1)]
+        return [replace(self, span=range(*ends)) for ends in itertools.pairwise(bounds)]
+
     def batches(self) -> Iterator[pa.RecordBatch]:
         """Its rows, with any scores from their sidecar beside them."""
-        file = self._open(self.file)
-        group = file.metadata.row_group(0)
-        values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
-        size = min(1 << 15, 1 + _BATCH_VALUES * group.num_rows // (values + 1))
-        batches = file.iter_batches(size, columns=self.columns, use_threads=False)
-        if not self.scores:
-            yield from batches
-            return
-        scores, start = self._open(self.scores).read(SCORE_COLUMNS, use_threads=False), 0
-        if len(scores) != self.rows:
-            raise WrongResultError(f"{self.file.name} has {self.rows:,} rows, and {len(scores):,} scores")
-        for batch in batches:
-            for name in scores.column_names:
+        scores = self.scores and self._open(self.scores).read(SCORE_COLUMNS, use_threads=False)
+        if self.scores and len(scores) != self.file.rows:
+            raise WrongResultError(
+                f"{self.file.name} has {self.file.rows:,} rows, and {len(scores):,} scores"
+            )
+        for start, batch in self._read():
+            for name in SCORE_COLUMNS if self.scores else ():
                 batch = batch.append_column(name, scores[name].slice(start, len(batch)).combine_chunks())
             yield batch
-            start += len(batch)
+
+    def _read(self) -> Iterator[tuple[int, pa.RecordBatch]]:
+        """Each batch, with the position in the file of its first row."""
+        file, start = self._open(self.file), 0
+        span = self.span or range(file.metadata.num_rows)
+        for number in range(file.num_row_groups):
+            group = file.metadata.row_group(number)
+            if start >= span.stop or start + group.num_rows <= span.start:
+                start += group.num_rows
+                continue
+            values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
+            size = min(1 << 15, 1 + _BATCH_VALUES * group.num_rows // (values + 1))
+            for batch in file.iter_batches(size, [number], self.columns, use_threads=False):
+                first, stop = max(start, span.start), min(start + len(batch), span.stop)
+                if first < stop:
+                    yield first, batch.slice(first - start, stop - first)
+                start += len(batch)
 
     def _open(self, file: DurableFile) -> pq.ParquetFile:
         return pq.ParquetFile(pa.BufferReader(self.access.read(self.folder, self.owner, file)))
@@ -169,8 +188,9 @@ def check_job_links(
 ) -> None:
     """Runs `check_links` on a job that has passed `check_job`."""
     record, report = catalog.committed(etcd, job)
-    pieces, metric = _result_pieces(etcd, record), Claims.of(report).metric
-    check_links(pieces, verdict.k, verdict.scoring, metric, spread, scratch, memory)
+    rows_max = rows_that_fit(memory, verdict.k)
+    pieces = [piece for whole in _result_pieces(etcd, record) for piece in whole.split(rows_max)]
+    check_links(pieces, verdict.k, verdict.scoring, Claims.of(report).metric, spread, scratch, memory)
 
 
 def check_job_here(config: Config, etcd: Etcd, job: str, effort: Effort) -> Verdict:
@@ -219,4 +239,6 @@ def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence
             answers.append(error.with_traceback(None))
         except _native.StoreError as error:
             raise explain(f"{node} cannot store a file of the verification", [error]) from None
+        finally:
+            pa.default_memory_pool().release_unused()  # It would count against the node's memory.
     return answers
