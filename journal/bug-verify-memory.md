@@ -4,7 +4,7 @@
 
 **Cause.** The join took 8 million points at a time whatever the nodes' memory, and failures were counted in the verifier's own memory.
 
-**Fix.** Shares and buckets take at most a quarter of the smallest node's memory, a large file is cut into several shares, and a batch of wide rows is shorter. The request in etcd counts the verifiers that have begun it, and the fifth answers with exit 7.
+**Fix.** Shares and buckets take at most a quarter of the smallest node's memory, a large file is cut into several shares, and a batch of wide rows is shorter. A file is held once and not twice, and freed memory goes back to the system after each piece. The request in etcd counts the verifiers that have begun it, and the fifth answers with exit 7.
 
 **Test.** `test_verify_keeps_to_the_memory_of_small_nodes` and `test_a_request_that_ends_its_verifiers_is_given_up`, in `tests/data/test_verify_faults.py`.
 

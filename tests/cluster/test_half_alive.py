@@ -158,7 +158,15 @@ def test_a_forked_child_can_use_its_own_client_and_its_parents(start_cluster):
         lambda: kestrel.connect(cluster.file).ingest("own", POINTS),
         lambda: client.ingest("inherited", POINTS),
     )
-    for use in uses:
+    opened = client.run("cards", "nightly", 3)
+    opened.to_arrow()
+
+    def read_what_the_parent_opened():
+        with pytest.raises(errors.KestrelError, match="open it again"):
+            opened.to_arrow()
+        client.result("nightly").to_arrow()
+
+    for use in (*uses, read_what_the_parent_opened):
         child = multiprocessing.get_context("fork").Process(target=use)
         child.start()
         child.join(90)

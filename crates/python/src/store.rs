@@ -1,6 +1,7 @@
 //! A node's files: on its own disk, served to others, and fetched from them.
 
 use std::collections::HashMap;
+use std::ffi::c_int;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -12,6 +13,7 @@ use kestrel_store::{
     ServerConfig, Stat, Stop, Watch,
 };
 use pyo3::exceptions::{PyOSError, PyValueError};
+use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 
@@ -19,7 +21,7 @@ use crate::call::interruptible;
 
 pyo3::create_exception!(kestrel._native, StoreError, PyOSError, "A store failed; `kind` says how.");
 
-/// Bytes on their way to a store. Copying them into a `bytes` would hold the GIL, and so serialise an ingest.
+/// Bytes on their way to or from a store. Copying them into a `bytes` would double their memory and hold the GIL.
 #[pyclass(frozen, module = "kestrel._native")]
 pub struct Blob(pub Bytes);
 
@@ -31,6 +33,20 @@ impl Blob {
 
     fn __bytes__(&self) -> &[u8] {
         &self.0
+    }
+
+    /// # Safety
+    ///
+    /// Python calls it, with a view to be filled.
+    #[allow(unsafe_code)]
+    unsafe fn __getbuffer__(this: Bound<'_, Self>, view: *mut ffi::Py_buffer, flags: c_int) -> PyResult<()> {
+        let bytes = &this.get().0;
+        let (start, length) = (bytes.as_ptr().cast_mut().cast(), bytes.len() as ffi::Py_ssize_t);
+        // SAFETY: the view is read-only, and holds a reference to the blob, whose bytes never move or change.
+        match unsafe { ffi::PyBuffer_FillInfo(view, this.as_ptr(), start, length, 1, flags) } {
+            0 => Ok(()),
+            _ => Err(PyErr::fetch(this.py())),
+        }
     }
 }
 
@@ -109,6 +125,10 @@ impl StoreFolder {
         self.with(py, move |folder| {
             folder.read_blob(&Name::new(&name)?, checksum.as_deref().map(str::parse).transpose()?)
         })
+    }
+
+    fn get_uncopied(&self, py: Python<'_>, name: String, checksum: String) -> PyResult<Blob> {
+        self.get(py, name, Some(checksum)).map(|data| Blob(data.into()))
     }
 
     #[pyo3(signature = (prefix=String::new()))]

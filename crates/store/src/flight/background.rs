@@ -1,6 +1,7 @@
 //! The few threads that move a client's or a server's bytes.
 
 use std::time::Duration;
+use std::{mem, process};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -10,7 +11,11 @@ use crate::Result;
 pub const DISK_THREADS_MAX: usize = 56;
 
 /// A runtime that can be dropped anywhere, even with a thread stuck on a disk.
-pub struct Background(Option<Runtime>);
+pub struct Background {
+    runtime: Option<Runtime>,
+    /// The process that has its threads.
+    owner: u32,
+}
 
 impl Background {
     pub fn start(name: &str, threads: usize) -> Result<Self> {
@@ -27,11 +32,16 @@ impl Background {
             .thread_keep_alive(Duration::from_secs(2))
             .enable_all()
             .build()?;
-        Ok(Self(Some(runtime)))
+        Ok(Self { runtime: Some(runtime), owner: process::id() })
+    }
+
+    /// Whether this is a forked child, in which nothing would run.
+    pub fn is_inherited(&self) -> bool {
+        self.owner != process::id()
     }
 
     pub fn get(&self) -> &Runtime {
-        self.0.as_ref().expect("taken only by drop")
+        self.runtime.as_ref().expect("taken only by drop")
     }
 }
 
@@ -46,9 +56,11 @@ fn prefer_cheap_handshakes() {
 
 impl Drop for Background {
     fn drop(&mut self) {
-        let Some(runtime) = self.0.take() else { return };
+        let Some(runtime) = self.runtime.take() else { return };
         // Waiting frees a server's port for its successor, but a runtime's own threads may not wait.
-        if Handle::try_current().is_ok() {
+        if self.is_inherited() {
+            mem::forget(runtime);
+        } else if Handle::try_current().is_ok() {
             runtime.shutdown_background();
         } else {
             runtime.shutdown_timeout(Duration::from_secs(2));

@@ -287,6 +287,11 @@ impl Client {
 
     /// Checksums and decoding run here, on the caller's thread; the pool's only move bytes.
     fn block<T>(&self, stop: Stop, work: impl Future<Output = Result<T>>) -> Result<T> {
+        if self.pool.runtime.is_inherited() {
+            return Err(
+                ErrorKind::Invalid.because("it was opened before this process was forked: open it again")
+            );
+        }
         let stopped = async {
             while !stop.load(Ordering::Relaxed) {
                 tokio::time::sleep(STOP_POLL).await;

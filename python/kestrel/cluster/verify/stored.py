@@ -1,6 +1,7 @@
 """Checks a committed job against the batches that it pinned."""
 
 import contextlib
+import ctypes
 import itertools
 import secrets
 import tempfile
@@ -63,11 +64,11 @@ class Access:
                 f"a file of the verification cannot be read ({error}); try again", node
             ) from None
 
-    def read(self, folder: str, owner: str, file: DurableFile) -> bytes:
+    def read(self, folder: str, owner: str, file: DurableFile) -> bytes | _native.Blob:
         """A durable file: from this node's disk if it is good there, and else from another holder."""
         if self._disk:
             with contextlib.suppress(_native.StoreError):
-                return self._disk.get(file.path(folder), file.checksum)
+                return self._disk.get_uncopied(file.path(folder), file.checksum)
         if folder not in self._folders:
             remedy = "the job cannot be verified"
             self._folders[folder] = SealedFolder(self._config, self._etcd, folder, owner, remedy)
@@ -162,7 +163,8 @@ class StoredPiece:
                 start += len(batch)
 
     def _open(self, file: DurableFile) -> pq.ParquetFile:
-        return pq.ParquetFile(pa.BufferReader(self.access.read(self.folder, self.owner, file)))
+        data = self.access.read(self.folder, self.owner, file)
+        return pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)))
 
 
 def check_job(etcd: Etcd, job: str, effort: Effort, spread: Spread) -> Verdict:
@@ -233,12 +235,20 @@ def scan_on_node(config: Config, node: str, function: Callable, pieces: Sequence
     """Runs in a node's worker. Returns the answer for each piece, or the `WrongResultError` that it raised."""
     access, answers = Access(config, node), []
     for piece in pieces:
+        _release_freed_memory()
         try:
             answers.append(function(piece.at(access), *arguments))
         except WrongResultError as error:
             answers.append(error.with_traceback(None))
         except _native.StoreError as error:
             raise explain(f"{node} cannot store a file of the verification", [error]) from None
-        finally:
-            pa.default_memory_pool().release_unused()  # It would count against the node's memory.
+    _release_freed_memory()
     return answers
+
+
+def _release_freed_memory() -> None:
+    """The store, Arrow and NumPy each have an allocator, and what they keep counts against the node's memory."""
+    _native.release_freed_memory()
+    pa.default_memory_pool().release_unused()
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
+        trim(0)
