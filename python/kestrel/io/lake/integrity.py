@@ -23,6 +23,8 @@ if TYPE_CHECKING:
 
 REMEDY = "copy the result again, or run the job again"
 _CHUNK_BYTES = 8 << 20
+#: A job in one process hashes its files on many threads, while it still counts against `--memory`.
+_LOCAL_CHUNK_BYTES = 128 << 10
 
 
 def checksum(data: bytes | Path | store.Object) -> str:
@@ -31,7 +33,7 @@ def checksum(data: bytes | Path | store.Object) -> str:
         return xxhash.xxh3_128_hexdigest(data)
     state = xxhash.xxh3_128()
     with open(data, "rb") if isinstance(data, Path) else store.Reader(data) as file:
-        while chunk := file.read(_CHUNK_BYTES):
+        while chunk := file.read(_LOCAL_CHUNK_BYTES if isinstance(data, Path) else _CHUNK_BYTES):
             state.update(chunk)
     return state.hexdigest()
 
