@@ -3,6 +3,7 @@
 import mmap
 import os
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -134,3 +135,14 @@ def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(anywhere,
         around_search(after=lambda: mapped.write(backwards.read_bytes()))
         with pytest.raises(errors.InputError, match=REFUSAL):
             kestrel.knn(path, id_column="card")
+
+
+def test_a_write_through_a_memory_map_is_noticed_even_if_it_is_undone(anywhere, around_search, request):
+    if subprocess.check_output(["stat", "-f", "-c%T", anywhere]).strip() == b"tmpfs":
+        reason = "tmpfs stamps no such write, and the bytes are compared only at the start and at the end"
+        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
+    mapped = np.lib.format.open_memmap(anywhere / "a.npy", "w+", np.float32, VECTORS.shape)
+    mapped[:] = VECTORS
+    around_search(lambda: np.copyto(mapped, -VECTORS), lambda: np.copyto(mapped, VECTORS))
+    with pytest.raises(errors.InputError, match=REFUSAL):
+        kestrel.knn(anywhere)

@@ -18,7 +18,6 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from kestrel import _native
-from kestrel.core.files import sync
 from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
 from kestrel.io import keys
@@ -62,10 +61,6 @@ class KeptColumns:
     def of_files(cls, points: _native.Input, id_column: str, keep: Sequence[str]) -> "KeptColumns":
         """Of the local files that the engine has opened."""
         paths, first_ids = zip(*points.files(), strict=True)
-        # A write through a memory map changes a file's times only if its page was clean, so make them all clean.
-        for path in paths:
-            with contextlib.suppress(OSError):
-                sync(Path(path))
         try:
             files = [PinnedFile(store.head(path) or store.Object(path, 0, "")) for path in paths]
             ids = id_column, points.is_numbered, points.has_key

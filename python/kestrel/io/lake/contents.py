@@ -3,10 +3,13 @@
 A disk file's time can be set back, and a write through a memory map need not change it. Some stores give no ETag.
 """
 
+import contextlib
 from collections.abc import Iterable
+from pathlib import Path
 
 import xxhash
 
+from kestrel.core.files import sync
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
 from kestrel.io.lake import store
@@ -22,6 +25,11 @@ class Contents:
 
     def __init__(self, files: Iterable[store.Object]):
         self._files = [file for file in files if not (store.is_url(file.url) and file.version)]
+        # Times still catch a change that is undone. A write through a memory map sets them only if its page was clean.
+        for file in self._files:
+            if not store.is_url(file.url):
+                with contextlib.suppress(OSError):
+                    sync(Path(file.url))
         self.digests = _digests(self._files)
 
     def require_unchanged(self) -> None:
