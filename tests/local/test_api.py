@@ -1,8 +1,10 @@
 """`kestrel.knn`."""
 
 import doctest
+import json
 import subprocess
 import sys
+from dataclasses import asdict
 
 import kestrel
 import ml_dtypes
@@ -191,3 +193,31 @@ def test_an_observer_that_raises_stops_the_job(tmp_path):
 def test_the_documented_examples_run(module):
     failed, attempted = doctest.testmod(module)
     assert attempted and not failed
+
+
+def test_numbers_may_be_numpys_or_whole_floats():
+    numbers = {"threads": np.int64(2), "memory": np.uint32(1 << 30), "regions": 2.0, "scores": np.True_}
+    for k in np.int8(5), 5.0:
+        assert_exact(kestrel.knn(VECTORS, k, ids=IDS, **numbers), IDS, 5)
+    given = JobOptions(5.0, np.int64(2), np.float32(1.5), np.inf, parts=np.uint8(2), insist=np.True_)
+    assert json.dumps(asdict(given)) == json.dumps(asdict(JobOptions(5, 2, 1.5, parts=2, insist=True)))
+
+
+@pytest.mark.parametrize("name", ["k", "regions", "threads", "memory"])
+@pytest.mark.parametrize("value", [2.5, np.nan, np.inf, np.arange(2), np.array(2.5)], ids=repr)
+def test_a_count_that_is_not_whole_is_refused(name, value):
+    with pytest.raises(InputError, match=f"^{name} is .*: give a whole number$"):
+        kestrel.knn(VECTORS, **{name: value})
+
+
+def test_arrays_need_not_be_aligned():
+    def unaligned(array):
+        return np.frombuffer(b"-" + array.tobytes(), array.dtype, offset=1).reshape(array.shape)
+
+    assert not unaligned(IDS).flags.aligned
+    assert_exact(kestrel.knn(unaligned(VECTORS), 5, ids=unaligned(IDS)), IDS, 5)
+
+
+def test_lists_of_only_the_point_itself_have_outliers():
+    alone, with_one = (kestrel.knn(VECTORS, k, include_self=True, scores=True) for k in (1, 2))
+    assert alone.neighbors.shape == (500, 1) and alone.outliers(5) == with_one.outliers(5)

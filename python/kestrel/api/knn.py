@@ -1,7 +1,6 @@
 """`kestrel.knn`: neighbours of points that Python already holds."""
 
 import contextlib
-import operator
 import tempfile
 import warnings
 from collections.abc import Iterator, Sequence
@@ -13,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel.core import units
-from kestrel.core.options import JobOptions
+from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import types_of
@@ -55,7 +54,7 @@ def knn(
         The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
     include_self : bool
         Make each point its own first neighbour, at distance zero, as UMAP and scanpy expect. It counts
-        towards `k`, so the lists and any scores are those of `k - 1`.
+        towards `k`, so the lists and any scores are those of `k - 1`. With `k=1`, scores go by the nearest other point.
     ids, query_ids : array of shape (n,), optional
         Distinct and not negative. A matrix's rows are numbered from 0 without them.
     id_column, vector_column : str
@@ -86,7 +85,7 @@ def knn(
     >>> kestrel.knn([[1, 0], [0, 2], [-3, 0]], k=2, queries=[[0, 5]], metric="cosine").distances
     array([[0., 1.]], dtype=float32)
     """
-    k, regions = operator.index(k), None if regions is None else operator.index(regions)
+    k = whole_number("k", k)
     if include_self and queries is not None:
         raise InputError(
             "a query is not among the points, so there is no self to include; leave out include_self"
@@ -130,7 +129,8 @@ def knn(
     neighbors, distances = (
         np.ascontiguousarray(matrix[:, :k]) for matrix in (found.neighbors, found.distances)
     )
-    return replace(found, neighbors=neighbors, distances=distances, includes_self=True)
+    unlisted = (found.neighbors[:, 1:], found.distances[:, 1:]) if k == 1 and options.scores else None
+    return replace(found, neighbors=neighbors, distances=distances, includes_self=True, _unlisted=unlisted)
 
 
 def _search_into_arrays(

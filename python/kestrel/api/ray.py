@@ -1,12 +1,11 @@
 """`kestrel.knn_on_ray`: a job on a Ray cluster that the user has."""
 
-import operator
 import os
 import warnings
 from collections.abc import Sequence
 
 from kestrel.core import units
-from kestrel.core.options import JobOptions
+from kestrel.core.options import JobOptions, whole_number
 from kestrel.io.lake import store
 from kestrel.io.source import Reading
 from kestrel.ray.job import run_job
@@ -69,18 +68,15 @@ def knn_on_ray(
         It has `report`, `files`, `to_arrow()` and `outliers(top)`.
     """
     vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
+    memory = units.parse_bytes(memory) if isinstance(memory, str) else memory
+    counts = {"workers": workers, "threads": threads, "memory": memory}
+    workers, threads, memory = (None if n is None else whole_number(name, n) for name, n in counts.items())
     report = run_job(
         _listed(points),
         out,
-        JobOptions(operator.index(k), regions, max_replication, scores=scores),
+        JobOptions(k, regions, max_replication, scores=scores),
         address=address,
-        resources=Resources(
-            workers,
-            threads,
-            units.parse_bytes(memory) if isinstance(memory, str) else memory,
-            wait_seconds,
-            scratch,
-        ),
+        resources=Resources(workers, threads, memory, float(wait_seconds), scratch),
         reading=Reading(id_column, vector_column, round_float64, metric),
         queries=_listed(queries or []),
         keep=[keep] if isinstance(keep, str) else keep,

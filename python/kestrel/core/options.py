@@ -1,6 +1,8 @@
 """What the user may choose about a job, in one process or on a cluster."""
 
 import math
+import numbers
+import operator
 from dataclasses import dataclass
 
 from kestrel.errors import InputError
@@ -13,6 +15,32 @@ METRICS = ("euclidean", "cosine")
 SCORINGS = ("combined", "k-distance", "lof")
 #: Other names that are accepted for them.
 SCORING_ALIASES = {"scikit-learn": "lof"}
+
+
+def whole_number(name: str, value) -> int:
+    """The value as a plain `int`, which JSON can carry. It may be one of NumPy's numbers, or a float such as 5.0."""
+    if isinstance(value, numbers.Real) and float(value).is_integer():
+        return int(value)
+    try:
+        return int(operator.index(value))
+    except TypeError:
+        raise InputError(f"{name} is {value!r}: give a whole number") from None
+
+
+def _real_number(name: str, value) -> float | None:
+    """The same as a `float`. Infinity sets no limit, as None does."""
+    if not isinstance(value, numbers.Real) or math.isnan(value):
+        raise InputError(f"{name.replace('_', ' ')} is {value!r}: give a number")
+    return None if value == math.inf else float(value)
+
+
+_OPTIONAL_NUMBERS = {
+    "regions": whole_number,
+    "segments": whole_number,
+    "parts": whole_number,
+    "max_replication": _real_number,
+    "deadline_seconds": _real_number,
+}
 
 
 @dataclass(frozen=True)
@@ -35,17 +63,20 @@ class JobOptions:
     segments: int | None = None
 
     def __post_init__(self):
+        object.__setattr__(self, "k", whole_number("k", self.k))
+        object.__setattr__(self, "insist", bool(self.insist))
+        for name, plain in _OPTIONAL_NUMBERS.items():
+            if (value := getattr(self, name)) is not None:
+                object.__setattr__(self, name, plain(name, value))
         if not 1 <= self.k <= K_MAX:
             raise InputError(f"k is {self.k}: choose a k from 1 to {K_MAX}")
         for name, most in [("regions", REGIONS_MAX), ("segments", SEGMENTS_MAX), ("parts", PARTS_MAX)]:
             if (count := getattr(self, name)) is not None and not 1 <= count <= most:
                 raise InputError(f"{name} is {count}: choose from 1 to {most}, or leave it out")
-        if isinstance(self.scores, bool):
+        if self.scores in (True, False):
             object.__setattr__(self, "scores", SCORINGS[0] if self.scores else None)
         object.__setattr__(self, "scores", SCORING_ALIASES.get(self.scores, self.scores))
         if self.scores not in (None, *SCORINGS):
             raise InputError(f"scores is {self.scores!r}: choose {' or '.join(SCORINGS)}")
-        if self.max_replication == math.inf:
-            object.__setattr__(self, "max_replication", None)
         if self.max_replication is not None and not self.max_replication >= 1:
             raise InputError(f"max replication is {self.max_replication}: choose 1 or more, or inf")

@@ -137,7 +137,7 @@ def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     if ids.min() < 0:
         row = int(np.argmax(ids < 0))
         raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
-    return np.ascontiguousarray(ids, np.uint64), ids.dtype.name
+    return np.require(ids, np.uint64, ["C", "ALIGNED"]), ids.dtype.name
 
 
 def _table(source, vector_column: str):

@@ -47,11 +47,14 @@ class Neighbors:
     #: Whether the first column is each point itself.
     includes_self: bool = field(default=False, kw_only=True)
     kept: pa.Table | None = field(default=None, repr=False, kw_only=True)
+    #: The neighbours and distances behind the scores, where the lists hold only each point itself.
+    _unlisted: tuple[np.ndarray, np.ndarray] | None = field(default=None, repr=False, kw_only=True)
 
     def outliers(self, top: int = 5000, *, where=None, by: str | None = None) -> pa.Table:
         """The points with the highest scores. See `kestrel.outliers`."""
         others = slice(int(self.includes_self), None)
-        lists = replace(self, neighbors=self.neighbors[:, others], distances=self.distances[:, others])
+        neighbors, distances = self._unlisted or (self.neighbors[:, others], self.distances[:, others])
+        lists = replace(self, neighbors=neighbors, distances=distances)
         return ranking.rank(ranking.TableRows(lists.to_arrow(), self.report), top, where, None, by)
 
     def to_arrow(self) -> pa.Table:

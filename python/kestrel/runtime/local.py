@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from kestrel import _native
 from kestrel.core import units
-from kestrel.core.options import JobOptions
+from kestrel.core.options import JobOptions, whole_number
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, joint_id_type
 from kestrel.core.system import usable_memory
@@ -43,8 +43,8 @@ def run_job(
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
     Raises `InputError` if an input's files have changed since it was opened.
     """
-    threads = _native.usable_cores() if threads is None else threads
-    memory = usable_memory() // 2 if memory is None else memory
+    threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
+    memory = usable_memory() // 2 if memory is None else whole_number("memory", memory)
     if not 1 <= threads <= THREADS_MAX:
         raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
     if memory < MEMORY_MIN:
