@@ -13,8 +13,9 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::candidates::{Block, Collector, Extent, Finding, Receiver};
+use super::crowds::{Crowds, ExactPair, Least, keep_nearest};
+use super::tuning;
 use crate::radius::{FINAL, length};
-use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// Stands for any squared distance whose root is too large for a float32.
@@ -64,60 +65,75 @@ impl Precision {
 /// What one segment holds for the whole points of one sender.
 #[derive(Default)]
 pub struct Ranked {
-    /// For each point, the squared distance and the id of each local one within its radius.
-    forward: Ragged<(f64, u64)>,
-    /// A local position, a squared distance, and the place of a remote point that is within its radius.
-    reverse: Vec<(u32, f64, u32)>,
+    /// For each point, the first k local ones within its radius, here and in the segments before: the bits of the
+    /// squared distance, the id, and the lane.
+    forward: Least<(u64, u64, u32)>,
+    /// Local positions, with the remote points that are within their radii.
+    reverse: Vec<ExactPair>,
+    /// The same, of positions that have many already.
+    crowds: Crowds<ExactPair>,
     hubs: Vec<u32>,
 }
 
+impl Ranked {
+    fn cut_crowds(&mut self, k: usize, block: &Block) {
+        self.crowds
+            .cut(|pairs| keep_nearest(pairs, k, |at| block.incoming.ids.row(at as usize)[0], |_, _| ()));
+    }
+}
+
 impl Collector for Ranked {
-    fn add(
-        &mut self,
-        receiver: &Receiver,
-        _: &Block,
-        Finding { at, point, candidates, extent, .. }: Finding,
-    ) {
+    fn add(&mut self, receiver: &Receiver, block: &Block, finding: Finding) {
+        let Finding { at, point, candidates, extent, .. } = finding;
+        let (k, lane) = (receiver.k(), receiver.segment.lane);
         if extent == Extent::Unknown {
             self.hubs.push(at as u32);
         } else {
-            let reverse = candidates.iter().filter(|found| found.is_reverse);
-            self.reverse.extend(reverse.map(|found| (found.position, found.squared, at as u32)));
+            for found in candidates.iter().filter(|found| found.is_reverse) {
+                let is_crowded = usize::from(found.crowd) >= tuning::listings_max(k);
+                let pairs = if is_crowded { &mut self.crowds.pairs } else { &mut self.reverse };
+                pairs.push((found.position, found.squared, at as u32));
+            }
+        }
+        if self.crowds.is_due() {
+            self.cut_crowds(k, block);
         }
         let (limit, points) = (length(point.radius) * length(point.radius), receiver.points());
         let forward = candidates.iter().filter(|found| point.radius != FINAL && found.squared <= limit);
-        self.forward.push(forward.flat_map(|found| {
-            points.ids[points.copies(found.position as usize, receiver.k())]
-                .iter()
-                .map(|&id| (found.squared, id))
-        }));
+        let copies = forward.flat_map(|found| {
+            let ids = &points.ids[points.copies(found.position as usize, k)];
+            ids.iter().map(|&id| (found.squared.to_bits(), id, lane))
+        });
+        self.forward.offer(at, k, copies);
     }
 
     fn end(&mut self, receiver: &Receiver, block: &Block) -> Result<()> {
+        self.cut_crowds(receiver.k(), block);
+        self.reverse.extend(std::mem::take(&mut self.crowds.pairs));
         self.reverse.extend(receiver.nearest_hubs(block, std::mem::take(&mut self.hubs))?);
         Ok(())
+    }
+
+    fn next(&mut self) -> Self {
+        Self { forward: std::mem::take(&mut self.forward), ..Self::default() }
     }
 }
 
 /// The reply to a block's sender with the exact distances behind it, unless it is empty; and each segment's reverse matches.
 /// The sender already has the `known` ids.
 pub fn reply(
-    k: usize,
     precision: Precision,
     block: &Block,
     known: &[u64],
-    lanes: Vec<Ranked>,
+    mut lanes: Vec<Ranked>,
 ) -> (Option<(Answers, ExactDistances)>, Vec<RemoteNeighbours>) {
-    let (mut counts, mut references, mut steps, mut exact) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    let (mut ids, mut id_lanes, mut places, mut nearest) =
-        (Vec::new(), Vec::new(), FxHashMap::default(), Vec::new());
-    for (at, point) in block.incoming.points.iter().enumerate() {
-        nearest.clear();
-        for (lane, ranked) in (0u32..).zip(&lanes) {
-            nearest.extend(ranked.forward.row(at).iter().map(|&(squared, id)| (squared.to_bits(), id, lane)));
-        }
-        nearest.sort_unstable();
-        nearest.truncate(k);
+    let rows = lanes.last_mut().map_or(Vec::new(), |last| std::mem::take(&mut last.forward).into_rows());
+    let total = rows.iter().map(|row| row.len()).sum();
+    let (mut references, mut steps, mut exact) =
+        (Vec::with_capacity(total), Vec::with_capacity(total), Vec::with_capacity(total));
+    let (mut counts, mut ids, mut id_lanes, mut places) =
+        (Vec::new(), Vec::new(), Vec::new(), FxHashMap::default());
+    for (point, nearest) in block.incoming.points.iter().zip(rows) {
         counts.push(nearest.len() as u32);
         let mut above = precision.bits(length(point.radius) * length(point.radius));
         for &(squared, id, lane) in nearest.iter().rev() {
@@ -149,7 +165,7 @@ pub fn reply(
 }
 
 /// Reverse matches with distinct vectors, as matches with each of their ids.
-fn name_copies(block: &Block, matches: Vec<(u32, f64, u32)>) -> RemoteNeighbours {
+fn name_copies(block: &Block, matches: Vec<ExactPair>) -> RemoteNeighbours {
     let mut named = RemoteNeighbours { sender: block.sender, ..Default::default() };
     let mut firsts = vec![None; if matches.is_empty() { 0 } else { block.incoming.points.len() }];
     for (position, squared, at) in matches {

@@ -13,6 +13,7 @@ use kestrel_task::Result;
 use kestrel_task::messages::{FINAL_RADII, HOME_RADII, RANKS, RemotePoint, lane_key};
 use rayon::prelude::*;
 
+use super::crowds::{ExactPair, Tally, keep_nearest};
 use super::incoming::Incoming;
 use super::rule::{NOT_SENT, Rule};
 use super::tuning;
@@ -57,6 +58,8 @@ pub struct Candidate {
     pub is_forward: bool,
     /// Whether the remote point may be within its radius.
     pub is_reverse: bool,
+    /// How many earlier points of the block were counted as having it for a candidate.
+    pub crowd: u16,
 }
 
 /// What a pass has found for one remote point in one segment.
@@ -93,10 +96,14 @@ impl Finding<'_> {
         }
     }
 
-    /// The candidates' positions, if none is missing.
+    /// The candidates' positions, if none is missing and they are worth their memory: they are not very many, and at most
+    /// `k` are those of a whole crowd. A point without them survives and is searched for again, which costs only time.
     #[inline]
-    pub fn shortlist(&self) -> Option<impl Iterator<Item = u32>> {
-        (self.extent == Extent::All).then(|| self.candidates.iter().map(|found| found.position))
+    pub fn shortlist(&self, k: usize) -> Option<impl Iterator<Item = u32>> {
+        let crowded =
+            self.candidates.iter().filter(|found| usize::from(found.crowd) > tuning::candidates_max(k));
+        let is_small = self.candidates.len() <= tuning::SHORTLIST_MAX && crowded.count() <= k;
+        (self.extent == Extent::All && is_small).then(|| self.candidates.iter().map(|found| found.position))
     }
 }
 
@@ -123,6 +130,11 @@ pub trait Collector: Default + Send {
     /// Ends the block, while the segment is still in memory.
     fn end(&mut self, _receiver: &Receiver, _block: &Block) -> Result<()> {
         Ok(())
+    }
+
+    /// The collector of the same block in the next segment. It takes over the forward candidates, since only the nearest k of all matter.
+    fn next(&mut self) -> Self {
+        Self::default()
     }
 }
 
@@ -180,12 +192,18 @@ impl<'a> Receiver<'a> {
         self.final_radii.as_deref().unwrap_or(&self.home_radii)
     }
 
-    /// Finds the candidates of every point of every block, and returns what was collected for each block.
+    /// Finds the candidates of every point of every block, and returns each block's collector with them.
     /// It takes the memory of so many `threads`.
-    pub fn find<C: Collector>(&self, blocks: &[Block], threads: usize) -> Result<Vec<C>> {
+    pub fn find<C: Collector>(&self, blocks: &[Block], collectors: Vec<C>, threads: usize) -> Result<Vec<C>> {
         let searches_max = tuning::searches_at_once(self.segment.context.spec);
-        let empty = |block| Slice { block, lane: self.segment.lane, points: 0..0, searches: 0 };
-        let mut found = Vec::from_iter(blocks.iter().map(|block| (empty(block), C::default())));
+        let empty = |block| Slice {
+            block,
+            lane: self.segment.lane,
+            points: 0..0,
+            searches: 0,
+            tally: Tally::default(),
+        };
+        let mut found = Vec::from_iter(blocks.iter().map(empty).zip(collectors));
         loop {
             let unfinished = found.iter().filter(|(slice, _)| !slice.is_last()).count();
             if unfinished == 0 {
@@ -199,8 +217,9 @@ impl<'a> Receiver<'a> {
             let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
             found.par_iter_mut().zip(searched).try_for_each(|((slice, out), searched)| {
                 let needs_ranks = (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
-                self.with_ranks(Some(slice.block).filter(|_| needs_ranks), |ranks| {
-                    self.filter(slice, &searched, ranks, |finding| out.add(self, slice.block, finding));
+                let block = slice.block;
+                self.with_ranks(Some(block).filter(|_| needs_ranks), |ranks| {
+                    self.filter(slice, &searched, ranks, |finding| out.add(self, block, finding));
                 })
             })?;
         }
@@ -212,7 +231,7 @@ impl<'a> Receiver<'a> {
     /// A local point can list only its nearest k of them. So the hubs are searched for in growing batches, and each local
     /// radius shrinks to the k-th distance so far. That is no bound, since hubs may tie. So a hub that finds more than its
     /// share of a batch's limit is put back, for a smaller batch. Returns `(position, squared distance, hub)`.
-    pub fn nearest_hubs(&self, block: &Block, mut hubs: Vec<u32>) -> Result<Vec<(u32, f64, u32)>> {
+    pub fn nearest_hubs(&self, block: &Block, mut hubs: Vec<u32>) -> Result<Vec<ExactPair>> {
         let (context, Incoming { coords, points, ids, .. }) = (self.segment.context, &block.incoming);
         let (k, dim, mut nearest) = (self.k(), context.spec.dim, Vec::new());
         if hubs.is_empty() {
@@ -249,19 +268,11 @@ impl<'a> Receiver<'a> {
             if nearest.len() == before {
                 continue;
             }
-            // A hub's first id is its lowest, so the first k hubs in this order hold the first k ids.
-            nearest.par_sort_unstable_by_key(|&(position, squared, hub)| {
-                (position, squared.to_bits(), ids.row(hub as usize)[0], hub)
-            });
-            let (mut last, mut count) = (u32::MAX, 0);
-            nearest.retain(|&(position, squared, _)| {
-                (last, count) = (position, if position == last { count + 1 } else { 1 });
-                if count == k {
-                    let length = &mut lengths[position as usize];
-                    *length = length.min((squared.sqrt() as f32).next_up());
-                }
-                count <= k
-            });
+            let shrink = |position: u32, squared: f64| {
+                let length = &mut lengths[position as usize];
+                *length = length.min((squared.sqrt() as f32).next_up());
+            };
+            keep_nearest(&mut nearest, k, |hub| ids.row(hub as usize)[0], shrink);
         }
         nearest.shrink_to_fit();
         Ok(nearest)
@@ -350,7 +361,7 @@ impl<'a> Receiver<'a> {
     }
 
     /// Tests each point's candidates, stored or just found, against what is now known of it.
-    fn filter(&self, slice: &Slice, searched: &Searched, ranks: &[u8], mut each: impl FnMut(Finding)) {
+    fn filter(&self, slice: &mut Slice, searched: &Searched, ranks: &[u8], mut each: impl FnMut(Finding)) {
         let (Block { rule, incoming, .. }, dim) = (slice.block, self.segment.context.spec.dim);
         let (mut candidates, mut squared, mut searches, radii) = (Vec::new(), Vec::new(), 0.., self.radii());
         for at in slice.points.clone() {
@@ -364,7 +375,7 @@ impl<'a> Receiver<'a> {
                 let is_reverse = point.is_wanted
                     && is_within(length(radii[position as usize]))
                         & (length(self.home_radii[position as usize]) <= rule.support_radius);
-                candidates.push(Candidate { position, squared, is_forward, is_reverse });
+                candidates.push(Candidate { position, squared, is_forward, is_reverse, crowd: 0 });
                 candidates.truncate(candidates.len() - usize::from(!(is_ours & (is_forward | is_reverse))));
             };
             candidates.clear();
@@ -387,6 +398,9 @@ impl<'a> Receiver<'a> {
                     searched.extents[search]
                 }
             };
+            candidates
+                .iter_mut()
+                .for_each(|found| found.crowd = slice.tally.count(found.position, radii.len()));
             each(Finding { at, point, error, candidates: &candidates, extent });
         }
     }
@@ -399,6 +413,8 @@ struct Slice<'a> {
     points: Range<usize>,
     /// How many of them must be searched for.
     searches: usize,
+    /// The candidates of all the block's points so far.
+    tally: Tally,
 }
 
 impl Slice<'_> {
@@ -463,6 +479,7 @@ mod tests {
                 squared: distance * distance,
                 is_forward: true,
                 is_reverse: true,
+                crowd: 0,
             }];
             let point = RemotePoint { grid: Some(-9), error: 1, radius: 1, rank: 141, is_wanted: true };
             Finding { at: 0, point, error: 0.003, candidates, extent }.has_nearest()

@@ -27,6 +27,7 @@
 //! | `support` | The stages `sketch` and `send`. |
 //! | `send`, `levels` | `refine`, `shrink` and `complete`; the rough distances. |
 //! | `receive`, `candidates`, `incoming`, `answers` | `match`, `measure`, `answer` and `join`; their search, their state and their reply. |
+//! | `crowds` | What a receiver keeps of a point's pairs, when they are very many. |
 //! | `ties` | `merge` and `resolve`. |
 //!
 //! A repeated vector travels once, as its first copy, and its other copies share what that one finds. A region that is
@@ -41,6 +42,7 @@
 mod answers;
 mod balance;
 mod candidates;
+mod crowds;
 mod incoming;
 mod levels;
 mod profile;

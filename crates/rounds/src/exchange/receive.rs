@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use super::answers::{Precision, Ranked, reply};
 use super::candidates::{Block, Collector, Finding, Pass, Receiver};
+use super::crowds::{Crowds, Least, RoughPair, keep_roughly_nearest};
 use super::incoming::{Incoming, Shortlists};
 use super::levels::{Levels, distance_bounds};
 use super::rule::{Border, Rule};
@@ -24,7 +25,6 @@ use super::support::read_support;
 use super::tuning;
 use crate::Context;
 use crate::radius::length;
-use crate::ragged::Ragged;
 use crate::region::Segment;
 
 /// The `Match` stage: searches for coarse sketches.
@@ -153,9 +153,12 @@ fn receive<M: Send + Sync, C: Collector, T: Send>(
         while let Some(blocks) = next_wave()? {
             let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
             for segment in segment.siblings() {
+                let next = found
+                    .iter_mut()
+                    .map(|lanes: &mut Vec<C>| lanes.last_mut().map_or_else(C::default, C::next));
                 let collected = match &only {
-                    Some(receiver) => receiver.find(&blocks, threads)?,
-                    None => Receiver::load(segment, pass)?.find(&blocks, threads)?,
+                    Some(receiver) => receiver.find(&blocks, next.collect(), threads)?,
+                    None => Receiver::load(segment, pass)?.find(&blocks, next.collect(), threads)?,
                 };
                 found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
             }
@@ -200,8 +203,8 @@ fn write_by_lane<T: Serialize + DeserializeOwned + Send>(
 
 impl Collector for Shortlists {
     #[inline]
-    fn add(&mut self, _: &Receiver, _: &Block, finding: Finding) {
-        self.push(finding.shortlist());
+    fn add(&mut self, receiver: &Receiver, _: &Block, finding: Finding) {
+        self.push(finding.shortlist(receiver.k()));
     }
 }
 
@@ -209,32 +212,73 @@ impl Collector for Shortlists {
 #[derive(Default)]
 struct Measured {
     shortlists: Shortlists,
-    /// The [`Levels`] of each point's forward candidates. A repeated vector has one for each copy.
-    levels: Ragged<u32>,
-    /// The places of the points that must come whole, because no level tells their sender that they matter.
+    /// The lowest k [`Levels`] of each point's forward candidates, here and in the segments before. A repeated vector has one for each copy.
+    levels: Least<u32>,
+    /// The places of the points that must come whole, because no level tells their sender that they matter, and no request will.
     unjudged: Vec<u32>,
     reverse: ReverseBounds,
+    /// The reverse matches of positions that have many already.
+    crowds: Crowds<RoughPair>,
+}
+
+impl Measured {
+    fn cut_crowds(&mut self, k: usize) {
+        let wanted = self.unjudged.len();
+        self.crowds.cut(|pairs| {
+            keep_roughly_nearest(pairs, k, tuning::listings_max(k), |at| self.unjudged.push(at))
+        });
+        let mut wanted = self.unjudged.split_off(wanted);
+        wanted.sort_unstable();
+        wanted.dedup();
+        self.unjudged.extend(wanted);
+    }
 }
 
 impl Collector for Measured {
     fn add(&mut self, receiver: &Receiver, _: &Block, finding: Finding) {
         let Finding { at, point, error, candidates, .. } = finding;
+        let k = receiver.k();
         let (levels, forward) =
             (Levels::new(length(point.radius), error), || candidates.iter().filter(|found| found.is_forward));
-        self.levels.push(levels.into_iter().flat_map(|levels| {
-            forward().flat_map(move |found| {
-                let copies = receiver.points().copies(found.position as usize, receiver.k());
-                std::iter::repeat_n(levels.of(found.squared.sqrt()), copies.len())
-            })
-        }));
+        self.levels.offer(
+            at,
+            k,
+            levels.into_iter().flat_map(|levels| {
+                forward().flat_map(move |found| {
+                    let copies = receiver.points().copies(found.position as usize, k);
+                    std::iter::repeat_n(levels.of(found.squared.sqrt()), copies.len())
+                })
+            }),
+        );
         if !finding.has_nearest() || forward().next().is_some() && levels.is_none() {
             self.unjudged.push(at as u32);
         }
         for found in candidates.iter().filter(|found| found.is_reverse) {
-            self.reverse.pairs.push([found.position, at as u32]);
-            self.reverse.distances.push(distance_bounds(found.squared, error));
+            let bounds = distance_bounds(found.squared, error);
+            if usize::from(found.crowd) < tuning::listings_max(k) {
+                self.reverse.pairs.push([found.position, at as u32]);
+                self.reverse.distances.push(bounds);
+            } else {
+                self.crowds.pairs.push((found.position, at as u32, bounds));
+            }
         }
-        self.shortlists.push(finding.shortlist());
+        if self.crowds.is_due() {
+            self.cut_crowds(k);
+        }
+        self.shortlists.push(finding.shortlist(k));
+    }
+
+    fn end(&mut self, receiver: &Receiver, _: &Block) -> Result<()> {
+        self.cut_crowds(receiver.k());
+        for (position, at, bounds) in std::mem::take(&mut self.crowds.pairs) {
+            self.reverse.pairs.push([position, at]);
+            self.reverse.distances.push(bounds);
+        }
+        Ok(())
+    }
+
+    fn next(&mut self) -> Self {
+        Self { levels: std::mem::take(&mut self.levels), ..Self::default() }
     }
 }
 
@@ -244,7 +288,7 @@ fn estimate(
     Block { sender, incoming, .. }: Block,
     mut lanes: Vec<Measured>,
 ) -> Option<(Estimates, Incoming, Vec<ReverseBounds>)> {
-    let (k, dim) = (context.spec.list_length(), context.spec.dim);
+    let (dim, levels) = (context.spec.dim, std::mem::take(&mut lanes.last_mut()?.levels).into_rows());
     let shortlists = lanes.iter_mut().map(|lane| std::mem::take(&mut lane.shortlists)).collect();
     let incoming = Incoming { lanes: shortlists, ..incoming };
     let flags = Some(incoming.survivors()).filter(|flags| flags.contains(&true))?;
@@ -252,10 +296,7 @@ fn estimate(
     let (mut places, mut counts, mut steps) = (vec![0; flags.len()], Vec::new(), Vec::new());
     for (at, point) in incoming.points.iter().enumerate().filter(|&(at, _)| flags[at]) {
         let start = steps.len();
-        steps.extend(lanes.iter().flat_map(|lane| lane.levels.row(at)));
-        steps[start..].sort_unstable();
-        steps.truncate(start + k);
-        steps[start..].reverse();
+        steps.extend(levels[at].iter().rev());
         let error = point.grid.map_or(0.0, |exponent| Grid { exponent }.error(point.error, dim));
         let top = Levels::new(length(point.radius), error).map_or(0, |levels| levels.top);
         steps[start..].iter_mut().fold(top, |above, level| std::mem::replace(level, above - *level));
@@ -321,7 +362,7 @@ fn answer_whole<M: Send + Sync>(
     let close = |block: Block, lanes: Vec<Ranked>| {
         let (sender, known) =
             (block.sender, SENT_IDS.read_one(context.files, block.sender)?.unwrap_or_default());
-        let (told, reverse) = reply(context.spec.list_length(), precision, &block, &known.0, lanes);
+        let (told, reverse) = reply(precision, &block, &known.0, lanes);
         let told = told.map(|(answers, exact)| ((sender, answers), (sender, exact)));
         Ok((told, reverse, (sender, Ids(block.incoming.ids.into_values()))))
     };

@@ -68,6 +68,7 @@ pub fn shrink(context: Context) -> Result<TaskOutput> {
         let mut places = Vec::from_iter(
             pairs.into_iter().zip(distances).filter(is_within).map(|(pair, _)| pair[1].into()),
         );
+        places.sort();
         places.dedup();
         (!places.is_empty()).then(|| (sender, Requests(write_sorted(&places))))
     };

@@ -88,16 +88,30 @@ pub fn candidates_max(k: usize) -> usize {
     8 * k + 16
 }
 
+/// The longest shortlist that is stored for the next pass. With long lists, searching again costs little more than testing them.
+pub const SHORTLIST_MAX: usize = 256;
+/// A block's candidates are counted by position once it has one for this many positions. The table then costs about as much as they do.
+pub const POSITIONS_PER_UNCOUNTED_PAIR: usize = 16;
+/// Fewer pairs than this are cut down only at the end of their block.
+pub const CROWD_PAIRS_MIN: usize = 1 << 14;
+
+/// The reverse matches of one position in one block that are kept as they come, and the most that are kept of the rest.
+pub fn listings_max(k: usize) -> usize {
+    2 * k + 8
+}
+
 /// The most matches that one batch of hubs may find among so many points. A lone hub always fits.
 pub fn hub_matches_max(k: usize, points: usize) -> usize {
     points * k.div_ceil(4).max(1)
 }
 
 /// The points that each thread searches for in one go. Each takes its vector, and about 25 bytes for each neighbour,
-/// and all of them at most an eighth of the memory.
+/// and all of them at most an eighth of the memory. Beside a bot each has all the candidates that it may, at 48 bytes
+/// apiece, and they may then take a quarter.
 pub fn searches_at_once(spec: &JobSpec) -> usize {
-    let bytes = (spec.worker_memory_bytes as usize / 8 / rayon::current_num_threads()).min(20 << 20);
-    (bytes / (4 * spec.dim + 25 * spec.k.max(20))).max(64)
+    let bytes = spec.worker_memory_bytes as usize / rayon::current_num_threads();
+    let usual = (bytes / 8).min(20 << 20) / (4 * spec.dim + 25 * spec.k.max(20));
+    usual.max(64).min(bytes / 4 / (48 * candidates_max(spec.k))).max(16)
 }
 
 /// The remote points in a wave that has so many threads. A region of several segments reads them all for each wave, so its
