@@ -53,8 +53,7 @@ there before the job. The plan said 438.
 
 ## What was left
 
-- The pairs that other *regions* find for a segment are held whole. The model has room for about two thirds of all neighbours at k = 20, and a fifth at k = 300.
-  The planner stays far below that under the default limit on replication, but `--regions` can force more.
+- The pairs that other *regions* find for a segment are held whole. The planner [now counts them](bug-pairs-abroad-overran-memory.md), as far as its probes see them.
 - So are the k nearest *hubs* of each local point, from each sender. Only the search for them is bounded, to k ÷ 4 matches for each point at a time. It had no limit, and a bot at the centre of
   20,000 points in 64 dimensions peaked at 396 MiB of 128. It now peaks at 122, in up to 2.7 times the CPU time on such data.
 - An index is copied once more to be saved. Building it takes the same two copies, so streaming it would lower no peak.

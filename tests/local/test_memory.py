@@ -60,6 +60,89 @@ def test_points_that_a_whole_cloud_would_list_are_searched_for_within_memory(tmp
     assert peak - interpreter < 128 and report["digest"] == expected["digest"]
 
 
+def bot_across_a_border():
+    """Its listers are just too few to make hubs of its points."""
+    random = np.random.default_rng(0)
+    bot = 3.2 * np.eye(24)[0] + 1e-3 * random.standard_normal((40_000, 24))
+    return np.vstack([random.standard_normal((100_000, 24)), bot])
+
+
+def rounded_copies_in_a_cloud():
+    """The group's distances from any other point tie in float32."""
+    random = np.random.default_rng(0)
+    centre = random.standard_normal(64, np.float32)
+    group = (centre.view(np.int32) + random.integers(-1, 2, (3000, 64), np.int32)).view(np.float32)
+    return np.vstack([centre + random.standard_normal((12_000, 64)), group])
+
+
+def missing_values():
+    """Every ordinary point is about equally far from these, and each of them must list some."""
+    points = cloud(30_000, 24, 2)
+    for column in range(4):
+        points[column * 900 : (column + 1) * 900, column] = -9999
+    return points
+
+
+def group_in_a_cloud():
+    points = np.random.default_rng(0).standard_normal((12_000, 32))
+    points[::3] *= 1e-3
+    return points
+
+
+def huge_values():
+    """They set the widest direction, and all other points tie along it."""
+    points = cloud(800_000, 24, 2)
+    points[:, :4] = 1
+    for column in range(4):
+        points[column::300, column] = -1e30
+    return points
+
+
+def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> float:
+    """The peak of a job that has 128 MiB, over that. Its rows must be those of one ample region."""
+    points = np.random.default_rng(1).permutation(points).astype(np.float32)
+    interpreter, _ = run(cloud(10, 2, 2), folder / "idle")
+    _, expected = run(points, folder / "whole", f"--k={k}", "--regions=1")
+    peak, report = run(points, folder / "tight", f"--k={k}", f"--regions={regions}", "--memory=128MiB")
+    assert report["digest"] == expected["digest"]
+    return (peak - interpreter) / 128
+
+
+@pytest.mark.parametrize(
+    ("make", "k", "regions"),
+    [
+        (bot_across_a_border, 20, 2),
+        (rounded_copies_in_a_cloud, 20, 2),
+        (group_in_a_cloud, 500, 8),
+        (huge_values, 20, 1),
+    ],
+)
+def test_skewed_points_stay_within_memory_and_get_the_same_rows(tmp_path, make, k, regions):
+    assert share_of_limit(tmp_path, make(), k, regions) < 1
+
+
+@pytest.fixture(scope="module")
+def share_with_missing_values(tmp_path_factory):
+    return share_of_limit(tmp_path_factory.mktemp("missing"), missing_values(), 1000, 2)
+
+
+def test_far_points_do_not_hold_all_their_candidates(share_with_missing_values):
+    assert share_with_missing_values < 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe sees past a group of nearly k points")
+def test_far_groups_of_nearly_k_points_stay_within_memory(share_with_missing_values):
+    assert share_with_missing_values < 1
+
+
+def test_queries_among_repeats_are_planned_for_all_the_copies_that_travel(tmp_path):
+    points = np.tile(cloud(100, 8, 8), (20_000, 1))
+    np.save(queries := tmp_path / "queries.npy", cloud(10, 8, 2))
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    peak, _ = run(points, tmp_path / "tight", "--queries", queries, "--k=1000", "--memory=128MiB")
+    assert peak - interpreter < 128
+
+
 def test_too_little_memory_is_refused_with_an_amount_that_will_do(tmp_path, capsys):
     np.save(source := tmp_path / "in.npy", cloud(2_000, 4096, 2))
     command = ["knn", str(source), str(tmp_path / "out"), "--quiet"]

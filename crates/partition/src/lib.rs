@@ -19,7 +19,7 @@ mod walk;
 
 pub use diagram::{Diagram, rounded, voronoi_biases};
 pub use frame::Frame;
-pub use plan::{Child, Cut, Node, Plan, Splitter, along, grouped};
+pub use plan::{Child, Cut, Node, Plan, Splitter, along, grouped, hash_of};
 pub use separator::Separator;
 pub use sphere::Sphere;
 pub use storage::read_layout;

@@ -9,7 +9,7 @@ use std::ops::{Add, Mul};
 use kestrel_task::{Exchange, JobSpec};
 
 use crate::tuning::prices::*;
-use crate::tuning::{CUT_REMOTE_QUERIES, TASK_MEMORY_SHARE};
+use crate::tuning::{CUT_REMOTE_QUERIES, PAIR_BYTES, TASK_MEMORY_SHARE};
 
 /// What some points ask of other regions, counted as if every ball were followed in full. The exchange sends about
 /// half of that, and its prices allow for it.
@@ -98,6 +98,12 @@ pub fn memory_per_point(spec: &JobSpec, segments: u32, parts: u32) -> f64 {
     let (point, k, parts) = (point_bytes(spec), spec.list_length() as f64, f64::from(parts));
     let across_segments = if segments > 1 { 2.1 * point + (point + 40.0 * k) / parts } else { 0.0 };
     (3.0 * point + k * (4.0 + 12.0 / parts)).max(across_segments)
+}
+
+/// The same while a segment holds all its `pairs` with other regions, beside its bare points and one part's lists.
+/// That is more only where most neighbours lie abroad, or lists are long.
+pub fn merging_memory_per_point(spec: &JobSpec, parts: u32, pairs: f64) -> f64 {
+    point_bytes(spec) + spec.list_length() as f64 * 12.0 / f64::from(parts) + PAIR_BYTES * pairs
 }
 
 /// Reading, assigning and packing one point.

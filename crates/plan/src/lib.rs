@@ -25,11 +25,17 @@ use kestrel_task::{Files, JobSpec, Result, Stage, TaskId, TaskOutput};
 
 use choose::planner;
 pub use costs::width;
+pub use estimate::density::Lists;
 use estimate::{density, probes, survey};
 pub use tuning::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 
 /// Runs one task of round 0.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
+    run_for(Lists::OfPoints, task, spec, files)
+}
+
+/// The same for points that may only be searched, and get no lists of their own.
+pub fn run_for(lists: Lists, task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {
     let mut output = TaskOutput::default();
     match task.stage {
         Stage::Sample => survey::sample(task.index, spec, files)?,
@@ -40,7 +46,8 @@ pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput
         Stage::Plan => {
             let survey = survey::Survey::read(spec, files)?;
             let scanned = probes::Scanned::read(&survey, files)?;
-            let (plan, summary) = planner::choose(spec, &density::DensityModel::new(spec, survey, scanned))?;
+            let density = density::DensityModel::new(spec, lists, survey, scanned);
+            let (plan, summary) = planner::choose(spec, &density, &|| files.cancelled())?;
             plan.write(summary.chosen.layout, files)?;
             output.plan = Some(summary);
         }

@@ -178,6 +178,16 @@ pub const TASK_MEMORY_SHARE: f64 = 0.9;
 pub const FILL: f64 = 0.8;
 /// Where memory decides the region count, their mean is at most this share of what would fit.
 pub const FILL_MAX: f64 = 0.85;
+/// A radius that has shrunk by rough distances is this much longer than the true one: a level, and a refined sketch's error.
+pub const SHRUNKEN_RADIUS_RATIO: f64 = 1.02;
+/// Up to this many times k points lie within that radius, in 32 dimensions or fewer. More than that are a dense group.
+pub const USUAL_NEAR_TIES: f64 = 2.0;
+/// A shorter list says nothing of how many more lie just beyond its end.
+pub const TIES_LISTED_MIN: usize = 8;
+/// A pair with a point of another region: two places and a distance, held both as they are and as a message.
+pub const PAIR_BYTES: f64 = 32.0;
+/// A region's probes are pooled with this many of the job's mean one, to tell its pairs. The largest of all regions counts, so chance must not.
+pub const PAIRS_PRIOR_PROBES: f64 = 16.0;
 /// The standard errors by which a region's sampled size is raised before it is compared with memory.
 pub const SIZE_STANDARD_ERRORS: f64 = 2.0;
 

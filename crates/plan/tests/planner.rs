@@ -4,10 +4,11 @@ mod support;
 
 use std::collections::BTreeSet;
 use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use kestrel_partition::Plan;
 use kestrel_search::{Index, Kernel, Points, squared_distance};
-use kestrel_task::{Exchange, JobSpec, TaskError};
+use kestrel_task::{Exchange, JobSpec, Stage, TaskError};
 use support::{Dice, Planned, Source, cluster_job, plan_job, plan_of};
 
 const DIM: usize = 24;
@@ -412,6 +413,42 @@ fn regions_larger_than_memory_get_few_segments_that_fit() {
             regions.map_or(plan.regions() <= 2, |regions| regions == plan.regions())
                 && summary.warning.is_none()
         );
+    }
+}
+
+#[test]
+fn points_that_tie_on_a_cut_are_shared_among_segments() {
+    // A few huge values in each of so many columns set the widest direction, and all other rows tie on it.
+    for columns in [1, 4, 20] {
+        let points = points(60_000, |row, dice| {
+            let mut vector = cloud(DIM, dice);
+            vector[..columns].fill(1.0);
+            vector[..columns].iter_mut().skip(row % 200).take(1).for_each(|value| *value = -1e30);
+            vector
+        });
+        let plan =
+            plan_job(&JobSpec { regions: Some(1), segments: Some(6), ..job(&points, 1) }, &points).plan;
+        let mut sizes = [0; 6];
+        (0..points.len()).for_each(|row| sizes[plan.segment_of(0, points.vector(row)) as usize] += 1);
+        assert!(sizes.iter().all(|&size| size < 13_000), "{columns} columns: {sizes:?}");
+    }
+}
+
+#[test]
+fn a_cancelled_plan_stops_wherever_it_has_got_to() {
+    let points = points(40_000, |_, dice| cloud(6, dice));
+    for regions in [Some(300), None] {
+        let spec = JobSpec { regions, worker_memory_bytes: 8 << 20, ..job(&points, 8) };
+        let cancelled_after = |polls_max| {
+            let polls = AtomicUsize::new(0);
+            let is_cancelled = |stage| stage == Stage::Plan && polls.fetch_add(1, Relaxed) >= polls_max;
+            (support::plan_job_until(&spec, &points, &is_cancelled).err(), polls.into_inner())
+        };
+        let (error, polls) = cancelled_after(usize::MAX);
+        assert!(error.is_none() && polls > 100, "{error:?} after {polls} polls");
+        for polls_max in [0, 1, 2, 5, polls / 10, polls / 2, polls - 1] {
+            assert_eq!(cancelled_after(polls_max).0, Some(TaskError::Cancelled), "{regions:?}, {polls_max}");
+        }
     }
 }
 

@@ -57,7 +57,8 @@ pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOut
         max_replication: None,
         ..spec.clone()
     };
-    let mut output = kestrel_plan::run(task, &points_alone, files)?;
+    let mut output =
+        kestrel_plan::run_for(kestrel_plan::Lists::OfQueries { k: spec.k }, task, &points_alone, files)?;
     if let Some(plan) = &mut output.plan {
         // Nothing is known of where the queries lie, so only the move home can be forecast.
         plan.chosen.replication = 1.0;

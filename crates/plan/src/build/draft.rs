@@ -1,6 +1,7 @@
 //! A plan for one number of regions: weigh the sample, grow a tree over it, and deal its cells to regions.
 
 use kestrel_partition::{Child, Plan};
+use kestrel_search::Cancelled;
 use kestrel_task::{Exchange, JobSpec};
 
 use super::bundles::{deal_longest_first, taper};
@@ -50,10 +51,16 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn new(spec: &JobSpec, density: &DensityModel, request: &Request, seams: &mut Seams) -> Self {
+    pub fn new(
+        spec: &JobSpec,
+        density: &DensityModel,
+        request: &Request,
+        seams: &mut Seams,
+        cancelled: Cancelled,
+    ) -> Self {
         let mut seconds = Vec::from_iter(density.sample.iter().map(|sampled| sampled.seconds));
         let weights = Weights { loads: loads(density, request, &seconds), later_seconds: Vec::new() };
-        let cuts = grow(density, request, seams, &weights).cuts;
+        let cuts = grow(density, request, seams, &weights, cancelled).cuts;
         level_clouds(density, &cuts, &mut seconds);
         let half = 0.5 * seconds.iter().sum::<f64>();
         let mut later_seconds = later_seconds(spec, density, request, &cuts, &seconds);
@@ -69,15 +76,22 @@ impl Outline {
 }
 
 /// Regions carry equal work, as nearly as the data's shape allows.
-pub fn draft(spec: &JobSpec, density: &DensityModel, request: &Request, seams: &mut Seams) -> Draft {
-    let Outline { seconds, later_seconds, is_connected } = Outline::new(spec, density, request, seams);
+pub fn draft(
+    spec: &JobSpec,
+    density: &DensityModel,
+    request: &Request,
+    seams: &mut Seams,
+    cancelled: Cancelled,
+) -> Draft {
+    let Outline { seconds, later_seconds, is_connected } =
+        Outline::new(spec, density, request, seams, cancelled);
     let loads = match request.small_pieces || is_connected {
         true => {
             loads(density, request, &Vec::from_iter(seconds.iter().zip(&later_seconds).map(|(a, b)| a + b)))
         }
         false => loads(density, request, &seconds),
     };
-    let tree = grow(density, request, seams, &Weights { loads, later_seconds });
+    let tree = grow(density, request, seams, &Weights { loads, later_seconds }, cancelled);
     let mut remote_queries = vec![0.0; seconds.len()];
     for cut in &tree.cuts {
         let each = costs::cut_remote_queries(cut.reach, cut.parts as f64);

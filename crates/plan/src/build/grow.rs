@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 
 use kestrel_partition::{Child, Diagram, Node, Sphere, Splitter, grouped};
-use kestrel_search::Points;
+use kestrel_search::{Cancelled, Points};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::balance::{Cloud, Pivots};
@@ -60,6 +60,7 @@ struct Grower<'a> {
     request: &'a Request,
     seams: &'a mut Seams,
     weights: &'a Weights,
+    cancelled: Cancelled<'a>,
     is_in_ball: bool,
     tree: Tree,
 }
@@ -74,8 +75,16 @@ struct Parting {
     settled: Vec<Option<f64>>,
 }
 
-pub fn grow(density: &DensityModel, request: &Request, seams: &mut Seams, weights: &Weights) -> Tree {
-    let mut grower = Grower { density, request, seams, weights, is_in_ball: false, tree: Tree::default() };
+/// Once it is `cancelled` it cuts no further.
+pub fn grow(
+    density: &DensityModel,
+    request: &Request,
+    seams: &mut Seams,
+    weights: &Weights,
+    cancelled: Cancelled,
+) -> Tree {
+    let mut grower =
+        Grower { density, request, seams, weights, cancelled, is_in_ball: false, tree: Tree::default() };
     let (root, bundles) = grower.grow((0..weights.loads.len() as u32).collect(), 0);
     if grower.tree.nodes.is_empty() {
         grower.tree.nodes.push(Node { splitter: Splitter::Whole, children: vec![root] });
@@ -124,7 +133,8 @@ impl Grower<'_> {
 
     fn grow(&mut self, rows: Vec<u32>, depth: usize) -> (Child, Vec<Bundle>) {
         let (vectors, count, (load, points)) = (&self.density.vectors, rows.len(), self.weigh(&rows));
-        if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX {
+        if self.request.may_stay_whole(load, points) || count < 2 || depth == DEPTH_MAX || (self.cancelled)()
+        {
             return self.leaf(load);
         }
         let parting = self.seam(&rows).or_else(|| self.core(&rows, load)).or_else(|| self.cut(&rows));

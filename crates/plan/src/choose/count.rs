@@ -7,7 +7,7 @@
 use kestrel_codec::{Grid, write_details, write_refinements, write_sketches};
 use kestrel_partition::lanes::square;
 use kestrel_partition::{Plan, Walk};
-use kestrel_search::Points;
+use kestrel_search::{Cancelled, Points};
 use kestrel_task::JobSpec;
 use rayon::prelude::*;
 
@@ -31,6 +31,10 @@ pub struct Counted {
     pub within_radius: Abroad,
     /// The regions that hold those.
     pub holders: Vec<u32>,
+    /// The pairs that its region would be told of or find for it, in the sketch exchange and in the direct one.
+    pub pairs_abroad: [f64; 2],
+    /// The same, if its list ends among very many points that are about equally far off.
+    pub tied_pairs: f64,
     /// The regions that its ball touches.
     pub touched: Vec<u32>,
     /// The distance to its k-th neighbour in its own region.
@@ -59,12 +63,21 @@ pub struct SentPoint {
     pub one_way: f64,
 }
 
-/// Counts every probe. `scales` has a typical radius for each region.
-pub fn count(spec: &JobSpec, density: &DensityModel, plan: &Plan, scales: &[f64]) -> Vec<Counted> {
+/// Counts every probe. `scales` has a typical radius for each region. Once it is `cancelled` it counts nothing.
+pub fn count(
+    spec: &JobSpec,
+    density: &DensityModel,
+    plan: &Plan,
+    scales: &[f64],
+    cancelled: Cancelled,
+) -> Vec<Counted> {
     let sample = &density.survey.sample;
     let cells = plan.assign(&sample.select(&Vec::from_iter(0..density.probes.len() as u32)));
     let separator = plan.separator_between();
     let follow = |walk: &mut Walk, (at, cell): (usize, u32)| {
+        if cancelled() {
+            return Counted::default();
+        }
         let (home, vector) = (plan.region_of(cell), sample.vector(at));
         let mut counted = search_at_home(spec, density, plan, walk, at, home);
         let reach = counted.radius.max(SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize]);
@@ -76,6 +89,10 @@ pub fn count(spec: &JobSpec, density: &DensityModel, plan: &Plan, scales: &[f64]
             counted.touched.extend(is_query(&border).then_some(region));
         }
         let remote_queries = counted.touched.len() as f64;
+        // A listed point is placed only roughly, so the regions of a dense group are unknown. Any that the ball touches may tell k.
+        let k = spec.list_length() as f64;
+        let tied = near_ties(spec, density, at) - USUAL_NEAR_TIES * k;
+        counted.tied_pairs = counted.weight * tied.clamp(0.0, k * remote_queries);
         let remote_depth = (remote_queries * density.probes[at].candidates).sqrt();
         counted.remote =
             RemoteWork { open: remote_queries.min(1.0), remote_queries, remote_depth } * counted.weight;
@@ -83,6 +100,7 @@ pub fn count(spec: &JobSpec, density: &DensityModel, plan: &Plan, scales: &[f64]
             let [points, regions] = shares::UNSCANNED.map(|share| share * counted.remote.remote_queries);
             (counted.neighbours, counted.within_radius) =
                 (Abroad { points, regions }, Abroad { points: 2.0 * points, regions });
+            counted.pairs_abroad = [points, 2.0 * points];
         }
         counted
     };
@@ -130,7 +148,34 @@ fn search_at_home(
         (Abroad { points: weight * points, regions: weight * others.len() as f64 }, others)
     };
     let (within_radius, holders) = abroad(last.unwrap_or(usize::MAX));
-    Counted { neighbours: abroad(k).0, within_radius, holders, ..counted }
+    // Each region tells at most k of the points within a radius.
+    let pairs = |count: usize| {
+        let held =
+            |holder: &u32| regions.iter().take(count).filter(|&region| region == holder).count().min(k);
+        weight * (holders.iter().map(held).sum::<usize>() * stride) as f64
+    };
+    let at_home = last.unwrap_or(usize::MAX);
+    let pairs_abroad = [pairs(within_shrunken_radius(density, at).min(at_home)), pairs(at_home)];
+    Counted { neighbours: abroad(k).0, within_radius, holders, pairs_abroad, ..counted }
+}
+
+/// How many of a probe's listed points rough distances cannot rule out.
+fn within_shrunken_radius(density: &DensityModel, at: usize) -> usize {
+    let radius = SHRUNKEN_RADIUS_RATIO * density.probes[at].radius;
+    density.scanned.neighbourhoods[at].distances.partition_point(|&distance| distance <= radius)
+}
+
+/// The same among all the job's points. Beyond the end of a probe's list, they grow as they did in its second half.
+fn near_ties(spec: &JobSpec, density: &DensityModel, at: usize) -> f64 {
+    let (distances, within) =
+        (&density.scanned.neighbourhoods[at].distances, within_shrunken_radius(density, at));
+    let listed = (within * scan_stride(spec)) as f64;
+    if within < distances.len().max(TIES_LISTED_MIN) {
+        return listed;
+    }
+    let doublings =
+        libm::log(SHRUNKEN_RADIUS_RATIO) / libm::log(distances[within - 1] / distances[within / 2 - 1]);
+    listed.max(spec.list_length() as f64 * libm::exp2(doublings))
 }
 
 fn is_query(&[_, bound, radius]: &[f32; 3]) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_partition::grouped;
+use kestrel_search::Cancelled;
 use kestrel_task::{Exchange, Forecast, JobSpec, Kind, Layout};
 use rayon::prelude::*;
 
@@ -11,7 +12,7 @@ use super::count::{Counted, count, typical_sent_point};
 use crate::build::bundles::deal_longest_first;
 use crate::build::draft::Draft;
 use crate::costs::{self, RemoteWork};
-use crate::estimate::density::{DensityModel, Sampled};
+use crate::estimate::density::{DensityModel, Lists, Sampled};
 use crate::sizes::{capacity, host_share, host_workers, segments_max};
 use crate::stats::median;
 use crate::tuning::prices::*;
@@ -47,8 +48,14 @@ struct Load {
     points: f64,
     /// The sampled points that stand for them.
     sample: f64,
+    /// The most of them that are copies of one vector, which no cut can part.
+    copies: f64,
     home_seconds: f64,
     remote: RemoteWork,
+    /// Each point's pairs with other regions, in the sketch exchange and in the direct one.
+    pairs_abroad: [f64; 2],
+    /// The mean of [`Counted::tied_pairs`], and the most.
+    tied_pairs: [f64; 2],
 }
 
 /// What a plan's regions add up to, whichever exchange they use.
@@ -63,13 +70,14 @@ struct Totals<'a> {
 }
 
 /// The outlooks of the sketch exchange and of the direct one.
-pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlook; 2] {
+pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled: Cancelled) -> [Outlook; 2] {
     let plan = &draft.plan;
     let cells = plan.assign(&density.vectors);
     let mut loads = vec![Load::default(); plan.regions() as usize];
     for (row, (&cell, sampled)) in cells.iter().zip(&density.sample).enumerate() {
         let load = &mut loads[plan.region_of(cell) as usize];
-        (load.points, load.sample) = (load.points + sampled.points, load.sample + 1.0);
+        (load.points, load.sample) = (load.points + sampled.points, load.sample + sampled.rows);
+        load.copies = load.copies.max(sampled.points / sampled.searches);
         load.home_seconds += draft.seconds[row];
         load.remote = load.remote
             + RemoteWork::guess(sampled.candidates, draft.remote_queries[row] + STRAY_REMOTE_QUERIES)
@@ -78,8 +86,11 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlo
     let members = grouped(loads.len(), cells.iter().map(|&cell| plan.region_of(cell)).zip(0usize..));
     let scale = |rows: &Vec<usize>| median(rows.iter().map(|&row| density.sample[row].radius)).unwrap_or(0.0);
     let scales = Vec::from_iter(members.iter().map(scale));
-    let counted = if loads.len() > 1 { count(spec, density, plan, &scales) } else { Vec::new() };
+    let counted = if loads.len() > 1 { count(spec, density, plan, &scales, cancelled) } else { Vec::new() };
     let remote = share_out(&mut loads, &counted, spec.points as f64);
+    if density.lists == Lists::OfPoints {
+        count_pairs(&mut loads, &counted);
+    }
     let regions = loads.iter().map(|load| load.points.min(1.0)).sum();
     let byte_model = ByteModel {
         spec,
@@ -90,12 +101,17 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft) -> [Outlo
     };
     let totals = Totals { spec, density, loads, moved: density.points(), remote, byte_model };
 
-    let fitting = (1..segments_max(spec)).find(|&segments| totals.peak_points(segments) <= capacity(spec));
-    let segments = spec.segments.or(fitting).unwrap_or(segments_max(spec));
-    let parts = totals.parts(totals.peak_points(segments), segments);
-    let packed = packed_bytes(spec, density, &members, segments);
-    [Exchange::Sketch, Exchange::Direct]
-        .map(|exchange| totals.outlook(Layout { regions: plan.regions(), segments, parts, exchange }, packed))
+    [Exchange::Sketch, Exchange::Direct].map(|exchange| {
+        let fits = |&segments: &u32| {
+            let merging = totals.merging_bytes(exchange, segments, spec.parts.unwrap_or(PARTS_FOR_MEMORY));
+            totals.peak_points(segments) <= capacity(spec) && merging <= costs::task_memory(spec)
+        };
+        let segments =
+            spec.segments.or_else(|| (1..segments_max(spec)).find(fits)).unwrap_or(segments_max(spec));
+        let layout =
+            Layout { regions: plan.regions(), segments, parts: totals.parts(exchange, segments), exchange };
+        totals.outlook(layout, packed_bytes(spec, density, &members, segments))
+    })
 }
 
 impl Totals<'_> {
@@ -119,9 +135,7 @@ impl Totals<'_> {
                 layout,
                 replication: written / input_bytes,
                 seconds: self.seconds(&home_seconds, &later_seconds, parts),
-                task_memory_bytes: (peak_points / f64::from(segments)
-                    * costs::memory_per_point(spec, segments, parts))
-                    as u64,
+                task_memory_bytes: self.task_bytes(exchange, segments, parts) as u64,
                 disk_bytes: (owned + spread) as u64,
             },
             host_disk_bytes: owned * host_share(spec, regions) + spread * host_share(spec, spec.workers),
@@ -137,19 +151,39 @@ impl Totals<'_> {
         }
     }
 
-    /// The points of the largest segment, if each region has so many, with a margin for the sample's error.
-    fn peak_points(&self, segments: u32) -> f64 {
+    /// The points of a region's largest segment, if it has so many, with a margin for the sample's error.
+    fn segment_points(&self, load: &Load, segments: u32) -> f64 {
         let (segments, regions) = (f64::from(segments), self.loads.len() as f64);
-        let largest = |load: &Load| {
-            let error = ((segments - 1.0 / regions) / load.sample.max(1.0)).sqrt();
-            load.points / segments * (1.0 + SIZE_STANDARD_ERRORS * error)
+        let error = ((segments - 1.0 / regions) / load.sample.max(1.0)).sqrt();
+        let points = load.points / segments * (1.0 + SIZE_STANDARD_ERRORS * error);
+        points.max(load.copies).min(self.spec.points as f64)
+    }
+
+    /// The most of those in any region.
+    fn peak_points(&self, segments: u32) -> f64 {
+        self.loads.iter().map(|load| self.segment_points(load, segments)).fold(0.0, f64::max)
+    }
+
+    /// The most memory that any segment needs for merging what other regions found.
+    fn merging_bytes(&self, exchange: Exchange, segments: u32, parts: u32) -> f64 {
+        let bytes = |load: &Load| {
+            // Points whose lists end in ties lie together, so one segment may hold all of its region's.
+            let tied = (load.tied_pairs[0] * f64::from(segments)).min(load.tied_pairs[1]);
+            let pairs = load.pairs_abroad[usize::from(exchange == Exchange::Direct)].max(tied);
+            self.segment_points(load, segments) * costs::merging_memory_per_point(self.spec, parts, pairs)
         };
-        self.loads.iter().map(largest).fold(0.0, f64::max).min(self.spec.points as f64)
+        self.loads.iter().map(bytes).fold(0.0, f64::max)
+    }
+
+    /// The most that any task needs.
+    fn task_bytes(&self, exchange: Exchange, segments: u32, parts: u32) -> f64 {
+        let searching = self.peak_points(segments) * costs::memory_per_point(self.spec, segments, parts);
+        searching.max(self.merging_bytes(exchange, segments, parts))
     }
 
     /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even
     /// a job out by themselves, and store their settled rows early if they are searched whole. Parts also save memory.
-    fn parts(&self, peak_points: f64, segments: u32) -> u32 {
+    fn parts(&self, exchange: Exchange, segments: u32) -> u32 {
         let (spec, regions) = (self.spec, self.loads.len() as u32);
         let is_shared = spec.workers > 1 && regions <= PARTED_REGIONS_PER_WORKER_MAX * spec.workers;
         let wanted = if is_shared {
@@ -157,9 +191,7 @@ impl Totals<'_> {
         } else {
             1
         };
-        let fits = |&parts: &u32| {
-            peak_points * costs::memory_per_point(spec, segments, parts) <= costs::task_memory(spec)
-        };
+        let fits = |&parts: &u32| self.task_bytes(exchange, segments, parts) <= costs::task_memory(spec);
         spec.parts.or_else(|| (wanted.max(1)..PARTS_MAX).find(fits)).unwrap_or(PARTS_MAX)
     }
 
@@ -247,6 +279,24 @@ fn share_out(loads: &mut [Load], probes: &[Counted], points: f64) -> RemoteWork 
     }
     scale_to_total(loads);
     total
+}
+
+/// Gives each region the mean pairs of its probes.
+fn count_pairs(loads: &mut [Load], probes: &[Counted]) {
+    let by_region = grouped(loads.len(), probes.iter().map(|probe| (probe.home, probe)));
+    let pooled = |pairs: &dyn Fn(&Counted) -> f64| {
+        let prior = PAIRS_PRIOR_PROBES * probes.iter().map(pairs).sum::<f64>() / probes.len().max(1) as f64;
+        let mean = |own: &Vec<&Counted>| {
+            (own.iter().copied().map(pairs).sum::<f64>() + prior) / (own.len() as f64 + PAIRS_PRIOR_PROBES)
+        };
+        Vec::from_iter(by_region.iter().map(mean))
+    };
+    let [sketch, direct] = [0, 1].map(|exchange| pooled(&|probe| probe.pairs_abroad[exchange]));
+    let (tied, most) =
+        (pooled(&|probe| probe.tied_pairs), probes.iter().map(|probe| probe.tied_pairs).fold(0.0, f64::max));
+    for (at, load) in loads.iter_mut().enumerate() {
+        (load.pairs_abroad, load.tied_pairs) = ([sketch[at], direct[at]], [tied[at], most]);
+    }
 }
 
 /// The bytes of one vector on its way home, from packing each region's sampled rows as one shard's block would be.

@@ -8,6 +8,7 @@
 //! for each worker on clustered data, and one on connected data. It goes on only if that draft breaks a limit.
 
 use kestrel_partition::Plan;
+use kestrel_search::Cancelled;
 use kestrel_task::{Exchange, Forecast, JobSpec, PlanSummary, Result, TaskError};
 use libm::{log, pow};
 
@@ -33,15 +34,17 @@ struct Planner<'a> {
     spec: &'a JobSpec,
     density: &'a DensityModel,
     seams: Seams,
+    /// Once it is, drafts and forecasts are cut short, and none of them is used.
+    cancelled: Cancelled<'a>,
     /// Whether the data's boundaries are so cheap that a cluster should take several regions for each worker.
     is_clustered: bool,
     tried: Vec<Trial>,
 }
 
 /// The best plan, or the reason why the job is refused.
-pub fn choose(spec: &JobSpec, density: &DensityModel) -> Result<(Plan, PlanSummary)> {
+pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
     let mut planner =
-        Planner { spec, density, seams: Seams::default(), is_clustered: false, tried: Vec::new() };
+        Planner { spec, density, seams: Seams::default(), cancelled, is_clustered: false, tried: Vec::new() };
     match spec.regions {
         Some(regions) => drop(planner.attempt(regions.max(1))),
         None => planner.search(),
@@ -54,6 +57,9 @@ pub fn choose(spec: &JobSpec, density: &DensityModel) -> Result<(Plan, PlanSumma
         for other in others.into_iter().filter(|other| known.contains(other)) {
             planner.attempt(other);
         }
+    }
+    if cancelled() {
+        return Err(TaskError::Cancelled);
     }
     let Trial { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
     plan.cuts = cut_regions(density, &plan, outlook.forecast.layout.segments);
@@ -82,7 +88,8 @@ impl Planner<'_> {
         let (points, most) = (self.density.points(), regions_max(spec));
         let [fewest, cheap] = [segments_max(spec), spec.segments.unwrap_or(SEGMENTS_CHEAP_MAX)]
             .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
-        let outline = Outline::new(spec, self.density, &self.request(most, true), &mut self.seams);
+        let outline =
+            Outline::new(spec, self.density, &self.request(most, true), &mut self.seams, self.cancelled);
         let boundary_share_max =
             if spec.workers == 1 { SMALL_REGIONS_BOUNDARY_SHARE_MAX } else { CLUSTERED_BOUNDARY_SHARE_MAX };
         // An outline knows only the cuts, so it can rule small regions out, but only a draft can rule them in.
@@ -117,7 +124,7 @@ impl Planner<'_> {
 
     /// The most regions whose sizes the sample can tell.
     fn regions_known(&self) -> u32 {
-        (self.density.sample.len() / 16) as u32
+        (self.density.sample.iter().map(|sampled| sampled.rows).sum::<f64>() / 16.0) as u32
     }
 
     /// This count, or the first higher one that fits. Uneven regions can overflow memory although their mean fits, and
@@ -207,11 +214,11 @@ impl Planner<'_> {
     /// Drafts a plan, and gives it the faster exchange that it can afford.
     fn make(&mut self, request: Request) -> Trial {
         let spec = self.spec;
-        let mut draft = draft(spec, self.density, &request, &mut self.seams);
+        let mut draft = draft(spec, self.density, &request, &mut self.seams, self.cancelled);
         if spec.regions.is_some() {
             draft.plan.regions = request.regions;
         }
-        let [sketch, direct] = forecast(spec, self.density, &draft);
+        let [sketch, direct] = forecast(spec, self.density, &draft, self.cancelled);
         let direct_replication = direct.forecast.replication;
         let is_direct = direct_replication <= direct_budget(spec)
             && fits_disk(spec, &direct)

@@ -15,6 +15,18 @@ use crate::costs;
 use crate::stats::median;
 use crate::tuning::{DISTRICT_PROBES, SEARCHED_RADII, SLOPE_POINTS};
 
+/// Whose lists a job finds.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Lists {
+    /// Those of its points.
+    OfPoints,
+    /// Those of its queries. Its regions then exchange no pairs of points.
+    OfQueries {
+        /// Their length. It decides how many copies of a vector travel, whatever k the points are planned with.
+        k: usize,
+    },
+}
+
 /// A probe's neighbourhood among all the job's points.
 #[derive(Clone, Debug)]
 pub struct Probe {
@@ -32,6 +44,8 @@ pub struct Sampled {
     pub points: f64,
     /// The distinct vectors among them.
     pub searches: f64,
+    /// How many sampled rows they are known from, which is more than one for a vector that is much repeated.
+    pub rows: f64,
     pub seconds: f64,
     pub radius: f64,
     pub candidates: f64,
@@ -39,6 +53,7 @@ pub struct Sampled {
 
 /// The weighted sample, and the probes from which its radii and costs come.
 pub struct DensityModel {
+    pub lists: Lists,
     pub survey: Survey,
     pub probes: Vec<Probe>,
     pub scanned: Scanned,
@@ -77,7 +92,7 @@ impl DensityModel {
         self.sample.iter().map(|sampled| sampled.points).sum()
     }
 
-    pub fn new(spec: &JobSpec, survey: Survey, scanned: Scanned) -> Self {
+    pub fn new(spec: &JobSpec, lists: Lists, survey: Survey, scanned: Scanned) -> Self {
         let sample = &survey.sample;
         let key = |row| Key(sample.vector(row));
         let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
@@ -85,8 +100,8 @@ impl DensityModel {
             firsts.entry(key(row)).or_insert((row as u32, 0.0)).1 += 1.0;
         }
         let mass = spec.points as f64 / (sample.len() - survey.probes).max(1) as f64;
-        let moved =
-            |others: f64| (f64::from(spec.shards) * (spec.k + 1) as f64 / (1.0 + others * mass)).min(1.0);
+        let k = if let Lists::OfQueries { k } = lists { k } else { spec.k };
+        let moved = |others: f64| (f64::from(spec.shards) * (k + 1) as f64 / (1.0 + others * mass)).min(1.0);
 
         let ranked: Vec<RankedDistances> = (0..survey.probes)
             .map(|at| ranked_distances(spec, &survey, at, &scanned.neighbourhoods[at]))
@@ -114,7 +129,7 @@ impl DensityModel {
                 let searches = if copies > 1.0 { 1.0 } else { mass };
                 let seconds =
                     points * costs::home_seconds(spec) + searches * costs::search_seconds(spec, candidates);
-                Sampled { points, searches, seconds, radius, candidates }
+                Sampled { points, searches, rows: (points / mass).max(1.0), seconds, radius, candidates }
             },
         );
         Self {
@@ -123,6 +138,7 @@ impl DensityModel {
             dimension: if slopes.iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
             repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64
                 / probes.len().max(1) as f64,
+            lists,
             survey,
             probes,
             scanned,

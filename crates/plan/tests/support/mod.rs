@@ -30,7 +30,11 @@ struct Task<'a> {
     graph: &'a Graph,
     shelf: &'a Mutex<Shelf>,
     source: Source<'a>,
+    is_cancelled: IsCancelled<'a>,
 }
+
+/// What a task of this stage hears each time that it asks.
+pub type IsCancelled<'a> = &'a (dyn Fn(Stage) -> bool + Sync);
 
 impl Files for Task<'_> {
     fn shard(&self) -> Result<Points> {
@@ -74,7 +78,7 @@ impl Files for Task<'_> {
     }
 
     fn cancelled(&self) -> bool {
-        false
+        (self.is_cancelled)(self.id.stage)
     }
 }
 
@@ -87,13 +91,19 @@ pub struct Planned {
 }
 
 pub fn run_round_zero(spec: &JobSpec, source: Source) -> Planned {
-    try_round_zero(spec, source).unwrap()
+    try_round_zero(spec, source, &|_| false).unwrap()
 }
 
-fn try_round_zero(spec: &JobSpec, source: Source) -> Result<Planned> {
+fn try_round_zero(spec: &JobSpec, source: Source, is_cancelled: IsCancelled) -> Result<Planned> {
     let shelf = Mutex::new(Shelf::new());
     let graph = Graph::new(spec, None);
-    let task = |stage, index| Task { id: TaskId { stage, index }, graph: &graph, shelf: &shelf, source };
+    let task = |stage, index| Task {
+        id: TaskId { stage, index },
+        graph: &graph,
+        shelf: &shelf,
+        source,
+        is_cancelled,
+    };
     let (mut summary, mut seconds) = (None, Vec::new());
     for &StageSpec { stage, idle_without, .. } in graph.stages() {
         let has = |kind, index| {
@@ -144,10 +154,15 @@ pub fn plan_job(spec: &JobSpec, points: &Points) -> Planned {
 }
 
 pub fn try_plan_job(spec: &JobSpec, points: &Points) -> Result<Planned> {
+    plan_job_until(spec, points, &|_| false)
+}
+
+pub fn plan_job_until(spec: &JobSpec, points: &Points, is_cancelled: IsCancelled) -> Result<Planned> {
     let edge = |shard: u32| (points.len() as u64 * u64::from(shard) / u64::from(spec.shards)) as u32;
     try_round_zero(
         spec,
         Source::Shards(&|shard| points.select(&Vec::from_iter(edge(shard)..edge(shard + 1)))),
+        is_cancelled,
     )
 }
 

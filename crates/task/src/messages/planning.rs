@@ -140,6 +140,8 @@ pub struct Cut {
     pub direction: Vec<f32>,
     /// A vector whose product with the normal is above this goes to the later segments.
     pub threshold: f64,
+    /// So does one whose product equals the threshold, if its hash is above this.
+    pub hash_threshold: u64,
 }
 
 /// A child in the plan's tree.
