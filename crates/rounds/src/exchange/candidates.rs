@@ -202,6 +202,7 @@ impl<'a> Receiver<'a> {
             points: 0..0,
             searches: 0,
             tally: Tally::default(),
+            sent: None,
         };
         let mut found = Vec::from_iter(blocks.iter().map(empty).zip(collectors));
         loop {
@@ -217,10 +218,15 @@ impl<'a> Receiver<'a> {
             let searched = self.search(&Vec::from_iter(found.iter().map(|(slice, _)| slice)))?;
             found.par_iter_mut().zip(searched).try_for_each(|((slice, out), searched)| {
                 let needs_ranks = (0..searched.extents.len()).any(|at| !searched.matches.row(at).is_empty());
-                let block = slice.block;
-                self.with_ranks(Some(block).filter(|_| needs_ranks), |ranks| {
+                let (block, mut sent) = (slice.block, slice.sent.take());
+                if needs_ranks && sent.is_none() {
+                    sent = Some(self.sent_to(block)?);
+                }
+                self.with_ranks(sent.as_deref().filter(|_| needs_ranks).unwrap_or_default(), |ranks| {
                     self.filter(slice, &searched, ranks, |finding| out.add(self, block, finding));
-                })
+                });
+                slice.sent = sent.filter(|_| !slice.is_last());
+                Result::Ok(())
             })?;
         }
     }
@@ -247,6 +253,7 @@ impl<'a> Receiver<'a> {
         while !hubs.is_empty() {
             batches.push(hubs.split_off(if hubs.len() > FIRST_HUBS { hubs.len() / 2 } else { 0 }));
         }
+        let sent = self.sent_to(block)?;
         while let Some(batch) = batches.pop() {
             let queries =
                 Vec::from_iter(batch.iter().flat_map(|&hub| &coords[hub as usize * dim..][..dim]).copied());
@@ -255,14 +262,14 @@ impl<'a> Receiver<'a> {
             let share = matches_max / batch.len();
             let joined = context.search(|stop| self.index.join(&queries, &balls, &lengths, share, stop))?;
             let (mut overflowed, before) = (Vec::new(), nearest.len());
-            self.with_ranks(Some(block), |ranks| {
+            self.with_ranks(&sent, |ranks| {
                 for (row, &hub) in batch.iter().enumerate() {
                     overflowed.extend(joined.row(row).is_none().then_some(hub));
                     let ours = pairs(joined.row(row).unwrap_or_default())
                         .filter(|&(position, _)| is_ours(points[hub as usize], position, ranks));
                     nearest.extend(ours.map(|(position, squared)| (position, squared, hub)));
                 }
-            })?;
+            });
             drop(joined);
             batches.extend(overflowed.chunks(batch.len().div_ceil(2)).map(<[u32]>::to_vec));
             if nearest.len() == before {
@@ -278,24 +285,29 @@ impl<'a> Receiver<'a> {
         Ok(nearest)
     }
 
-    /// Lends `read` the rank with which each position was sent to the block's region. Without a block, or where
-    /// the border has no support, the table is empty.
-    fn with_ranks(&self, block: Option<&Block>, read: impl FnOnce(&[u8])) -> Result<()> {
+    /// The positions that were sent to the block's region, with their ranks. There are none where the border has no support.
+    fn sent_to(&self, block: &Block) -> Result<Vec<(u32, u8)>> {
         let Segment { context, layout, lane, .. } = self.segment;
-        let Some(block) = block.filter(|block| block.rule.has_support()) else {
-            read(&[]);
-            return Ok(());
-        };
+        if !block.rule.has_support() {
+            return Ok(Vec::new());
+        }
         let sent = RANKS.read_one(context.files, lane_key(lane, block.sender / layout.segments))?;
         let (sent, mut positions) = (sent.ok_or_else(|| RANKS.malformed())?, Vec::new());
         read_sorted(&sent.positions, &mut positions).ok_or_else(|| RANKS.malformed())?;
+        Ok(positions.into_iter().map(|position| position as u32).zip(sent.ranks).collect())
+    }
+
+    /// Lends `read` a table of the rank with which each position was `sent`. If none was, it is empty.
+    fn with_ranks(&self, sent: &[(u32, u8)], read: impl FnOnce(&[u8])) {
+        if sent.is_empty() {
+            return read(&[]);
+        }
         let spare = self.rank_tables.lock().expect("only pushed to and popped").pop();
         let mut ranks = spare.unwrap_or_else(|| vec![NOT_SENT; self.home_radii.len()]);
-        positions.iter().zip(&sent.ranks).for_each(|(&position, &rank)| ranks[position as usize] = rank);
+        sent.iter().for_each(|&(position, rank)| ranks[position as usize] = rank);
         read(&ranks);
-        positions.iter().for_each(|&position| ranks[position as usize] = NOT_SENT);
+        sent.iter().for_each(|&(position, _)| ranks[position as usize] = NOT_SENT);
         self.rank_tables.lock().expect("only pushed to and popped").push(ranks);
-        Ok(())
     }
 
     /// Searches the index for all the points that have no stored candidates. They go together, since a search is
@@ -415,6 +427,8 @@ struct Slice<'a> {
     searches: usize,
     /// The candidates of all the block's points so far.
     tally: Tally,
+    /// See [`Receiver::sent_to`]. It is read once, when it is first needed, however many slices the block takes.
+    sent: Option<Vec<(u32, u8)>>,
 }
 
 impl Slice<'_> {
