@@ -144,12 +144,11 @@ pub const SEGMENTS_CHEAP_MAX: u32 = 4;
 pub const PARTS_FOR_MEMORY: u32 = 4;
 /// The most segments in a region. Each of its tasks reads them all, so its reading grows as their square.
 pub const SEGMENTS_MAX: u32 = 64;
-/// A cluster's plan keeps room under the limit for the loss of one host, of at most this share of the regions.
-pub const LOST_SHARE_MAX: f64 = 0.05;
-/// A loss repeats this many times the lost regions' share of the bytes: what they sent, and what they received.
-pub const LOST_BYTES_REPEATS: f64 = 2.0;
 /// The copies of each lost region's index that let other nodes share its search (`journal/stealing.md`).
 pub const LOST_INDEX_COPIES: f64 = 2.0;
+/// Those copies only save time, so they get room for at most this share of the regions. It is also the most by which
+/// a host is taken to exceed its share of the bytes, and the loss that a plan allows for if it cannot for a whole host.
+pub const SMALL_LOSS_SHARE: f64 = 0.05;
 /// The error of a forecast's bytes at borders that more probes would not cure, as a share of them (`journal/forecast.md`).
 pub const BORDER_BYTES_ERROR: f64 = 0.04;
 /// From this many nodes on, one is worth leaving without a region, if each is a host (`journal/stealing.md`).

@@ -313,8 +313,8 @@ fn parts_are_for_large_regions_and_for_memory() {
 fn the_limit_is_kept_by_using_fewer_regions() {
     let points = points(400_000, |_, dice| cloud(9, dice));
     let summary = |limit| plan_job(&JobSpec { max_replication: limit, ..job(&points, 32) }, &points).summary;
-    let (limited, free) = (summary(Some(1.0)), summary(None));
-    assert!(limited.chosen.replication <= 1.0 && free.chosen.replication > 1.0, "{limited:?} {free:?}");
+    let (limited, free) = (summary(Some(1.5)), summary(None));
+    assert!(limited.chosen.replication <= 1.0 && free.chosen.replication > 1.5, "{limited:?} {free:?}");
     assert!(1 < limited.chosen.layout.regions && limited.chosen.layout.regions < free.chosen.layout.regions);
     assert!(free.chosen.seconds < limited.chosen.seconds);
     assert_eq!((limited.warning, free.warning), (None, None));
@@ -328,8 +328,8 @@ fn a_cluster_keeps_room_for_a_lost_host_and_gives_its_hosts_equal_shares() {
             JobSpec { hosts, host_workers_max: 40 / hosts, max_replication: Some(limit), ..job(&points, 40) };
         plan_job(&spec, &points).summary.chosen
     };
-    let ample = chosen(4, 3.9);
-    assert_eq!((ample.layout.regions, chosen(40, 3.9).layout.regions), (40, 39));
+    let ample = chosen(4, 4.5);
+    assert_eq!((ample.layout.regions, chosen(40, 4.5).layout.regions), (40, 39));
     // The same plan would fit this limit, but not with a loss.
     let tight = chosen(4, 1.1 * ample.replication);
     assert!(
@@ -338,6 +338,22 @@ fn a_cluster_keeps_room_for_a_lost_host_and_gives_its_hosts_equal_shares() {
             && tight.replication < 0.95 * ample.replication,
         "{tight:?}"
     );
+}
+
+#[test]
+fn a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot() {
+    let points = points(400_000, |_, dice| cloud(9, dice));
+    let summary = |limit| {
+        let spec =
+            JobSpec { hosts: 4, host_workers_max: 10, max_replication: Some(limit), ..job(&points, 40) };
+        plan_job(&spec, &points).summary
+    };
+    // A twentieth of the regions could be lost within this limit, but not a quarter.
+    let limit = 1.25 * summary(4.5).chosen.replication;
+    let roomy = summary(limit);
+    assert!(1.25 * roomy.chosen.replication < 0.95 * limit && roomy.warning.is_none(), "{:?} {limit}", roomy);
+    let least = summary(0.01).chosen.replication;
+    assert!(summary(1.1 * least).warning.is_some_and(|warning| warning.contains("loss of a host")));
 }
 
 #[test]

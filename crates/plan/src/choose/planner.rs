@@ -1,8 +1,9 @@
 //! The planner's rule.
 //!
 //! Of the plans that fit memory, disk and the deadline, take the fastest whose forecast stays under the limit on
-//! replication through the loss of a host. If none does, take the one that copies least, and warn. If none fits
-//! memory and disk, refuse. Regions that are larger than memory get segments, so memory seldom decides.
+//! replication through the loss of its largest host. If none does, keep room for a small loss only; failing that, take
+//! the one that copies least; and warn. If none fits memory and disk, refuse. Regions that are larger than memory get
+//! segments, so memory seldom decides.
 //!
 //! Every node waits for each draft, so the search starts at the count that the data's shape suggests: several regions
 //! for each worker on clustered data, and one on connected data. It goes on only if that draft breaks a limit.
@@ -38,16 +39,30 @@ struct Planner<'a> {
     cancelled: Cancelled<'a>,
     /// Whether the data's boundaries are so cheap that a cluster should take several regions for each worker.
     is_clustered: bool,
+    /// The largest share of the regions whose loss the limit must have room for.
+    lost_share_max: f64,
     tried: Vec<Trial>,
 }
 
 /// The best plan, or the reason why the job is refused.
 pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
-    let mut planner =
-        Planner { spec, density, seams: Seams::default(), cancelled, is_clustered: false, tried: Vec::new() };
+    let mut planner = Planner {
+        spec,
+        density,
+        seams: Seams::default(),
+        cancelled,
+        is_clustered: false,
+        lost_share_max: 1.0,
+        tried: Vec::new(),
+    };
     match spec.regions {
         Some(regions) => drop(planner.attempt(regions.max(1))),
         None => planner.search(),
+    }
+    let can_lose_much = spec.regions.is_none() && spec.host_count() > 1;
+    if can_lose_much && !is_lean(spec, &planner.tried[planner.best()].outlook, 1.0) {
+        planner.lost_share_max = SMALL_LOSS_SHARE;
+        planner.search();
     }
     let chosen = planner.best();
     if spec.explain {
@@ -84,7 +99,7 @@ pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> R
 
 impl Planner<'_> {
     fn search(&mut self) {
-        let spec = self.spec;
+        let (spec, lost_max) = (self.spec, self.lost_share_max);
         let (points, most) = (self.density.points(), regions_max(spec));
         let [fewest, cheap] = [segments_max(spec), spec.segments.unwrap_or(SEGMENTS_CHEAP_MAX)]
             .map(|segments| regions_for(points, capacity(spec) * f64::from(segments)));
@@ -97,7 +112,7 @@ impl Planner<'_> {
             self.is_clustered = true;
             let first = self.attempt(most);
             let is_cheap = first.boundary_share < boundary_share_max;
-            if is_cheap && is_lean(spec, first) && fits_memory(spec, &first.forecast) {
+            if is_cheap && is_lean(spec, first, lost_max) && fits_memory(spec, &first.forecast) {
                 return;
             }
             self.is_clustered = false;
@@ -106,13 +121,13 @@ impl Planner<'_> {
             }
         }
         let natural = self.fitting(cheap.next_multiple_of(regions_for_all_nodes(spec)).min(most).max(fewest));
-        if is_lean(spec, self.attempt(natural)) {
+        if is_lean(spec, self.attempt(natural), lost_max) {
             return;
         }
         // Replication and disk rise with the count, and time falls.
         let lean = self.solve(fewest, natural, BOUNDARY_BYTES_ELASTICITY, |outlook| {
             let crossing = outlook.boundary_replication;
-            crossing / (crossing - excess(spec, outlook)).max(0.0)
+            crossing / (crossing - excess(spec, outlook, lost_max)).max(0.0)
         });
         let lean = self.fitting(lean);
         if let Some(deadline) = spec.deadline_seconds
@@ -269,7 +284,7 @@ impl Planner<'_> {
         let rank = |at: usize| {
             let outlook @ Outlook { forecast, .. } = &self.tried[at].outlook;
             let (roomy, stored) = (fits_memory(spec, forecast), fits_disk(spec, outlook));
-            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, outlook));
+            let (timely, lean) = (is_timely(spec, forecast), is_lean(spec, outlook, self.lost_share_max));
             let measure = match (roomy, stored, timely, lean) {
                 (false, ..) => forecast.task_memory_bytes as f64,
                 (true, false, ..) => outlook.host_disk_bytes,
@@ -284,17 +299,33 @@ impl Planner<'_> {
 
 /// By how much a forecast's replication must fall, to keep to the disks, and to its limit with room for its own error
 /// and for a lost host.
-fn excess(spec: &JobSpec, outlook: &Outlook) -> f64 {
+fn excess(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> f64 {
     let Forecast { layout, replication, disk_bytes, .. } = outlook.forecast;
-    let lost = if spec.workers > 1 { host_share(spec, layout.regions).min(LOST_SHARE_MAX) } else { 0.0 };
-    let room = lost * (LOST_BYTES_REPEATS * replication + LOST_INDEX_COPIES)
+    let lost = lost_share(spec, layout.regions).min(lost_share_max);
+    let room = repeated_share(lost) * replication
+        + lost.min(SMALL_LOSS_SHARE) * LOST_INDEX_COPIES
         + libm::hypot(outlook.replication_error, BORDER_BYTES_ERROR * outlook.boundary_replication);
     let overflow = (disk_bytes as f64 - disk(spec, spec.workers)) / spec.input_bytes().max(1) as f64;
     (replication + room - spec.max_replication.unwrap_or(f64::INFINITY)).max(overflow)
 }
 
-fn is_lean(spec: &JobSpec, outlook: &Outlook) -> bool {
-    excess(spec, outlook) <= 0.0
+/// The share of the regions that a job must be able to lose: its largest host's. On one host, it can lose only a worker.
+fn lost_share(spec: &JobSpec, regions: u32) -> f64 {
+    match (spec.workers, spec.host_count()) {
+        (..=1, _) => 0.0,
+        (_, ..=1) => SMALL_LOSS_SHARE,
+        _ => host_share(spec, regions),
+    }
+}
+
+/// The share of the bytes that such a loss repeats. The lost regions send and receive theirs again, which counts once,
+/// and they may have had more than their share.
+fn repeated_share(lost: f64) -> f64 {
+    (lost + lost.min(SMALL_LOSS_SHARE)).min(1.0)
+}
+
+fn is_lean(spec: &JobSpec, outlook: &Outlook, lost_share_max: f64) -> bool {
+    excess(spec, outlook, lost_share_max) <= 0.0
 }
 
 /// The replication that the direct exchange may reach. Fixed regions override a limit, and so leave none to spare.
@@ -357,10 +388,10 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         false => ". It would be refused without --insist.",
     };
     // A tiny job is mostly headers, and nobody minds them.
-    if let Some(limit) =
-        spec.max_replication.filter(|&limit| spec.regions.is_none() && chosen.replication > limit)
-        && chosen.replication * spec.input_bytes() as f64 > 1e6
-    {
+    let is_tiny = chosen.replication * spec.input_bytes() as f64 <= 1e6;
+    let limit = spec.max_replication.filter(|_| spec.regions.is_none() && !is_tiny).unwrap_or(f64::INFINITY);
+    let after_loss = chosen.replication * (1.0 + repeated_share(lost_share(spec, chosen.layout.regions)));
+    if chosen.replication > limit {
         let fitting =
             if spec.deadline_seconds.is_some() { "meets the deadline" } else { "fits the machines" };
         let mut leaner =
@@ -371,6 +402,12 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         });
         problems.push(format!(
             "no plan that {fitting} stays under a replication of {limit}; the least is about {:.2}{hint}",
+            chosen.replication
+        ));
+    } else if after_loss > limit && spec.queries.is_none() {
+        problems.push(format!(
+            "no plan keeps room under a replication of {limit} for the loss of a host, which would take this one \
+             from about {:.2} to {after_loss:.2}",
             chosen.replication
         ));
     }
