@@ -16,7 +16,7 @@ pub struct Schedule(schedule::Schedule);
 /// A node, an attempt and its assignment.
 type Run = (String, AttemptId, String);
 
-fn encode(value: &impl Serialize) -> String {
+pub fn encode(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("its maps have plain keys")
 }
 
@@ -24,11 +24,17 @@ fn malformed(error: serde_json::Error) -> Failure {
     Failure::new("KestrelError", format!("a message to the schedule is malformed: {error}"))
 }
 
+/// A panic must fail the job. As PyO3 raises it, it is no `Exception`, and would end the coordinator's thread.
+fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, Failure> {
+    catch_unwind(AssertUnwindSafe(work)).map_err(|panic| Failure::from_panic(&*panic))
+}
+
 #[pymethods]
 impl Schedule {
     #[new]
     fn new(setup: &str, now: f64) -> PyResult<Self> {
-        Ok(Schedule(schedule::Schedule::new(serde_json::from_str(setup).map_err(malformed)?, now)))
+        let setup = serde_json::from_str(setup).map_err(malformed)?;
+        Ok(guarded(|| Schedule(schedule::Schedule::new(setup, now)))?)
     }
 
     /// Returns the tasks to start, and a JSON list of the other actions.
@@ -47,24 +53,22 @@ impl Schedule {
             }
             Ok((runs, encode(&others)))
         };
-        let outcome =
-            py.detach(|| catch_unwind(AssertUnwindSafe(step)).map_err(|e| Failure::from_panic(&*e))?);
-        Ok(outcome?)
+        Ok(py.detach(|| guarded(step)?)?)
     }
 
     fn round(&self) -> u8 {
         self.0.round()
     }
 
-    fn progress(&self) -> String {
-        encode(&self.0.progress())
+    fn progress(&self) -> PyResult<String> {
+        Ok(guarded(|| encode(&self.0.progress()))?)
     }
 
     fn plan(&self) -> Option<String> {
         self.0.plan().map(encode)
     }
 
-    fn report(&mut self, seconds: f64) -> String {
-        encode(&self.0.report(seconds))
+    fn report(&mut self, seconds: f64) -> PyResult<String> {
+        Ok(guarded(|| encode(&self.0.report(seconds)))?)
     }
 }

@@ -10,6 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::allocator::set_retention;
+use crate::schedule::encode;
 use crate::store::{Blob, StoreClient, on_disk};
 
 /// Long enough for the next task to reuse the last one's memory. Faulting it in again took a tenth of the CPU.
@@ -51,6 +52,18 @@ impl Worker {
         let run =
             || serde_json::to_string(&self.0.run(&serde_json::from_str::<Assignment>(assignment_json)?));
         py.detach(run).map_err(|error| PyValueError::new_err(format!("malformed assignment: {error}")))
+    }
+
+    fn hand_over(&self, folder: &str) -> String {
+        encode(&self.0.hand_over(folder))
+    }
+
+    fn collect(&self, folder: &str, attempt: AttemptId) -> PyResult<Option<String>> {
+        let known = self
+            .0
+            .collect(folder, attempt)
+            .ok_or_else(|| PyValueError::new_err("its worker has forgotten it"));
+        Ok(known?.as_ref().map(encode))
     }
 
     fn lend(&self, folder: &str, threads: u32, time: f64) {

@@ -436,3 +436,41 @@ fn a_decoded_file_is_kept_until_a_task_of_another_region_comes_or_the_job_ends()
     worker.release(Some("job"));
     assert!(reads(1));
 }
+
+#[test]
+fn what_was_fetched_beside_a_lost_file_is_kept_and_not_fetched_again() {
+    let (nodes, kind) = (Nodes::start(), Kind::Points);
+    for (node, index) in [(0, 1), (1, 2), (2, 5)] {
+        nodes.store(node, kind, index);
+    }
+    let (worker, each) = (nodes.worker(read_digits), kestrel_store::section_bytes(&digit(0)).unwrap());
+    let run = |attempt, [third, fourth]: [NodeId; 2]| {
+        let inputs = [
+            (kind, 1, &[0][..]),
+            (kind, 2, &[1]),
+            (kind, 3, &[third]),
+            (kind, 4, &[fourth]),
+            (kind, 5, &[2]),
+        ];
+        worker.run(&Assignment { attempt, ..nodes.assignment(Stage::Home, &inputs) })
+    };
+    let first = run(1, [DEAD, DEAD]);
+    assert!(first.outcome.is_err() && first.read.is_empty());
+    assert_eq!((first.kept[0].bytes, first.kept[0].remote_bytes), (3 * each, 2 * each));
+
+    // Only the worker's own copies can now supply what it had.
+    nodes.folders[0].delete(&name(kind, 1)).unwrap();
+    nodes.store(2, kind, 3);
+    let second = run(2, [2, DEAD]);
+    assert_eq!(
+        (second.kept[0].bytes, &second.reused[..], &second.missing[..]),
+        (4 * each, &[1][..], &[][..])
+    );
+    nodes.servers[2].set_serving(false);
+    nodes.store(0, kind, 4);
+    let third = run(3, [2, 0]);
+    assert_eq!((rows(&third), third.read[0].bytes, &third.reused[..]), (12345, 5 * each, &[2][..]));
+    assert!(
+        nodes.folders[1].list(None).unwrap().iter().all(|file| !file.name.to_string().contains("fetched"))
+    );
+}

@@ -20,7 +20,7 @@ pub fn assign(
     need: &Need,
     (attempt, node): (AttemptId, NodeId),
     borrowed_threads: u32,
-    budget: &Budget,
+    spare_bytes_max: u64,
 ) -> Assignment {
     let mirrors = mirrors(job, node, need.task.stage);
     let mut is_named = vec![false; job.nodes.ids().len()];
@@ -63,7 +63,7 @@ pub fn assign(
         inputs,
         wanted: need.wanted(&job.graph),
         mirrors,
-        spare_bytes_max: spare_bytes_max(job, need, budget),
+        spare_bytes_max,
         borrowed_threads,
         borrowed_threads_max: borrowed_threads_max(job, node),
     }
@@ -116,12 +116,13 @@ fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
 
 /// How large a scratch file of this task may be and still get a spare copy. Each file that survives its
 /// node takes one link out of the chain of recovery, so a little spare replication buys much time.
-fn spare_bytes_max(job: &Job, need: &Need, budget: &Budget) -> u64 {
+///
+/// Also returns the most that all those copies can come to. That counts as spent until the attempt reports, since the
+/// tasks of a stage start together.
+pub fn spare_bytes_max(job: &Job, need: &Need, budget: &Budget) -> (u64, u64) {
     let (input_bytes, stage) = (job.setup.spec.input_bytes() as f64, job.graph.spec(need.task.stage));
     // Fixed regions leave no limit to measure the slack by, and must count what one process counts.
-    let has_slack = job.setup.spec.regions.is_none()
-        && budget.slack() > SPARE_SLACK * input_bytes
-        && (job.metrics.spare_bytes() as f64) < SPARE_SHARE_MAX * input_bytes;
+    let has_slack = job.setup.spec.regions.is_none() && budget.slack() > SPARE_SLACK * input_bytes;
     // A divided region is rebuilt with helpers, whose copies make better use of the room.
     if job.is_divided()
         || need.is_redo
@@ -129,10 +130,17 @@ fn spare_bytes_max(job: &Job, need: &Need, budget: &Budget) -> u64 {
         || !has_slack
         || starts_from_results(job, stage)
     {
-        return 0;
+        return (0, 0);
     }
     let share = if stage.round >= 2 { SPARE_FILE_SHARE_LATE } else { SPARE_FILE_SHARE_EARLY };
-    (share * input_bytes / f64::from(job.graph.tasks(stage.stage))) as u64
+    let usual = share * input_bytes / f64::from(job.graph.tasks(stage.stage));
+    let promised = job.attempts.running().map(|attempt| attempt.spare_bytes).sum::<u64>() as f64;
+    let left =
+        (SPARE_SHARE_MAX * input_bytes - job.metrics.spare_bytes() as f64).min(budget.room(false)) - promised;
+    let files = stage.outputs.iter().filter(|kind| !kind.is_durable()).count().max(1) as u64;
+    let at_once = job.graph.tasks(stage.stage).min(job.setup.spec.workers).max(1);
+    let each = usual.min(left / files as f64 / f64::from(at_once)) as u64;
+    (each, each * files)
 }
 
 /// What is made from result files, which are on two hosts, is quick to make again.

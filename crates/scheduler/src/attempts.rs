@@ -1,10 +1,13 @@
 //! The attempts in flight, those that were given up for lost, and how often each task has failed.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_task::TaskId;
+use kestrel_task::{Stage, TaskId};
 
+use crate::history::History;
 use crate::needs::Need;
+use crate::policy::FAILED_TASKS_TOLD_MAX;
 use crate::protocol::{AttemptId, NodeId};
 
 /// One run of one task on one node.
@@ -23,9 +26,26 @@ pub struct Attempt {
     pub is_speculative: bool,
     /// When it was told to stop. It keeps its slot until it does, and its receipt still counts.
     pub cancelled: Option<f64>,
+    /// The most that the spare copies of its outputs can come to.
+    pub spare_bytes: u64,
 }
 
 impl Attempt {
+    /// One that begins now.
+    pub fn new(need: Need, node: NodeId, now: f64) -> Attempt {
+        Attempt {
+            need,
+            node,
+            start: now,
+            served_from: now,
+            borrowed_seconds: 0.0,
+            lateness: 0.0,
+            is_speculative: false,
+            cancelled: None,
+            spare_bytes: 0,
+        }
+    }
+
     /// The seconds for which it may have had its node's core. A node's tasks take turns at that, so the time
     /// before the node's last success was another task's.
     pub fn service(&self, now: f64) -> f64 {
@@ -51,24 +71,31 @@ pub struct Attempts {
     lost: BTreeMap<AttemptId, (Attempt, f64)>,
     next_id: AttemptId,
     started: HashMap<NodeId, u32>,
-    failures: HashMap<TaskId, u32>,
+    /// By stage, under this coordinator and all before it.
+    pub begun: BTreeMap<Stage, u64>,
+    failures: BTreeMap<TaskId, u32>,
+    failed_hosts: HashMap<TaskId, Vec<u32>>,
 }
 
 impl Attempts {
     /// Ids count up from `first_id`.
-    pub fn new(first_id: AttemptId) -> Attempts {
-        Attempts { next_id: first_id, ..Attempts::default() }
+    pub fn new(first_id: AttemptId, history: &History) -> Attempts {
+        let (begun, failures) = (history.attempts.clone(), history.failures.iter().copied().collect());
+        Attempts { next_id: first_id, begun, failures, ..Attempts::default() }
     }
 
     /// Records a new attempt, and returns its id.
-    pub fn start(&mut self, need: Need, node: NodeId, is_speculative: bool, now: f64) -> AttemptId {
-        let (start, served_from, borrowed_seconds, lateness, cancelled) = (now, now, 0.0, 0.0, None);
-        let attempt =
-            Attempt { need, node, start, served_from, borrowed_seconds, lateness, is_speculative, cancelled };
+    pub fn start(&mut self, attempt: Attempt) -> AttemptId {
         self.running.insert(self.next_id, attempt);
-        *self.started.entry(node).or_default() += 1;
+        *self.started.entry(attempt.node).or_default() += 1;
+        *self.begun.entry(attempt.need.task.stage).or_default() += 1;
         self.next_id += 1;
         self.next_id - 1
+    }
+
+    /// Records an attempt that an earlier coordinator began.
+    pub fn adopt(&mut self, id: AttemptId, attempt: Attempt) {
+        self.running.insert(id, attempt);
     }
 
     /// How many attempts the node has been given.
@@ -127,7 +154,21 @@ impl Attempts {
     }
 
     /// Counts a failure, and returns how many the task has had.
-    pub fn count_failure(&mut self, task: TaskId) -> u32 {
+    pub fn count_failure(&mut self, task: TaskId, host: u32) -> u32 {
+        self.failed_hosts.entry(task).or_default().push(host);
         *self.failures.entry(task).and_modify(|count| *count += 1).or_insert(1)
+    }
+
+    /// The host of each of the task's failures.
+    pub fn failed_hosts(&self, task: TaskId) -> &[u32] {
+        self.failed_hosts.get(&task).map_or(&[], Vec::as_slice)
+    }
+
+    /// The tasks that have failed most, and how often.
+    pub fn most_failed(&self) -> Vec<(TaskId, u32)> {
+        let mut failures = Vec::from_iter(self.failures.iter().map(|(task, count)| (*task, *count)));
+        failures.sort_by_key(|(_, count)| Reverse(*count));
+        failures.truncate(FAILED_TASKS_TOLD_MAX);
+        failures
     }
 }

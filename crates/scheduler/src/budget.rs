@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{Class, Kind};
+use kestrel_task::{Class, Kind, TaskId};
 
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
-    FORECAST_MARGIN_MIN, HOST_SHARE_MAX, RESERVE_REPLICATION, RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN,
-    UNWRITTEN_MARGIN_LATE,
+    COPIED_SHARE_MAX, FORECAST_MARGIN_MIN, OVERRUN_REPLICATION_MAX, RESERVE_REPLICATION,
+    RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE,
 };
+use crate::protocol::NodeId;
+use crate::regions::state_inputs;
 
 /// A projection of the job's replication, in bytes.
 #[derive(Clone, Copy, Default)]
@@ -25,8 +27,10 @@ pub struct Budget {
     margin: f64,
     /// For the loss of one host.
     reserve: f64,
-    /// Whether the job must end above its limit whatever it does. Once true it stays so.
-    pub is_limit_out_of_reach: bool,
+    /// The part of `expected` that is each task's first run.
+    ordinary: f64,
+    /// Once the job must end above its limit whatever it does: the most that it may spend beyond that part.
+    extra_max: Option<f64>,
 }
 
 impl Budget {
@@ -35,8 +39,9 @@ impl Budget {
         let (spec, Some(plan)) = (&job.setup.spec, job.plan()) else { return };
         let unwritten = unwritten_bytes(job);
         let mut repeats = repeated_bytes(job, &unwritten);
-        let (mut certain, mut ordinary) = (0.0, 0.0);
-        self.expected = 0.0;
+        let (mut certain, mut ordinary) = (job.metrics.earlier_bytes() as f64, 0.0);
+        let strays = job.attempts.running().filter(|_| !job.is_divided());
+        self.expected = certain + strays.map(|each| remote_state(job, &each.need, each.node)).sum::<f64>();
         for kind in job.graph.kinds() {
             let (all, first) = (job.metrics.traffic_of(kind), job.metrics.first_traffic(kind));
             let Some(&to_write) = unwritten.get(&kind) else {
@@ -61,23 +66,44 @@ impl Budget {
 
         let input_bytes = spec.input_bytes() as f64;
         let host_share = job.nodes.largest_host() as f64 / f64::from(spec.workers.max(1));
-        let lost_share = host_share.max(1.0 / f64::from(plan.chosen.layout.regions)).min(HOST_SHARE_MAX);
-        let [least, most] =
-            RESERVED_COPIES_PER_REGION.map(|copies| lost_share * (ordinary + copies * input_bytes));
+        let lost_share = host_share.max(1.0 / f64::from(plan.chosen.layout.regions));
+        // A job that has one host cannot outlive it.
+        let lost_share = if host_share < 1.0 { lost_share } else { lost_share.min(COPIED_SHARE_MAX) };
+        let [least, most] = RESERVED_COPIES_PER_REGION
+            .map(|copies| lost_share * ordinary + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
-        // A fixed number of regions overrides the limit.
-        self.limit = spec.max_replication.filter(|_| spec.regions.is_none()).map(|limit| limit * input_bytes);
+        (self.limit, self.ordinary) = (job.metrics.limit().map(|limit| limit * input_bytes), ordinary);
         // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.
         let doubt =
             if is_counted { 2.0 * self.margin } else { unwritten.values().sum::<f64>() + self.margin };
-        self.is_limit_out_of_reach |= self.limit.is_some_and(|limit| certain - doubt > limit);
+        if self.limit.is_some_and(|limit| certain - doubt > limit) {
+            self.extra_max.get_or_insert(self.expected - ordinary + OVERRUN_REPLICATION_MAX * input_bytes);
+        }
+    }
+
+    /// Whether the job must end above its limit whatever it does. Once true it stays so.
+    pub fn is_limit_out_of_reach(&self) -> bool {
+        self.extra_max.is_some()
     }
 
     /// The bytes that optional copies may add. Only a recovery may use the reserve for the loss of a host.
-    /// A limit that is out of reach is no longer worth any time, and so holds nothing back.
+    /// A limit that is out of reach gives way to a fixed allowance.
     pub fn room(&self, is_recovering: bool) -> f64 {
-        let limit = self.limit.filter(|_| !self.is_limit_out_of_reach).unwrap_or(f64::INFINITY);
-        limit - self.expected - self.margin - if is_recovering { 0.0 } else { self.reserve }
+        match self.extra_max {
+            Some(extra_max) => extra_max - (self.expected - self.ordinary),
+            None => self.slack() - self.margin - if is_recovering { 0.0 } else { self.reserve },
+        }
+    }
+
+    /// Whether work may leave a node that cannot run it now but still has its files, at the price of `bytes`.
+    /// The reserve is not for this, since the node is likely to be back soon.
+    pub fn lets_leave(&self, job: &Job, node: NodeId, bytes: f64) -> bool {
+        bytes <= 0.0 || !job.nodes.is_newly_cut_off(node) && bytes <= self.room(false)
+    }
+
+    /// About what it costs to rebuild one region.
+    pub fn region_bytes(&self, job: &Job) -> f64 {
+        self.ordinary / f64::from(job.graph.regions().max(1))
     }
 
     /// How far under its limit the job is expected to end.
@@ -89,6 +115,29 @@ impl Budget {
     pub fn spend(&mut self, bytes: f64) {
         self.expected += bytes;
     }
+}
+
+/// The bytes of state that the task would read from other nodes, if it ran on this one.
+pub fn remote_state(job: &Job, need: &Need, node: NodeId) -> f64 {
+    let files = state_inputs(job, [need]).into_iter().filter_map(|id| job.lineage.file(id));
+    files.filter(|file| !file.holders.contains(&node)).map(|file| file.bytes as f64).sum()
+}
+
+/// About how many bytes of the exchange a second attempt at the task would read and write.
+pub fn second_attempt_bytes(job: &Job, need: &Need) -> f64 {
+    let mean = |kind: Kind| {
+        let forecast = job.plan().and_then(|plan| plan.kind_bytes.get(&kind).copied()).unwrap_or(0.0);
+        let total = forecast.max(job.metrics.first_traffic(kind).written_bytes as f64);
+        total / f64::from(job.graph.tasks(need.task.stage))
+    };
+    let read = |kind: Kind| {
+        let addressed = job.lineage.shuffle_bytes(kind).get(need.task.index as usize);
+        addressed.map_or(0.0, |bytes| *bytes as f64).max(mean(kind))
+    };
+    let is_exchanged = |kind: &Kind| kind.class() == Class::Exchange;
+    let inputs = job.graph.spec(need.task.stage).inputs.iter().map(|input| input.kind());
+    let outputs = need.wanted(&job.graph).into_iter();
+    inputs.filter(is_exchanged).map(read).chain(outputs.filter(is_exchanged).map(mean)).sum()
 }
 
 /// For each kind of exchange file, the bytes of the tasks that have yet to run for the first time.
@@ -130,15 +179,22 @@ fn repeated_bytes(job: &Job, unwritten: &BTreeMap<Kind, f64>) -> BTreeMap<Kind, 
     let redos = job.needs.all().iter().filter(|need| need.is_redo).copied();
     let duplicates = job.attempts.running().filter(|each| each.is_speculative || each.cancelled.is_some());
     let lost = job.attempts.lost().map(|(attempt, _)| Need::first_run(&job.graph, attempt.need.task));
+    // Which tasks an earlier coordinator's attempts were at is unknown, so they stand as one that is past the end.
+    let unheard = job.metrics.unheard().iter().filter(|(stage, _)| job.graph.get(**stage).is_some());
+    let unheard = unheard.map(|(&stage, &count)| {
+        (Need::first_run(&job.graph, TaskId { stage, index: job.graph.tasks(stage) }), count as f64)
+    });
+    let known = redos.chain(duplicates.map(|attempt| attempt.need)).chain(lost);
     let mut bytes = BTreeMap::<Kind, [f64; 2]>::new();
-    for need in redos.chain(duplicates.map(|attempt| attempt.need)).chain(lost) {
+    for (need, count) in known.map(|need| (need, 1.0)).chain(unheard) {
         let inputs = job.graph.spec(need.task.stage).inputs.iter().map(|input| (input.kind(), 1));
         for (kind, side) in need.wanted(&job.graph).into_iter().map(|kind| (kind, 0)).chain(inputs) {
             let Some(rest) = unwritten.get(&kind) else { continue };
             let total = job.metrics.first_traffic(kind).written_bytes as f64 + rest;
             let mean = || total / f64::from(job.graph.tasks(need.task.stage));
             let known = job.metrics.first_bytes_of(need.task, kind);
-            bytes.entry(kind).or_default()[side] += known.map_or_else(mean, |known| known[side] as f64);
+            bytes.entry(kind).or_default()[side] +=
+                count * known.map_or_else(mean, |known| known[side] as f64);
         }
     }
     bytes

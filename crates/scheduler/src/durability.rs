@@ -9,7 +9,7 @@ use crate::lineage::File;
 use crate::messages::{OperationId, StoredFile};
 use crate::policy::{
     BROADCAST_BYTES_PER_HOLDER_MAX, BROADCAST_PATIENCE_SECONDS, COPIES_PER_NODE_MAX,
-    LATE_FACTOR_UNPREDICTABLE, OPERATION_PATIENCE_SECONDS,
+    LATE_FACTOR_UNPREDICTABLE, NODES_PER_SLOW_NODE, OPERATION_BLIND_SECONDS, OPERATION_PATIENCE_SECONDS,
 };
 use crate::protocol::NodeId;
 
@@ -115,20 +115,28 @@ impl Durability {
     }
 
     /// The nodes whose operations take far longer than confirmations usually do: slow disks, most likely.
-    fn laggards(&self, operations: &Operations, now: f64) -> BTreeSet<NodeId> {
+    fn laggards(&self, job: &Job, operations: &Operations) -> BTreeSet<NodeId> {
         let seconds = &self.confirm_seconds;
-        if seconds.len() < 2 * operations.running.len() || seconds.is_empty() {
-            return BTreeSet::new();
+        let usual = seconds.get(seconds.len() * 3 / 4).copied().unwrap_or(0.0);
+        let overdue_by = |patience: f64| {
+            let durable = operations.running.values().filter(|(each, _)| each.files()[0].kind.is_durable());
+            let late =
+                durable.filter(|(_, start)| job.now - start > patience + LATE_FACTOR_UNPREDICTABLE * usual);
+            BTreeSet::from_iter(late.map(|(each, _)| each.ends().0))
+        };
+        if seconds.len() >= 2 * operations.running.len() {
+            return overdue_by(OPERATION_PATIENCE_SECONDS);
         }
-        let patience =
-            OPERATION_PATIENCE_SECONDS + LATE_FACTOR_UNPREDICTABLE * seconds[seconds.len() * 3 / 4];
-        let overdue = operations.running.values().filter(|(_, start)| now - start > patience);
-        overdue.filter(|(each, _)| each.files()[0].kind.is_durable()).map(|(each, _)| each.ends().0).collect()
+        // With little to compare them with, many late hosts are merely busy, and more copies would not help.
+        let late = overdue_by(OPERATION_BLIND_SECONDS);
+        let hosts = BTreeSet::from_iter(late.iter().map(|node| job.nodes[*node].host));
+        let are_few = hosts.len() <= 1 + job.nodes.hosts().count() / NODES_PER_SLOW_NODE;
+        if are_few { late } else { overdue_by(OPERATION_BLIND_SECONDS + job.setup.stall_seconds) }
     }
 
     /// Another copy of each durable file that is readable on one host only.
     pub fn second_copies(&self, job: &Job, operations: &Operations) -> Vec<FileCopy> {
-        let (nodes, laggards) = (&job.nodes, self.laggards(operations, job.now));
+        let (nodes, laggards) = (&job.nodes, self.laggards(job, operations));
         let (mut fetching, mut tasks) = (vec![0u32; nodes.ids().len()], vec![0u32; nodes.ids().len()]);
         job.attempts.running().for_each(|each| tasks[each.node as usize] += 1 + u32::from(each.need.is_redo));
         let mut under_way: BTreeMap<FileId, Vec<NodeId>> = BTreeMap::new();

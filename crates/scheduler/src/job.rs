@@ -10,7 +10,10 @@ use crate::messages::{Setup, StoredFile};
 use crate::metrics::Metrics;
 use crate::needs::Needs;
 use crate::nodes::Nodes;
-use crate::policy::{SHARD_COPIES_IN_MEMORY, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE};
+use crate::policy::{
+    ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, SHARD_COPIES_IN_MEMORY, UNSEEN_PART_STATE_SHARE,
+    UNSEEN_STATE_SHARE,
+};
 use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
 use crate::times::{TimeModel, remainder};
@@ -53,10 +56,10 @@ impl Job {
             lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             needs: Needs::default(),
             nodes,
-            attempts: Attempts::new(setup.first_attempt),
+            attempts: Attempts::new(setup.first_attempt, &setup.history),
             times: TimeModel::new(Arc::clone(&graph), rows.collect(), threads),
             stragglers: Stragglers::new(threads, setup.poll_seconds),
-            metrics: Metrics::new(setup.spec.clone()),
+            metrics: Metrics::new(setup.spec.clone()).after(setup.earlier_runs.clone()),
             setup,
             graph,
         }
@@ -80,6 +83,28 @@ impl Job {
     /// Whether a task that must run on this node may as well wait for it.
     pub fn is_worth_waiting_for(&self, node: NodeId) -> bool {
         self.is_fit(node) || self.nodes.can_work(node) && !self.stragglers[node].is_stuck
+    }
+
+    /// Whether the node's work must go elsewhere, even if that breaks the limit on replication.
+    pub fn is_past_waiting_for(&self, node: NodeId) -> bool {
+        let patience = ABSENCE_PATIENCE_SECONDS.min(self.setup.stall_seconds / 2.0);
+        !self.nodes.is_readable(node)
+            || self.nodes.stays_absent(node, patience)
+            || self.stragglers[node].lateness >= HOPELESS_LATENESS
+                && self.stragglers[node].service >= patience
+    }
+
+    /// Whether the task has failed on the node's host, and a host where it has not is fit.
+    pub fn shuns(&self, task: TaskId, node: NodeId) -> bool {
+        let failed = self.attempts.failed_hosts(task);
+        let has_failed = |node: NodeId| failed.contains(&self.nodes[node].host);
+        has_failed(node) && !self.fit_nodes().all(has_failed)
+    }
+
+    /// The node that has kept what a failed attempt at the task fetched, and the bytes of that.
+    pub fn kept_for(&self, task: TaskId) -> Option<(NodeId, f64)> {
+        let (name, bytes) = self.metrics.kept_for(task)?;
+        Some((self.nodes.find(name).filter(|node| self.nodes.is_readable(*node))?, bytes as f64))
     }
 
     /// The nodes that should be given work.

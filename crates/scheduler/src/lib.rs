@@ -13,6 +13,7 @@
 //! | `times` | How long each task takes. |
 //! | `stragglers` | Which attempts are late, and which nodes are slow. |
 //! | [`metrics`] | Bytes and seconds so far, and the report. |
+//! | `history` | What of all that must outlive a coordinator. |
 //!
 //! It then asks the types that decide. They read that record, and own only their own decisions:
 //!
@@ -34,6 +35,7 @@ mod budget;
 mod cores;
 mod durability;
 mod garbage;
+mod history;
 mod job;
 mod lineage;
 mod messages;
@@ -50,6 +52,7 @@ mod stealing;
 mod stragglers;
 mod times;
 
+pub use history::History;
 pub use messages::{Action, Event, Failure, Member, Meters, OperationId, Setup, StoredFile};
 pub use progress::{Bottleneck, Progress};
 pub use schedule::Schedule;

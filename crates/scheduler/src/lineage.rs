@@ -107,6 +107,11 @@ impl Lineage {
         (self.ran_counts[stage as usize][0], self.ran[stage as usize].len())
     }
 
+    /// How many tasks have run, in all stages.
+    pub fn tasks_done(&self) -> usize {
+        self.ran_counts.iter().map(|[ran, _]| ran).sum()
+    }
+
     /// How many of those that count as run had nothing to do.
     pub fn idle_count(&self, stage: Stage) -> usize {
         self.ran_counts[stage as usize][1]

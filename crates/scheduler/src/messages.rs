@@ -1,10 +1,13 @@
 //! All that a schedule hears from the world, and all that it asks of it. Nodes go by name.
 
-use kestrel_task::{JobSpec, Pace, TaskError};
+use std::collections::BTreeMap;
+
+use kestrel_task::{JobSpec, Kind, Pace, TaskError};
 use serde::{Deserialize, Serialize};
 
+use crate::history::History;
 use crate::metrics::Fault;
-use crate::protocol::{Assignment, AttemptId, Receipt};
+use crate::protocol::{Assignment, AttemptId, Receipt, Unfinished};
 
 /// Numbers a store operation, which is a copy or a confirmation, so that its answer can be matched to it.
 pub type OperationId = u64;
@@ -30,6 +33,16 @@ pub struct Setup {
     /// read every shard, a shard's holders merely have it cached, and one copy of a result is enough.
     #[serde(default)]
     pub is_external: bool,
+    /// The last that an earlier coordinator published.
+    #[serde(default)]
+    pub history: History,
+    /// How many coordinators in a row have been lost with no task done. Each counts as a failure of every task, since
+    /// one that kills the coordinator's own worker leaves nobody to count it.
+    #[serde(default)]
+    pub barren_turns: u32,
+    /// What runs of the job that failed or were cancelled have spent. See [`History::replicated_bytes`].
+    #[serde(default)]
+    pub earlier_runs: BTreeMap<Kind, u64>,
 }
 
 /// A shard or a result.
@@ -120,6 +133,9 @@ pub enum Event {
         receipts: Vec<Receipt>,
         /// Each node's name, with the files that it holds.
         files: Vec<(String, Vec<(String, String)>)>,
+        /// The attempts that go on, and will report like any other.
+        #[serde(default)]
+        running: Vec<Unfinished>,
     },
     /// The answer to [`Action::Record`].
     Recorded(Pace),

@@ -8,7 +8,8 @@ use kestrel_task::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{Read, Receipt, Waits};
+use crate::policy::WARNED_BYTES_MIN;
+use crate::protocol::{AttemptId, Read, Receipt, Waits};
 
 /// How an attempt ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,9 +118,12 @@ pub struct Report {
     pub forecast_replication: f64,
     /// The limit on it that the job was given, if any.
     pub max_replication: Option<f64>,
-    /// When a cluster found that the job must end above that limit, and stopped holding back copies for it.
+    /// When a cluster found that the job must end above that limit, which is at its end if not before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit_out_of_reach_at: Option<f64>,
+    /// Says so, in words for the user, if the job did end above it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
     /// The vectors and sketches that were sent, for each point. The papers count replication in this way.
     pub copies: f64,
     /// The denominator of replication.
@@ -156,7 +160,7 @@ pub struct Report {
     pub scores: Option<Scoring>,
     /// With scores, the largest groups of near-duplicates.
     pub duplicate_groups: Vec<DuplicateGroup>,
-    /// Every attempt.
+    /// Every attempt, but for those of earlier coordinators that left no receipt.
     pub timeline: Vec<Span>,
     /// What went wrong along the way.
     pub faults: Vec<Fault>,
@@ -180,6 +184,12 @@ pub struct Metrics {
     copies: u64,
     /// The copies of state that let another node work on a region.
     moved_bytes: u64,
+    /// What failed attempts have fetched and kept, and on which node. It counts when it is used, or no longer can be.
+    kept: BTreeMap<(TaskId, AttemptId), (String, Vec<Read>)>,
+    /// By stage, the attempts of earlier coordinators whose receipts were not found.
+    unheard: BTreeMap<Stage, u64>,
+    /// The replication of earlier runs of the job.
+    earlier_runs: BTreeMap<Kind, u64>,
     /// What each task's first success moved.
     first_kinds: BTreeMap<Kind, Traffic>,
     first_successes: BTreeMap<TaskId, Cost>,
@@ -204,6 +214,9 @@ impl Metrics {
             kinds: BTreeMap::new(),
             copies: 0,
             moved_bytes: 0,
+            kept: BTreeMap::new(),
+            unheard: BTreeMap::new(),
+            earlier_runs: BTreeMap::new(),
             first_kinds: BTreeMap::new(),
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
@@ -216,11 +229,21 @@ impl Metrics {
         }
     }
 
+    /// The same account, after runs that have spent this much.
+    pub(crate) fn after(self, earlier_runs: BTreeMap<Kind, u64>) -> Metrics {
+        Metrics { earlier_runs, ..self }
+    }
+
     /// Counts one attempt, whatever its outcome.
     pub fn add(&mut self, receipt: &Receipt) {
         let (task, node, start) = (receipt.task, receipt.node.clone(), receipt.start);
         let written: Vec<_> = receipt.written.iter().map(|file| (file.kind, file.bytes)).collect();
         add_traffic(&mut self.kinds, &written, &receipt.read);
+        self.kept.retain(|(_, attempt), _| !receipt.reused.contains(attempt));
+        if !receipt.kept.is_empty() {
+            self.kept.insert((task, receipt.attempt), (node.clone(), receipt.kept.clone()));
+        }
+        self.write_off_kept(|kept_for| kept_for == task && receipt.outcome.is_ok());
         for file in receipt.written.iter().filter(|file| file.mirror.is_some()) {
             self.add_copy(file.kind, file.bytes);
         }
@@ -285,6 +308,53 @@ impl Metrics {
         });
     }
 
+    /// Counts what was kept for these tasks as read for nothing.
+    pub(crate) fn write_off_kept(&mut self, is_meant: impl Fn(TaskId) -> bool) {
+        for (_, (_, read)) in self.kept.extract_if(.., |(task, _), _| is_meant(*task)) {
+            add_traffic(&mut self.kinds, &[], &read);
+        }
+    }
+
+    /// The node that last kept inputs for the task, and their bytes.
+    pub(crate) fn kept_for(&self, task: TaskId) -> Option<(&str, u64)> {
+        let (_, (node, read)) = self.kept.range((task, 0)..=(task, AttemptId::MAX)).next_back()?;
+        Some((node, read.iter().map(|read| read.bytes).sum()))
+    }
+
+    /// Counts attempts of earlier coordinators that left no receipt. Each is charged as its stage's mean success.
+    pub(crate) fn add_unheard(&mut self, stage: Stage, attempts: u64) {
+        if attempts > 0 {
+            *self.unheard.entry(stage).or_default() += attempts;
+        }
+    }
+
+    /// By stage, how many of those there are.
+    pub(crate) fn unheard(&self) -> &BTreeMap<Stage, u64> {
+        &self.unheard
+    }
+
+    /// The replication of earlier runs of the job.
+    pub(crate) fn earlier_bytes(&self) -> u64 {
+        self.earlier_runs.values().sum()
+    }
+
+    /// Counts those of an earlier coordinator's copies of one kind, `bytes` in all, that have left no trace.
+    pub(crate) fn add_forgotten_copies(&mut self, kind: Kind, bytes: u64) {
+        self.add_copy(kind, bytes.saturating_sub(self.traffic_of(kind).copied_bytes));
+    }
+
+    /// These figures for each kind that counts as replication, where they are not zero.
+    pub(crate) fn bytes_by_kind(&self, figures: [fn(&Traffic) -> u64; 2]) -> [BTreeMap<Kind, u64>; 2] {
+        let (kinds, _) = self.traffic();
+        let counted = || kinds.iter().filter(|(_, traffic)| traffic.replicated_bytes > 0);
+        figures.map(|figure| {
+            counted()
+                .map(|(kind, traffic)| (*kind, figure(traffic)))
+                .filter(|(_, bytes)| *bytes > 0)
+                .collect()
+        })
+    }
+
     /// Counts a second copy.
     pub(crate) fn add_copy(&mut self, kind: Kind, bytes: u64) {
         let traffic = self.kinds.entry(kind).or_default();
@@ -317,7 +387,35 @@ impl Metrics {
 
     /// How many of the stage's tasks have had a success.
     pub(crate) fn successes(&self, stage: Stage) -> usize {
-        self.first_successes.range(TaskId { stage, index: 0 }..TaskId { stage, index: u32::MAX }).count()
+        self.costs(stage).count()
+    }
+
+    fn costs(&self, stage: Stage) -> impl Iterator<Item = &Cost> {
+        let tasks = TaskId { stage, index: 0 }..TaskId { stage, index: u32::MAX };
+        self.first_successes.range(tasks).map(|(_, cost)| cost)
+    }
+
+    /// The job's limit on replication, if one applies. A fixed number of regions overrides it.
+    pub(crate) fn limit(&self) -> Option<f64> {
+        self.spec.max_replication.filter(|_| self.spec.regions.is_none())
+    }
+
+    /// The limit, if this much replication breaks it. The plan of a job with queries makes no such promise.
+    pub(crate) fn limit_broken_by(&self, replication: f64) -> Option<f64> {
+        self.limit().filter(|limit| replication > *limit && self.spec.queries.is_none())
+    }
+
+    fn warning(&self, replication: f64) -> Option<String> {
+        let input_bytes = self.spec.input_bytes() as f64;
+        let limit =
+            self.limit_broken_by(replication).filter(|_| replication * input_bytes > WARNED_BYTES_MIN)?;
+        let earlier = match self.earlier_bytes() as f64 / input_bytes {
+            0.0 => String::new(),
+            share => format!(", with {share:.2} from runs that failed or were cancelled"),
+        };
+        Some(format!(
+            "replication ended at {replication:.3}{earlier}, over the limit of {limit}. The answer is exact all the same."
+        ))
     }
 
     /// What the regions counted when their rules were chosen.
@@ -377,12 +475,26 @@ impl Metrics {
             add_traffic(&mut kinds, &cost.written, &cost.read);
             copies += cost.copies;
         }
+        for (&stage, &attempts) in &self.unheard {
+            let mut of_stage = BTreeMap::new();
+            self.costs(stage).for_each(|cost| add_traffic(&mut of_stage, &cost.written, &cost.read));
+            let share = attempts as f64 / self.successes(stage).max(1) as f64;
+            for (kind, all) in of_stage {
+                let traffic = kinds.entry(kind).or_default();
+                traffic.written_bytes += (share * all.written_bytes as f64) as u64;
+                traffic.read_bytes += (share * all.read_bytes as f64) as u64;
+                traffic.network_bytes += (share * all.network_bytes as f64) as u64;
+            }
+        }
         for (kind, traffic) in &mut kinds {
             traffic.replicated_bytes = match kind.class() {
                 Class::Exchange => traffic.exchanged_bytes(),
                 Class::State => traffic.network_bytes,
                 Class::Input | Class::Control | Class::Result => 0,
             };
+        }
+        for (kind, bytes) in &self.earlier_runs {
+            kinds.entry(*kind).or_default().replicated_bytes += bytes;
         }
         (kinds, copies)
     }
@@ -394,6 +506,8 @@ impl Metrics {
         let cpu_seconds: f64 = self.timeline.iter().map(|span| span.cpu_seconds).sum();
         let cpu_seconds_needed: f64 = self.first_successes.values().map(|cost| cost.cpu_seconds).sum();
         let forecast = self.plan.as_ref().map(|plan| &plan.chosen);
+        let tasks_run = self.timeline.len() as u64 + self.unheard.values().sum::<u64>();
+        let replication = self.share_of_input(kinds.values());
         Report {
             points: self.spec.points,
             queries: self.spec.queries.map(|queries| queries.rows),
@@ -401,10 +515,11 @@ impl Metrics {
             k: self.spec.k,
             metric: self.spec.metric,
             regions: forecast.map_or(0, |forecast| forecast.layout.regions),
-            replication: self.share_of_input(kinds.values()),
+            replication,
             forecast_replication: forecast.map_or(0.0, |forecast| forecast.replication),
             max_replication: self.spec.max_replication,
             limit_out_of_reach_at: self.limit_out_of_reach_at,
+            warning: self.warning(replication),
             copies: copies as f64 / self.spec.points.max(1) as f64,
             input_bytes: self.spec.input_bytes(),
             control_bytes: of_class(Class::Control).map(Traffic::exchanged_bytes).sum(),
@@ -415,8 +530,8 @@ impl Metrics {
             cpu_seconds,
             cpu_seconds_redone: (cpu_seconds - cpu_seconds_needed).max(0.0),
             straggler_ratio: straggler_ratio(&self.timeline, self.spec.workers),
-            tasks_run: self.timeline.len() as u64,
-            tasks_redone: (self.timeline.len() - self.first_successes.len()) as u64,
+            tasks_run,
+            tasks_redone: tasks_run - self.first_successes.len() as u64,
             digest: format!("{:016x}{:016x}", self.digest[0], self.digest[1]),
             rounds: (0..=4).map(|round| self.round(graph, round, &kinds)).collect(),
             kinds,

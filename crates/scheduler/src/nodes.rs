@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::messages::Member;
 use crate::policy::{
-    AFTER_EXCLUSION_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS, EXCLUDED_SPELL_SECONDS, FALLBACK_SECONDS,
-    FETCH_FAILURE_SPELL_SECONDS, HOSTS_PER_EXCLUDED_HOST, NODES_PER_SLOW_NODE, PROBATION_SECONDS,
-    SLOW_SPELL_SECONDS,
+    ABSENCES_MAX, AFTER_EXCLUSION_SECONDS, CUT_OFF_GRACE_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS,
+    EXCLUDED_SPELL_SECONDS, FALLBACK_SECONDS, FETCH_FAILURE_SPELL_SECONDS, HOSTS_PER_EXCLUDED_HOST,
+    NODES_PER_SLOW_NODE, PROBATION_SECONDS, SLOW_SPELL_SECONDS, UNHEALTHY_SPELL_SECONDS,
 };
 use crate::protocol::NodeId;
 
@@ -63,6 +63,10 @@ pub struct Node {
     is_cut_off: bool,
     /// The host that last had to do without it, and when.
     last_fallback: Option<(u32, f64)>,
+    /// Since when it has been unable to work, if it is.
+    absent_since: Option<f64>,
+    /// How often it has become so since its last success.
+    absences: u32,
 }
 
 /// Every node that the job has heard of.
@@ -75,6 +79,10 @@ pub struct Nodes {
     residents: Vec<Vec<NodeId>>,
     /// Pairs of (reader, holder) where the first could not reach the second.
     fetch_failures: BTreeMap<(NodeId, NodeId), Penalty>,
+    /// For each pair of hosts, the last node of the first that could not reach the second.
+    last_cut_off: HashMap<(u32, u32), NodeId>,
+    /// For each host, its last node that could not store a file.
+    last_unhealthy: HashMap<u32, NodeId>,
     now: f64,
 }
 
@@ -108,6 +116,11 @@ impl Nodes {
         self.all.len() as NodeId - 1
     }
 
+    /// `None` if the job has not heard of it.
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.ids.get(name).copied()
+    }
+
     /// Returns whether the node has restarted since it was last seen.
     pub fn mark_up(&mut self, id: NodeId, member: Member) -> bool {
         let host_count = self.hosts.len() as u32;
@@ -133,12 +146,36 @@ impl Nodes {
 
     /// Notes that a task or a copy failed because `reader` could not reach `holder`.
     pub fn note_fetch_failure(&mut self, reader: NodeId, holder: NodeId) {
-        if self[reader].is_up && self.is_readable(holder) {
-            self.fetch_failures
-                .entry((reader, holder))
-                .or_default()
-                .strike(self.now, FETCH_FAILURE_SPELL_SECONDS);
+        if !self[reader].is_up || !self.is_readable(holder) {
+            return;
         }
+        let (near, far) = (self[reader].host, self[holder].host);
+        let last = self.last_cut_off.insert((near, far), reader).filter(|_| near != far);
+        for node in self.suspects(reader, last) {
+            let penalty = self.fetch_failures.entry((node, holder)).or_default();
+            penalty.strike(self.now, FETCH_FAILURE_SPELL_SECONDS);
+        }
+    }
+
+    /// Notes that a node could not store a file.
+    pub fn note_storage_failure(&mut self, id: NodeId) {
+        let last = self.last_unhealthy.insert(self[id].host, id);
+        for node in self.suspects(id, last) {
+            self.all[node as usize].unhealthy.strike(self.now, UNHEALTHY_SPELL_SECONDS);
+        }
+    }
+
+    /// The nodes to distrust for a fault on `id`, which its host last had on the node `last`. They share their links
+    /// and often a disk, so a fault that has shown on two of them is taken to be the host's.
+    fn suspects(&self, id: NodeId, last: Option<NodeId>) -> Vec<NodeId> {
+        let is_shared = last.is_some_and(|last| last != id);
+        let mates = self.host_mates(id).iter().filter(|mate| is_shared && **mate != id && self[**mate].is_up);
+        mates.copied().chain([id]).collect()
+    }
+
+    /// Notes that a task has succeeded on the node.
+    pub fn note_success(&mut self, id: NodeId) {
+        self[id].absences = 0;
     }
 
     /// Notes that a reader had to do without `holder`. Returns whether another host did too, lately.
@@ -190,7 +227,23 @@ impl Nodes {
             self[reader].is_cut_off |=
                 self.is_readable(holder) && self.fetch_failures[&(reader, holder)].holds(self.now);
         }
+        for id in self.ids() {
+            let (is_absent, now, node) = (!self.can_work(id), self.now, &mut self.all[id as usize]);
+            node.absences += u32::from(is_absent && node.absent_since.is_none());
+            node.absent_since = node.absent_since.or(Some(now)).filter(|_| is_absent);
+        }
         excluded
+    }
+
+    /// Whether it has been unable to work for this long, or again and again.
+    pub fn stays_absent(&self, id: NodeId, seconds: f64) -> bool {
+        let node = &self[id];
+        node.absent_since.is_some_and(|since| self.now - since >= seconds || node.absences >= ABSENCES_MAX)
+    }
+
+    /// Whether it has only just failed to reach another node, which may be the one at fault.
+    pub fn is_newly_cut_off(&self, id: NodeId) -> bool {
+        self[id].is_cut_off && !self.stays_absent(id, CUT_OFF_GRACE_SECONDS)
     }
 
     /// Whether its files can be counted on.

@@ -1,17 +1,17 @@
 //! Which node runs which task next.
 //!
 //! In a divided job, a region's tasks go to its team: see [`crate::regions`]. Any other task is *pinned* if it reads
-//! state, since moving state counts as replication; otherwise it is *movable*, and merely prefers a node that holds
+//! state, since moving state counts as replication, and leaves it only if the budget allows; otherwise it is *movable*, and merely prefers a node that holds
 //! its own input. Every node gets one task before any gets two. The second hides the first one's waits, and is sent
 //! only when the first is nearly done. The last tasks of a stage are kept back for whichever nodes fall idle first.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskId, Width};
 
 use crate::attempts::Attempt;
-use crate::budget::Budget;
+use crate::budget::{Budget, remote_state, second_attempt_bytes};
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
@@ -37,13 +37,13 @@ pub struct Placement {
 
 impl Placement {
     /// The attempts to begin now.
-    pub fn place(&mut self, job: &Job, regions: &Regions, budget: &Budget) -> Vec<Start> {
+    pub fn place(&mut self, job: &Job, regions: &Regions, budget: &mut Budget) -> Vec<Start> {
         let slots = vec![Slots::default(); job.nodes.ids().len()];
-        let mut step = Step { job, regions, slots, redo_waited: 0.0, starts: Vec::new() };
+        let mut step = Step { job, regions, budget, slots, redo_waited: 0.0, starts: Vec::new() };
         job.attempts.running().for_each(|each| step.occupy(&each.need, each.node, each.work_done(job.now)));
         // For each task that is running: how many attempts it has, and whether all are late.
         let mut running: HashMap<TaskId, (usize, bool)> = HashMap::new();
-        for attempt in job.attempts.wanted().filter(|attempt| !step.is_hopeless(attempt, budget)) {
+        for attempt in job.attempts.wanted().filter(|attempt| !step.is_hopeless(attempt)) {
             let (count, is_late) = running.entry(attempt.need.task).or_insert((0, true));
             (*count, *is_late) = (*count + 1, *is_late && attempt.is_late());
         }
@@ -73,16 +73,54 @@ impl Placement {
     }
 }
 
-/// The slow nodes whose pinned tasks would hold up a job that is not divided for longer than rebuilding their state
-/// elsewhere. Fetching it instead would only wait on the same node.
-pub fn too_slow_to_wait_for(job: &Job) -> Vec<NodeId> {
-    let is_too_slow = |node: &NodeId| {
-        let pinned = job.needs.all().iter().filter(|need| state_holders(job, need.task) == [*node]);
-        let seconds: f64 = pinned.filter_map(|need| job.times.median_seconds(need)).sum();
-        seconds * (job.stragglers[*node].task_slowdown() - 1.0)
-            > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now
+/// The nodes whose state is better rebuilt elsewhere, in a job that is not divided.
+///
+/// A slow node's pinned tasks may hold the job up for longer than that takes, and fetching the state would only wait
+/// on the same node. A node that is past waiting for must be left in any case, and rebuilding moves fewer bytes than if
+/// each later task fetched it.
+pub fn not_to_wait_for(job: &Job, budget: &mut Budget) -> Vec<NodeId> {
+    let pinned = |node| {
+        let is_pinned = move |need: &&Need| own_state_holders(job, need.task).contains(&node);
+        job.needs.all().iter().filter(is_pinned)
     };
-    job.nodes.ids().filter(|node| !job.is_divided() && job.nodes.is_slow(*node)).filter(is_too_slow).collect()
+    let is_given_up = |node: &NodeId| {
+        if job.is_past_waiting_for(*node) {
+            let is_stranded = |need: &&Need| {
+                need.is_ready
+                    && own_state_holders(job, need.task).iter().all(|id| !job.is_worth_waiting_for(*id))
+            };
+            return pinned(*node)
+                .filter(is_stranded)
+                .any(|need| leaving_bytes(job, need) > budget.room(false).max(0.0));
+        }
+        if !job.nodes.is_slow(*node) {
+            return false;
+        }
+        let waiting = || job.needs.all().iter().filter(|need| state_holders(job, need.task) == [*node]);
+        let seconds: f64 = waiting().filter_map(|need| job.times.median_seconds(need)).sum();
+        let regions = BTreeSet::from_iter(waiting().filter_map(|need| need.region)).len();
+        let bytes = budget.region_bytes(job) * regions as f64;
+        let is_worth_it = bytes <= budget.room(true)
+            && seconds * (job.stragglers[*node].task_slowdown() - 1.0)
+                > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now;
+        budget.spend(if is_worth_it { bytes } else { 0.0 });
+        is_worth_it
+    };
+    job.nodes
+        .ids()
+        .filter(|node| !job.is_divided() && job.nodes.is_readable(*node))
+        .filter(is_given_up)
+        .collect()
+}
+
+/// The state that would cross the network if the task left it. The region's later tasks would each fetch theirs too.
+fn leaving_bytes(job: &Job, need: &Need) -> f64 {
+    if own_state_holders(job, need.task).is_empty() {
+        return 0.0;
+    }
+    let later = need.region.into_iter().flat_map(|region| needs_of(job, region));
+    let tasks = later.filter(|other| other.task.stage > need.task.stage).chain([need]);
+    tasks.flat_map(|need| state_inputs(job, [need])).map(|id| job.expected_bytes(id)).sum()
 }
 
 /// What one node is running.
@@ -100,6 +138,7 @@ struct Slots {
 struct Step<'a> {
     job: &'a Job,
     regions: &'a Regions,
+    budget: &'a mut Budget,
     slots: Vec<Slots>,
     /// For how long some redo has been without a node.
     redo_waited: f64,
@@ -117,6 +156,7 @@ impl Step<'_> {
 
     fn start(&mut self, need: &Need, node: NodeId, is_speculative: bool) {
         self.occupy(need, node, 0.0);
+        self.budget.spend(if self.has_team(need) { 0.0 } else { remote_state(self.job, need, node) });
         self.starts.push(Start { need: *need, node, is_speculative });
     }
 
@@ -129,7 +169,7 @@ impl Step<'_> {
     }
 
     /// Whether the task should start again in its turn. A speculative attempt at the end would cost a whole task.
-    fn is_hopeless(&self, attempt: &Attempt, budget: &Budget) -> bool {
+    fn is_hopeless(&self, attempt: &Attempt) -> bool {
         let (job, need) = (self.job, &attempt.need);
         if job.is_fit(attempt.node) {
             return false;
@@ -141,7 +181,7 @@ impl Step<'_> {
         let share = job.nodes.slow_count_max() as f64 / f64::from(job.graph.regions().max(1));
         job.stragglers[attempt.node].is_starved()
             && state_holders(job, need.task).is_empty()
-            && (need.region.is_none() || share * job.setup.spec.input_bytes() as f64 <= budget.slack())
+            && (need.region.is_none() || share * job.setup.spec.input_bytes() as f64 <= self.budget.slack())
     }
 
     /// Whether the task fits in the node's memory beside what is running there. The parts of a region of one
@@ -212,10 +252,12 @@ impl Step<'_> {
         let (job, mut movable) = (self.job, Vec::new());
         for &need in tasks {
             // The writer comes before the holder of a spare copy, and has the task's smaller files too.
-            match state_holders(job, need.task).iter().copied().find(|node| job.is_worth_waiting_for(*node)) {
+            let keeper = job.kept_for(need.task).map(|(node, _)| node);
+            let mut holders = state_holders(job, need.task).iter().copied().chain(keeper);
+            match holders.find(|node| job.is_worth_waiting_for(*node)) {
                 Some(node) if self.takes(need, node) => self.start(need, node, false),
-                Some(_) => {}
-                None => movable.push(need),
+                None if self.may_leave(need) => movable.push(need),
+                _ => {}
             }
         }
         let Some(&largest) = movable.iter().max_by_key(|need| job.memory_bytes(need.task)) else { return };
@@ -241,7 +283,9 @@ impl Step<'_> {
                 continue;
             }
             movable.retain(|need| {
-                let near = beside_input(job, need, |node| spare > 0 && is_open(self, node));
+                let near = beside_input(job, need, |node| {
+                    spare > 0 && is_open(self, node) && !job.shuns(need.task, node)
+                });
                 if let Some(node) = near {
                     self.start(need, node, false);
                     spare -= 1;
@@ -257,14 +301,36 @@ impl Step<'_> {
                     (owed[node as usize].to_bits(), job.attempts.started_on(node))
                 });
             }
-            moving.into_iter().zip(open).for_each(|(need, node)| self.start(need, node, false));
+            for need in moving {
+                if let Some(at) = open.iter().position(|node| !job.shuns(need.task, *node)) {
+                    self.start(need, open.remove(at), false);
+                }
+            }
+        }
+    }
+
+    /// Whether the task may run elsewhere, while no node that has its state or has kept its inputs can take it.
+    fn may_leave(&self, need: &Need) -> bool {
+        let (job, budget) = (self.job, &self.budget);
+        let holder = own_state_holders(job, need.task).iter().find(|node| job.nodes.is_readable(**node));
+        match (holder, job.kept_for(need.task)) {
+            (Some(node), kept) => {
+                let kept = kept.filter(|(node, _)| !job.is_past_waiting_for(*node));
+                let bytes = leaving_bytes(job, need) + kept.map_or(0.0, |(_, bytes)| bytes);
+                // A divided job rebuilds only the state of its regions, and this task has none.
+                budget.lets_leave(job, *node, bytes) || job.is_divided() && job.is_past_waiting_for(*node)
+            }
+            (None, Some((node, bytes))) => {
+                job.is_past_waiting_for(node) || budget.lets_leave(job, node, bytes)
+            }
+            (None, None) => true,
         }
     }
 
     /// A redo waits a little for its shard's host, since the network is at its busiest just after a loss.
     fn may_leave_its_shard(&self, need: &Need) -> bool {
         let holders = own_holders(self.job, need.task, |kind| kind == Kind::Shard);
-        !holders.iter().any(|node| self.job.is_fit(*node))
+        !holders.iter().any(|node| self.job.is_fit(*node) && !self.job.shuns(need.task, *node))
             || if need.is_redo {
                 self.redo_waited >= SHARD_PATIENCE_SECONDS
             } else {
@@ -295,8 +361,21 @@ impl Step<'_> {
         let holders = own_holders(job, need.task, |_| true);
         let idle = job.fit_nodes().filter(|node| self.attempts(*node) == 0);
         let able = idle.filter(|node| !self.has_team(need) || self.regions.can_run(job, need, *node));
-        if let Some(node) = able.min_by_key(|node| (!holders.contains(node), job.attempts.started_on(*node)))
-        {
+        let rank = |node: &NodeId| {
+            (job.shuns(need.task, *node), !holders.contains(node), job.attempts.started_on(*node))
+        };
+        let Some(node) = able.min_by_key(rank) else { return };
+        let leaves_state = !self.has_team(need) && remote_state(job, need, node) > 0.0;
+        let state_bytes =
+            if leaves_state && !holders.contains(&node) { leaving_bytes(job, need) } else { 0.0 };
+        let bytes = second_attempt_bytes(job, need);
+        let late = || job.attempts.wanted().filter(|attempt| attempt.need.task == need.task);
+        let is_fault = late().all(|attempt| !job.is_fit(attempt.node));
+        // Otherwise the state is about to be rebuilt, which moves fewer bytes.
+        let is_forced = late().all(|attempt| job.is_past_waiting_for(attempt.node))
+            && (job.is_divided() || state_bytes <= self.budget.room(false).max(0.0));
+        if is_forced || bytes + state_bytes <= self.budget.room(is_fault && state_bytes == 0.0).max(0.0) {
+            self.budget.spend(bytes);
             self.start(need, node, true);
         }
     }
@@ -315,8 +394,13 @@ fn is_worth_moving(job: &Job, need: &Need) -> bool {
     job.times.median_seconds(need).is_some_and(|seconds| seconds > WORTH_MOVING_SECONDS)
 }
 
+fn own_state_holders(job: &Job, task: TaskId) -> &[NodeId] {
+    own_holders(job, task, |kind| kind.class() == Class::State)
+}
+
+/// Those, or else the holders of the results that the task reads.
 fn state_holders(job: &Job, task: TaskId) -> &[NodeId] {
-    match own_holders(job, task, |kind| kind.class() == Class::State) {
+    match own_state_holders(job, task) {
         [] => own_holders(job, task, |kind| kind.class() == Class::Result),
         holders => holders,
     }

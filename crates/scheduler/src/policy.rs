@@ -88,13 +88,27 @@ pub const UNWRITTEN_MARGIN: f64 = 0.2;
 pub const UNWRITTEN_MARGIN_LATE: f64 = 0.15;
 /// The least margin, as a share of all bytes. Chosen, to cover the small files that the forecast does not list.
 pub const FORECAST_MARGIN_MIN: f64 = 0.01;
-/// Room is kept for the loss of one host, but for at most this share of the nodes. It is what the documents promise.
-pub const HOST_SHARE_MAX: f64 = 0.05;
-/// That room is for the lost regions' own bytes again, and for the first of these numbers of copies of their state; or
-/// for up to the second, within [`RESERVE_REPLICATION`]. Simulated: a byte saves more time after a loss than before.
+/// Room is kept for the loss of the largest host: for its regions' own bytes again, and for the first of these numbers of
+/// copies of their state; or for up to the second, within [`RESERVE_REPLICATION`]. Simulated: a byte saves more time
+/// after a loss than before.
 pub const RESERVED_COPIES_PER_REGION: [f64; 2] = [1.0, 5.0];
+/// Those copies only save time, so they get room for at most this share of the regions. Chosen.
+pub const COPIED_SHARE_MAX: f64 = 0.05;
 /// The replication that the loss of a host is meant to cost. Chosen.
 pub const RESERVE_REPLICATION: f64 = 0.1;
+/// What a job may still spend on saving time, once it must end above its limit. Simulated: it pays for all the help
+/// that one very late region can use.
+pub const OVERRUN_REPLICATION_MAX: f64 = 0.35;
+/// A job that exchanges fewer bytes than this is mostly headers, and is not warned of its limit. As in the planner.
+pub const WARNED_BYTES_MIN: f64 = 1e6;
+/// Where the limit has no room to move a node's work, that waits this long for a worker that is gone or hung.
+/// Chosen, to outlast the start of a worker on a busy host.
+pub const ABSENCE_PATIENCE_SECONDS: f64 = 20.0;
+/// Nor does it wait for a node that has been unable to work this often, with no success in between. Chosen.
+pub const ABSENCES_MAX: u32 = 3;
+/// A node that could not reach another keeps its work for this long, since the other is usually about to be found
+/// dead. Chosen, as a few rounds of pings.
+pub const CUT_OFF_GRACE_SECONDS: f64 = 1.0;
 
 // Work stealing.
 
@@ -154,7 +168,8 @@ pub const SLACK_SECONDS: f64 = 0.25;
 pub const FALSE_ALARM_FACTOR: f64 = 1.25;
 /// A node that is this many times later than its limit is stuck, and its pinned tasks leave it. Chosen.
 pub const STUCK_LATENESS: f64 = 2.0;
-/// From this lateness on, its regions leave it even if that breaks the limit on replication. Chosen.
+/// From this lateness on, and after [`ABSENCE_PATIENCE_SECONDS`], its regions leave it even if that breaks the limit on
+/// replication. Chosen.
 pub const HOPELESS_LATENESS: f64 = 10.0;
 /// A worker is stuck once it has neither computed nor waited for a peer for this long, and for two readings
 /// of its meters more. Chosen, to outlast the writing of a region's files.
@@ -171,6 +186,8 @@ pub const HUNG_SECONDS: f64 = 600.0;
 pub const HUNG_LATENESS: f64 = 50.0;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
 pub const FAILURES_MAX: u32 = 16;
+/// How many tasks' failures the next coordinator is told of, those with most first. Chosen, to keep the message small.
+pub const FAILED_TASKS_TOLD_MAX: usize = 32;
 
 // Slow, unhealthy and unreachable nodes.
 
@@ -214,6 +231,8 @@ pub const HOSTS_PER_EXCLUDED_HOST: usize = 8;
 pub const COPIES_PER_NODE_MAX: u32 = 2;
 /// No copy or confirmation is overdue sooner than this. Chosen.
 pub const OPERATION_PATIENCE_SECONDS: f64 = 2.0;
+/// The same, while too few confirmations have ended to compare with. Chosen.
+pub const OPERATION_BLIND_SECONDS: f64 = 10.0;
 /// However little the forecast says is left to write, a node wants room for this many times its share of
 /// the input. Chosen, as what one region writes in a round: an index, its lists and its shuffle files.
 pub const FREE_PER_INPUT_MIN: u64 = 3;

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::budget::Budget;
 use crate::cores::Loads;
+use crate::history::History;
 use crate::job::Job;
 use crate::needs::{LAST_ROUND, Need};
 use crate::policy::{NAMES_SHOWN_MAX, OVERRUN_SHARE, SERIAL_SHARE_UNDIVIDED};
@@ -29,7 +30,7 @@ pub struct Progress {
     pub replication: f64,
     /// Where replication is expected to end. Unknown until the plan is.
     pub expected_replication: Option<f64>,
-    /// Whether the job must end above its limit on replication, and so no longer holds back copies for it.
+    /// Whether the job must end above its limit on replication, and so spends only a little more on saving time.
     pub is_limit_out_of_reach: bool,
     /// `None` once every task has run.
     pub waiting_for: Option<Bottleneck>,
@@ -37,6 +38,8 @@ pub struct Progress {
     pub slowest_nodes: Vec<String>,
     /// Why nothing is running, if that has lasted.
     pub stalled: Option<String>,
+    /// For the next coordinator.
+    pub history: History,
 }
 
 /// The earliest stage that others wait for.

@@ -102,6 +102,13 @@ pub struct Receipt {
     pub written: Vec<Written>,
     /// The bytes that it read, by kind.
     pub read: Vec<Read>,
+    /// What it fetched of an input that it could not complete, and kept on its node. That is not in `read`, but in
+    /// that of the attempt that uses it.
+    #[serde(default)]
+    pub kept: Vec<Read>,
+    /// The attempts whose kept inputs it took over.
+    #[serde(default)]
+    pub reused: Vec<AttemptId>,
     /// Nodes that did not answer this worker, whether or not it managed without them.
     pub unreachable: Vec<String>,
     /// Inputs that a node did not have, or had corrupt. A shard is listed as its task's index.
@@ -115,6 +122,17 @@ pub struct Receipt {
     /// The space that was free on its node's disk when it ended, if that could be told.
     #[serde(default)]
     pub disk_free_bytes: Option<u64>,
+}
+
+/// An attempt that a new coordinator finds still running.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The task that it runs.
+    pub task: TaskId,
+    /// The assignment's.
+    pub attempt: AttemptId,
+    /// The name of its node.
+    pub node: String,
 }
 
 /// The seconds of an attempt in which it did not compute.

@@ -19,8 +19,7 @@ use crate::durability::{FileCopy, Operations};
 use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
-    COPY_OVERDUE_FACTOR, HOPELESS_LATENESS, OPERATION_PATIENCE_SECONDS, PACE_SHARE, RELIEF_SECONDS_MIN,
-    RELIEF_SHARE_MIN,
+    COPY_OVERDUE_FACTOR, OPERATION_PATIENCE_SECONDS, PACE_SHARE, RELIEF_SECONDS_MIN, RELIEF_SHARE_MIN,
 };
 use crate::protocol::NodeId;
 
@@ -279,17 +278,23 @@ impl Regions {
             let mut files = state_inputs(job, needs_of(job, region));
             files.retain(|id| job.lineage.file(*id).is_some());
             let total: f64 = files.iter().map(|id| job.expected_bytes(*id)).sum();
+            let tasks = || needs_of(job, region).map(|need| need.task);
+            // One failure may be another node's fault, and the host has most of what the region needs.
+            let failed = Vec::from_iter(tasks().filter(|task| job.attempts.failed_hosts(*task).len() > 1));
             // A node that holds a good share of the state comes before one that has less to do.
             let rank = |node: &NodeId| {
                 let quarters_held =
                     (4.0 * (total - replicas.lacking_bytes(&files, *node)) / total.max(1.0)) as u32;
-                (Reverse(quarters_held), job.nodes.was_slow(*node), loads.end_with(*node, seconds).to_bits())
+                let is_shunned = old != Some(*node) && failed.iter().any(|task| job.shuns(*task, *node));
+                let end = loads.end_with(*node, seconds).to_bits();
+                (is_shunned, Reverse(quarters_held), job.nodes.was_slow(*node), end)
             };
             let Some(new) = job.nodes.ids().filter(|node| replicas.is_sound(*node)).min_by_key(rank) else {
                 return;
             };
             files.retain(|id| job.readable_holders(*id).next().is_some());
-            let bytes = replicas.lacking_bytes(&files, new);
+            let kept = tasks().filter_map(|task| job.kept_for(task)).filter(|(node, _)| *node != new);
+            let bytes = replicas.lacking_bytes(&files, new) + kept.map(|(_, bytes)| bytes).sum::<f64>();
             if old.is_none_or(|old| should_move(replicas, old, seconds, bytes, budget)) {
                 budget.spend(bytes);
                 old.into_iter().for_each(|old| loads.add(old, -seconds));
@@ -325,11 +330,11 @@ fn is_misplaced(replicas: &Replicas, region: u32, team: &Team) -> bool {
 /// Whether a region with `seconds` of work left should leave `owner`, at the price of copying `bytes`.
 fn should_move(replicas: &Replicas, owner: NodeId, seconds: f64, bytes: f64, budget: &Budget) -> bool {
     let job = replicas.job;
-    if replicas.is_sound(owner)
-        || !job.nodes.can_work(owner)
-        || job.stragglers[owner].lateness >= HOPELESS_LATENESS
-    {
+    if replicas.is_sound(owner) || job.is_past_waiting_for(owner) {
         return true;
+    }
+    if !job.nodes.can_work(owner) {
+        return budget.lets_leave(job, owner, bytes);
     }
     let is_merely_slow = job.is_worth_waiting_for(owner) && !replicas.laggards.contains(&owner);
     let saved = (seconds - job.times.copy_seconds(bytes)) * job.slowdown(owner) - seconds;

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use kestrel_task::{Class, FileId, Graph, Input, Kind, PlanSummary, TaskError, Width};
+use kestrel_task::{Class, FileId, Graph, Input, Kind, PlanSummary, Stage, TaskError, TaskId, Width};
 
 use crate::attempts::Attempt;
 use crate::budget::Budget;
 use crate::cores::Loans;
 use crate::durability::{Durability, FileCopy, Operation, Operations};
+use crate::history::History;
 use crate::job::Job;
 use crate::lineage::Contradiction;
 use crate::messages::{Action, Event, Failure, OperationId, Setup};
@@ -18,14 +19,17 @@ use crate::nodes::Node;
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
     CRASH_SPELL_SECONDS, FAILURES_MAX, HUNG_LATENESS, HUNG_SECONDS, LOST_FILE_SPELL_SECONDS,
-    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, UNHEALTHY_SPELL_SECONDS,
+    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS,
 };
 use crate::progress::{self, Progress};
-use crate::protocol::{AttemptId, NodeId, Receipt};
+use crate::protocol::{AttemptId, NodeId, Receipt, Unfinished};
 use crate::regions::{Regions, Replicas};
 use crate::stragglers::Suspect;
 use crate::times::Timing;
 use crate::{assignment, garbage, stealing};
+
+/// Each node's name, with its files as (path, checksum).
+type Listing = Vec<(String, Vec<(String, String)>)>;
 
 /// One coordinator's conduct of one job.
 pub struct Schedule {
@@ -43,6 +47,8 @@ pub struct Schedule {
     /// Time with nothing in flight, since anything last succeeded.
     idle_seconds: f64,
     last_trouble: Option<String>,
+    /// Inherited receipts that mean nothing until the plan is known again, and the files that were found with them.
+    awaiting_plan: Option<(Vec<Receipt>, Listing)>,
     actions: Vec<Action>,
     is_over: bool,
 }
@@ -51,6 +57,8 @@ impl Schedule {
     /// `now` is in seconds since the job was submitted, like every time here.
     pub fn new(setup: Setup, now: f64) -> Schedule {
         Schedule {
+            idle_seconds: setup.history.idle_seconds,
+            last_trouble: setup.history.last_trouble.clone(),
             job: Job::new(setup, now),
             budget: Budget::default(),
             regions: Regions::default(),
@@ -61,8 +69,7 @@ impl Schedule {
             round: 0,
             has_asked_to_record: false,
             planned_at: f64::NEG_INFINITY,
-            idle_seconds: 0.0,
-            last_trouble: None,
+            awaiting_plan: None,
             actions: Vec::new(),
             is_over: false,
         }
@@ -79,7 +86,7 @@ impl Schedule {
         if seconds > OWN_PAUSE_SECONDS {
             job.stragglers.excuse_silence(job.now);
         }
-        if job.attempts.wanted().next().is_none() && self.operations.is_empty() {
+        if self.is_idle() {
             self.idle_seconds += seconds;
         }
         events.into_iter().for_each(|event| self.take_in(event));
@@ -88,6 +95,10 @@ impl Schedule {
             self.decide();
         }
         std::mem::take(&mut self.actions)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.job.attempts.wanted().next().is_none() && self.operations.is_empty()
     }
 
     /// `None` until round 0 has ended.
@@ -110,10 +121,31 @@ impl Schedule {
             seconds_left: progress::seconds_left(job, &self.regions, &self.budget),
             replication: job.metrics.replication(),
             expected_replication: job.plan().map(|_| expected),
-            is_limit_out_of_reach: self.budget.is_limit_out_of_reach,
+            is_limit_out_of_reach: self.budget.is_limit_out_of_reach(),
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
             stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
+            history: self.history(),
+        }
+    }
+
+    fn history(&self) -> History {
+        let job = &self.job;
+        let [mut copied_bytes, replicated_bytes] =
+            job.metrics.bytes_by_kind([|traffic| traffic.copied_bytes, |traffic| traffic.replicated_bytes]);
+        // Those of earlier coordinators are not in the account until their receipts are.
+        for (kind, earlier) in &job.setup.history.copied_bytes {
+            let bytes = copied_bytes.entry(*kind).or_default();
+            *bytes = (*bytes).max(*earlier);
+        }
+        History {
+            tasks_done: job.lineage.tasks_done().max(job.setup.history.tasks_done),
+            idle_seconds: self.idle_seconds,
+            last_trouble: self.last_trouble.clone(),
+            failures: job.attempts.most_failed(),
+            attempts: job.attempts.begun.clone(),
+            copied_bytes,
+            replicated_bytes,
         }
     }
 
@@ -124,6 +156,10 @@ impl Schedule {
         for (attempt, end) in attempts.lost().copied().chain(attempts.running().map(|each| (*each, seconds)))
         {
             job.metrics.add_lost(attempt.need.task, job.nodes[attempt.node].name.clone(), attempt.start, end);
+        }
+        job.metrics.write_off_kept(|_| true);
+        if job.metrics.limit_broken_by(job.metrics.replication()).is_some() {
+            job.metrics.note_limit_out_of_reach(seconds);
         }
         job.metrics.report(&job.graph, seconds, 2)
     }
@@ -140,6 +176,9 @@ impl Schedule {
         job.needs =
             job.lineage.needs(&Vec::from_iter(job.nodes.ids().map(|node| job.nodes.is_readable(node))));
         self.round = self.round.max(job.needs.round(&job.graph));
+        if job.lineage.tasks_done() > job.setup.history.tasks_done {
+            job.setup.barren_turns = 0;
+        }
         self.cancel_useless_attempts();
         if self.is_over {
             return;
@@ -159,9 +198,14 @@ impl Schedule {
         if !self.durability.is_broadcasting(&self.operations, self.job.now) {
             self.start_attempts(is_planning);
         }
-        for node in placement::too_slow_to_wait_for(&self.job) {
+        for node in placement::not_to_wait_for(&self.job, &mut self.budget) {
             self.job.lineage.forget(node, |kind| kind.class() == Class::State);
-            self.note_fault(node, "is too slow to wait for".to_owned());
+            let why = if self.job.nodes.can_work(node) {
+                "is too slow to wait for"
+            } else {
+                "cannot run its tasks"
+            };
+            self.note_fault(node, why.to_owned());
         }
         self.durability
             .second_copies(&self.job, &self.operations)
@@ -172,7 +216,7 @@ impl Schedule {
         } else if is_planning {
             self.collect_garbage();
         }
-        if self.idle_seconds > self.job.setup.stall_seconds {
+        if self.idle_seconds > self.job.setup.stall_seconds && self.is_idle() {
             let stuck =
                 format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
             self.fail(
@@ -197,7 +241,7 @@ impl Schedule {
 
     fn update_budget(&mut self) {
         self.budget.update(&self.job);
-        if self.budget.is_limit_out_of_reach {
+        if self.budget.is_limit_out_of_reach() {
             self.job.metrics.note_limit_out_of_reach(self.job.now);
         }
     }
@@ -234,17 +278,21 @@ impl Schedule {
     fn start_attempts(&mut self, is_planning: bool) {
         let mut started = Vec::new();
         for Start { need, node, is_speculative } in
-            self.placement.place(&self.job, &self.regions, &self.budget)
+            self.placement.place(&self.job, &self.regions, &mut self.budget)
         {
-            started.push((need, node, self.job.attempts.start(need, node, is_speculative, self.job.now)));
+            let (spare_bytes_max, spare_bytes) = assignment::spare_bytes_max(&self.job, &need, &self.budget);
+            let mut attempt = Attempt::new(need, node, self.job.now);
+            (attempt.is_speculative, attempt.spare_bytes) = (is_speculative, spare_bytes);
+            started.push((need, node, self.job.attempts.start(attempt), spare_bytes_max));
             if let Some(region) = need.region.filter(|_| !self.job.is_divided() && !is_speculative) {
                 self.regions.note_owner(region, node);
             }
         }
         let job = &self.job;
         self.loans.share(job);
-        for (need, node, id) in started {
-            let assignment = assignment::assign(job, &need, (id, node), self.loans.tell(node), &self.budget);
+        for (need, node, id, spare_bytes_max) in started {
+            let assignment =
+                assignment::assign(job, &need, (id, node), self.loans.tell(node), spare_bytes_max);
             self.actions
                 .push(Action::Run { node: job.nodes[node].name.clone(), assignment: Box::new(assignment) });
         }
@@ -317,6 +365,9 @@ impl Schedule {
             && !nodes.span_hosts(nodes.ids().filter(|node| nodes.can_store(*node)))
         {
             "results need two hosts, and only one is able to store them"
+        } else if self.job.needs.lost_shard.is_none() && self.job.needs.all().iter().any(|need| need.is_ready)
+        {
+            "a node cannot run its tasks, and the limit on replication has no room to move them"
         } else {
             "a file that the job needs cannot be read"
         };
@@ -368,7 +419,7 @@ impl Schedule {
                     (node, source) if unreachable && node != source => {
                         job.nodes.note_fetch_failure(node, source)
                     }
-                    (node, _) => job.nodes[node].unhealthy.strike(job.now, UNHEALTHY_SPELL_SECONDS),
+                    (node, _) => job.nodes.note_storage_failure(node),
                 }
                 let name = &job.nodes[operation.ends().0].name;
                 self.last_trouble = Some(format!("{name} could not store a file: {reason}"));
@@ -382,7 +433,7 @@ impl Schedule {
                     listed.nodes = names;
                 }
             }
-            Event::Inherited { receipts, files } => self.inherit(receipts, files),
+            Event::Inherited { receipts, files, running } => self.inherit(receipts, files, &running),
             Event::Recorded(pace) => job.pace = Some(pace),
             Event::Fault(fault) => job.metrics.add_fault(fault),
         }
@@ -394,7 +445,7 @@ impl Schedule {
         for id in Vec::from_iter(running.map(|(id, _)| id)) {
             let attempt = self.job.attempts.give_up(id, self.job.now).expect("it was just listed");
             self.actions.push(Action::Cancel { node: self.job.nodes[node].name.clone(), attempt: id });
-            self.count_failure(&attempt, "the node was lost");
+            self.count_failure(attempt.need.task, node, "the node was lost");
         }
         self.operations.abandon(node);
         self.durability.distrust(node, None);
@@ -418,9 +469,60 @@ impl Schedule {
         self.job.metrics.add_fault(Fault { time, node, what });
     }
 
-    fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Vec<(String, Vec<(String, String)>)>) {
+    fn inherit(&mut self, mut receipts: Vec<Receipt>, files: Listing, running: &[Unfinished]) {
         receipts.sort_by_key(|receipt| (receipt.task.stage, receipt.attempt));
         receipts.dedup_by_key(|receipt| receipt.attempt);
+        let ended = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.attempt));
+        let mut heard = BTreeMap::<Stage, u64>::new();
+        receipts.iter().for_each(|receipt| *heard.entry(receipt.task.stage).or_default() += 1);
+        self.learn_inheritance(receipts, files);
+        for Unfinished { task, attempt, node: name } in
+            running.iter().filter(|each| !ended.contains(&each.attempt))
+        {
+            let job = &mut self.job;
+            if job.lineage.has_run(task.stage, task.index).is_none() || job.graph.get(task.stage).is_none() {
+                self.actions.push(Action::Cancel { node: name.clone(), attempt: *attempt });
+                continue;
+            }
+            let (need, node) = (Need::first_run(&job.graph, *task), job.nodes.id(name));
+            job.attempts.adopt(*attempt, Attempt::new(need, node, job.now));
+            *heard.entry(task.stage).or_default() += 1;
+            if let Some(region) = need.region.filter(|_| job.graph.spec(task.stage).is_undivided()) {
+                self.regions.note_owner(region, node);
+            }
+        }
+        let job = &mut self.job;
+        for (stage, begun) in &job.attempts.begun {
+            job.metrics.add_unheard(*stage, begun.saturating_sub(heard.get(stage).copied().unwrap_or(0)));
+        }
+        for (stage, count) in heard {
+            let begun = job.attempts.begun.entry(stage).or_default();
+            *begun = count.max(*begun);
+        }
+    }
+
+    /// Goes on from the receipts that waited for the plan, if that is the one which their tasks read.
+    fn resume_inheritance(&mut self) {
+        let Some((receipts, files)) = self.awaiting_plan.take_if(|_| self.job.plan().is_some()) else {
+            return;
+        };
+        let id = FileId { kind: Kind::Plan, index: 0 };
+        let plan = self.job.lineage.file(id).map(|file| (self.job.path(id), file.checksum.clone()));
+        if plan.is_some_and(|plan| files.iter().any(|(_, held)| held.contains(&plan))) {
+            return self.learn_inheritance(receipts, files);
+        }
+        receipts.iter().for_each(|receipt| self.job.metrics.add_unheard(receipt.task.stage, 1));
+    }
+
+    /// `receipts` are in the order of their stages.
+    fn learn_inheritance(&mut self, mut receipts: Vec<Receipt>, files: Listing) {
+        let brings_plan =
+            |receipt: &Receipt| receipt.outcome.as_ref().is_ok_and(|output| output.plan.is_some());
+        if self.job.plan().is_none() && !receipts.iter().any(brings_plan) {
+            let later =
+                Vec::from_iter(receipts.extract_if(.., |each| self.job.graph.get(each.task.stage).is_none()));
+            self.awaiting_plan = (!later.is_empty()).then(|| (later, files.clone()));
+        }
         let mut receipted = BTreeSet::new();
         for receipt in &receipts {
             self.learn_files(receipt);
@@ -456,6 +558,9 @@ impl Schedule {
                 }
             }
         }
+        for (kind, bytes) in job.setup.history.copied_bytes.iter().filter(|_| self.awaiting_plan.is_none()) {
+            job.metrics.add_forgotten_copies(*kind, *bytes);
+        }
     }
 
     fn receive(&mut self, receipt: &Receipt) {
@@ -482,6 +587,7 @@ impl Schedule {
             (Some(attempt), Err(error)) => self.blame(&attempt, error, receipt),
             (None, _) => {}
         }
+        self.resume_inheritance();
     }
 
     /// Counts a receipt, and learns which files exist and what the plan is.
@@ -558,6 +664,7 @@ impl Schedule {
             }
         }
         job.attempts.note_success_on(attempt.node, job.now);
+        job.nodes.note_success(attempt.node);
         self.idle_seconds = 0.0;
         suspects.into_iter().for_each(|suspect| self.mark_slow(suspect));
     }
@@ -581,12 +688,12 @@ impl Schedule {
                 job.lineage.file_mut(*file).into_iter().for_each(|file| file.holders.clear());
             }
             TaskError::Unreadable { .. } | TaskError::Storage(_) => {
-                job.nodes[attempt.node].unhealthy.strike(job.now, UNHEALTHY_SPELL_SECONDS);
+                job.nodes.note_storage_failure(attempt.node);
                 self.note_fault(attempt.node, error.to_string());
             }
             _ => return self.fail(Failure::Task(error.clone())),
         }
-        self.count_failure(attempt, &error.to_string());
+        self.count_failure(attempt.need.task, attempt.node, &error.to_string());
     }
 
     fn crash(&mut self, id: AttemptId, reason: &str) {
@@ -596,13 +703,13 @@ impl Schedule {
             job.nodes[attempt.node].crashed.strike(job.now, CRASH_SPELL_SECONDS);
             self.note_fault(attempt.node, "lost its worker".to_owned());
         }
-        self.count_failure(&attempt, reason);
+        self.count_failure(attempt.need.task, attempt.node, reason);
     }
 
-    fn count_failure(&mut self, attempt: &Attempt, reason: &str) {
-        let trouble =
-            format!("{} failed on {}: {reason}", attempt.need.task, self.job.nodes[attempt.node].name);
-        if self.job.attempts.count_failure(attempt.need.task) >= FAILURES_MAX {
+    fn count_failure(&mut self, task: TaskId, node: NodeId, reason: &str) {
+        let job = &mut self.job;
+        let trouble = format!("{task} failed on {}: {reason}", job.nodes[node].name);
+        if job.attempts.count_failure(task, job.nodes[node].host) + job.setup.barren_turns >= FAILURES_MAX {
             self.fail(Failure::Stuck(format!("after {FAILURES_MAX} attempts, {trouble}")));
         }
         self.last_trouble = Some(trouble);
@@ -615,9 +722,18 @@ impl Schedule {
         if !is_copy {
             self.durability.learn_confirmation(seconds);
         }
+        if !is_copy && !absent.is_empty() {
+            self.job.nodes.note_storage_failure(node);
+            let name = &self.job.nodes[node].name;
+            self.last_trouble = Some(format!("{name} could not sync {}, or has lost it", absent[0]));
+        }
+        let mut undone = BTreeSet::new();
         for &id in operation.files() {
             let job = &mut self.job;
             if absent.contains(&job.path(id)) {
+                let was_last = id.kind.is_durable() && job.lineage.holders(id) == [source];
+                let writer = job.graph.producer(id.kind).filter(|_| was_last);
+                undone.extend(writer.map(|spec| TaskId { stage: spec.stage, index: id.index }));
                 self.lose_copy(id, source);
             } else if let Some(file) = job.lineage.file_mut(id) {
                 file.add_holder(node);
@@ -632,6 +748,10 @@ impl Schedule {
                 self.idle_seconds = 0.0;
             }
         }
+        // Tasks do not wait for their files to be synced, so this is where they fail if no disk can do that.
+        undone
+            .into_iter()
+            .for_each(|task| self.count_failure(task, source, "no disk could sync and keep its files"));
     }
 
     fn lose_copy(&mut self, id: FileId, node: NodeId) {

@@ -4,6 +4,7 @@
 //! a large task, for waiting on a peer, or for the cores that it borrows or lends.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::LazyLock;
 
 use kestrel_task::Stage;
 
@@ -28,6 +29,8 @@ pub struct Speed {
     pub is_stuck: bool,
     /// That of its latest attempt.
     pub lateness: f64,
+    /// The longest service among its attempts.
+    pub service: f64,
     /// Its latest run of slow tasks: how many, what they took, and what they should have taken.
     slow_tasks: u32,
     served: f64,
@@ -97,7 +100,9 @@ impl std::ops::Index<NodeId> for Stragglers {
     type Output = Speed;
 
     fn index(&self, node: NodeId) -> &Speed {
-        &self.speeds[node as usize]
+        // A job that fails in its first step has had no review.
+        static UNREVIEWED: LazyLock<Speed> = LazyLock::new(Speed::default);
+        self.speeds.get(node as usize).unwrap_or(&UNREVIEWED)
     }
 }
 
@@ -127,13 +132,16 @@ impl Stragglers {
             *all = if self.threads == 1.0 { all.max(own) } else { *all + own };
         }
         let stalls = self.stalls(attempts, nodes, now);
-        self.speeds.iter_mut().for_each(|speed| (speed.lateness, speed.is_stuck) = (0.0, false));
+        self.speeds
+            .iter_mut()
+            .for_each(|speed| (speed.lateness, speed.service, speed.is_stuck) = (0.0, 0.0, false));
         for (_, attempt) in attempts.running_mut() {
             let stall = stalls.get(&attempt.node).copied().unwrap_or(0.0);
             attempt.lateness = (attempt.service(now) / allowances[attempt.node as usize]).max(stall);
             let is_deaf = |since| now - since > CANCEL_SECONDS || nodes.is_slow(attempt.node);
             let speed = &mut self.speeds[attempt.node as usize];
             speed.lateness = speed.lateness.max(attempt.lateness);
+            speed.service = speed.service.max(attempt.service(now));
             speed.is_stuck |= attempt.lateness > STUCK_LATENESS || attempt.cancelled.is_some_and(is_deaf);
         }
         let is_sound = |node, speed: &Speed| nodes.can_work(node) && !nodes.is_slow(node) && !speed.is_stuck;

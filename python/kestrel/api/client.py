@@ -90,7 +90,7 @@ class Client:
         submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options))
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)
-        if warning := result.report["plan"]["warning"]:
+        for warning in filter(None, [result.report["plan"]["warning"], result.report.get("warning")]):
             warnings.warn(warning, stacklevel=2)
         return result
 

@@ -121,7 +121,7 @@ def knn(
             columns = pa.concat_tables(kept.pieces()).drop_columns("id")
             (source if queries is None else queries).check_unchanged()
             found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
-    if warning := found.report["plan"]["warning"]:
+    for warning in filter(None, [found.report["plan"]["warning"], found.report.get("warning")]):
         warnings.warn(warning, stacklevel=2)
     if not include_self:
         return found

@@ -81,7 +81,7 @@ def knn_on_ray(
         queries=_listed(queries or []),
         keep=[keep] if isinstance(keep, str) else keep,
     )
-    if warning := report["plan"]["warning"]:
+    for warning in filter(None, [report["plan"]["warning"], report.get("warning")]):
         warnings.warn(warning, stacklevel=2)
     return FolderResult(store.destination(out), is_trusted=True)
 

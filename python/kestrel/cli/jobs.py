@@ -62,6 +62,8 @@ def _run(arguments) -> None:
             progress.note(f"job {job.id} goes on; the same command follows it, `kestrel cancel` stops it")
             raise
         display.show_plan(job.summary["plan"])
+    if warning := job.summary.get("warning"):
+        progress.warn(warning)
     if not arguments.quiet:
         print(f"job {job.id} {'had already' if was_committed else 'has'} committed\n{summary(job.summary)}")
 

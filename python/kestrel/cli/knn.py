@@ -60,13 +60,15 @@ def register(commands) -> None:
 
 
 def _run(arguments) -> None:
-    from kestrel.cli.progress import summary
+    from kestrel.cli.progress import Progress, summary
 
     # Being told to stop, or losing the terminal, should leave as little behind as Ctrl-C does.
     for number in (signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(number) == signal.SIG_DFL:
             signal.signal(number, signal.default_int_handler)
     report = _on_ray(arguments) if arguments.ray else _in_this_process(arguments)
+    if warning := report.get("warning"):
+        Progress().warn(warning)
     if not arguments.quiet:
         print(f"wrote {arguments.out}\n{summary(report)}")
 

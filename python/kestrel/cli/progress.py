@@ -142,7 +142,7 @@ def describe_wait(wait: dict) -> str:
 
 def describe_overrun(expected: float) -> str:
     """For a job that cannot stay under its limit on replication."""
-    return f"replication will end near {expected:.2f}, over the limit; the job now copies whatever saves time"
+    return f"replication will end near {expected:.2f}, over the limit; the job now copies only a little more to save time"
 
 
 class JobDisplay:
@@ -169,7 +169,7 @@ class JobDisplay:
             parts += [f"about {state['seconds_left']:.0f} s left", f"replication {state['replication']:.2f}"]
         if state["is_limit_out_of_reach"] and not self._has_overrun:
             self._has_overrun = True
-            self._progress.note(describe_overrun(state["expected_replication"]))
+            self._progress.warn(describe_overrun(state["expected_replication"]))
         if state["waiting_for"] and not state["stalled"]:
             parts.append(f"waiting for {describe_wait(state['waiting_for'])}")
         if state["slowest_nodes"]:

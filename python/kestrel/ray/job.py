@@ -183,6 +183,7 @@ class _Run:
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
                 driver.inherit()
             files = self._drive(driver, detector, Stalls(pool, self.resources.wait_seconds))
+            setup["history"] = json.loads(driver.schedule.progress())["history"]
             if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
                 continue
             if stored := upload_results(

@@ -10,7 +10,7 @@ import queue
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import partial
 from typing import NamedTuple
 
@@ -29,6 +29,7 @@ _POLL_SECONDS = 0.5
 _POLLS_PER_SECOND_MAX = 200
 _STORE_CALLS_MAX = 128
 _INHERIT_SECONDS = 5.0
+_HAND_OVER_SECONDS = 2.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
 _OPERATION_SECONDS = 600.0
 _RECEIPT_PREFIX = "receipt-"
@@ -76,10 +77,16 @@ class Driver:
         self._live_nodes: dict[str, LiveNode] = {}
         #: The actor of each attempt in flight.
         self._actors: dict[int, object] = {}
+        #: Those that an earlier coordinator began, and whose receipts are to be asked for at the next poll.
+        self._adopted: dict[int, object] = {}
         self._verdicts: list[tuple[str, str, bool]] = []
         self._poll_at = self.now() + _POLL_SECONDS
         #: The schedule's last action, if that was to commit or to fail.
         self.ending: dict | None = None
+        #: How many attempts have been lost with their workers.
+        self.crashes = 0
+        #: Set this if another driver will go on with the job, and with the attempts that are running.
+        self.has_successor = False
 
     def now(self) -> float:
         """The job's age in seconds, which is the schedule's clock. It goes on from an earlier turn's."""
@@ -98,27 +105,34 @@ class Driver:
         self._pool.submit(work)
 
     def steps(self) -> Iterator[None]:
-        """Yields after each step, until there is an `ending`. Closing it stops what still runs."""
+        """Yields after each step, until there is an `ending`. Closing it stops what still runs, unless it
+        `has_successor`."""
         try:
             with self._detector.listening(partial(self._events.put, None)):
                 self._events.put(None)
                 while self.ending is None:
                     events = self._gather()
-                    runs, others = self.schedule.step(self.now(), self._detector_events() + events)
+                    events = self._detector_events() + events
+                    self.crashes += sum(event.startswith('{"crashed"') for event in events)
+                    runs, others = self.schedule.step(self.now(), events)
                     for node, attempt, assignment in runs:
                         self._run(node, attempt, assignment)
                     for action in json.loads(others):
                         self._act(action)
                     self._spread_verdicts()
-                    self._poll_cpu()
+                    self._poll_workers()
                     yield
         finally:
             self._pool.shutdown(wait=False, cancel_futures=True)
-            for attempt in list(self._actors):
-                self._cancel(attempt)
-            for live in self._live_nodes.values():
-                if live.actor:
-                    live.actor.release.remote(self._folder)
+            if not self.has_successor:
+                self._stop_workers()
+
+    def _stop_workers(self) -> None:
+        for attempt in list(self._actors):
+            self._cancel(attempt)
+        for live in self._live_nodes.values():
+            if live.actor:
+                live.actor.release.remote(self._folder)
 
     def _gather(self) -> list[str]:
         events = []
@@ -164,6 +178,12 @@ class Driver:
         else:
             self._events.put(f'{{"receipt":{reply.result()}}}')
 
+    def _on_collected(self, attempt: int, actor: object, reply: Future) -> None:
+        if reply.exception() or reply.result():
+            self._on_reply(attempt, reply)
+        else:
+            self._adopted[attempt] = actor
+
     def _cancel(self, attempt: int) -> None:
         if actor := self._actors.get(attempt):
             actor.cancel.remote(self._folder, attempt)
@@ -203,11 +223,15 @@ class Driver:
                 actor.give_up_on.remote(self._verdicts)
             self._verdicts = []
 
-    def _poll_cpu(self) -> None:
+    def _poll_workers(self) -> None:
         if self.now() >= self._poll_at:
             self._poll_at = self.now() + self._poll_seconds
             for node, actor in self._busy_actors().items():
                 actor.meters.remote().future().add_done_callback(partial(self._on_cpu, node))
+            for attempt in self._adopted.copy():
+                actor = self._adopted.pop(attempt)
+                reply = actor.collect.remote(self._folder, attempt).future()
+                reply.add_done_callback(partial(self._on_collected, attempt, actor))
 
     def _on_cpu(self, node: str, reply: Future) -> None:
         if not reply.exception():
@@ -237,13 +261,12 @@ class Driver:
             )
 
     def inherit(self) -> None:
-        """Stops what an earlier coordinator started, and learns what it finished. A node that does not
+        """Takes over what an earlier coordinator started, and learns what it finished. A node that does not
         answer is passed over: what it alone knew is done again."""
         live_nodes = self._detector.live_nodes()
         store = self._detector.store.impatient(timeout=_INHERIT_SECONDS)
-        for live in live_nodes.values():
-            if live.actor:
-                live.actor.cancel.remote(self._folder, None)
+        # First, so that an attempt which is not among these has left its receipt already.
+        running = self._adopt([live.actor for live in live_nodes.values() if live.actor])
         listings = {
             name: self._pool.submit(store.list, live.member.peer, self._folder)
             for name, live in live_nodes.items()
@@ -257,7 +280,23 @@ class Driver:
                     receipt_holders.setdefault(file.name, []).append(live_nodes[name].member.peer)
         fetches = [self._pool.submit(store.get, peers, path) for path, peers in receipt_holders.items()]
         receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
-        self.tell("inherited", {"receipts": receipts, "files": files})
+        self.tell("inherited", {"receipts": receipts, "files": files, "running": running})
+
+    def _adopt(self, actors: list) -> list[dict]:
+        """The attempts that go on. Starting them again would fetch all their inputs twice."""
+        # A worker of an older release cannot hand them over.
+        able = [actor for actor in actors if hasattr(actor, "hand_over")]
+        replies = {id(actor): actor.hand_over.remote(self._folder).future() for actor in able}
+        answered, _ = wait(replies.values(), _HAND_OVER_SECONDS)
+        running = []
+        for actor in actors:
+            if (reply := replies.get(id(actor))) not in answered or reply.exception():
+                actor.cancel.remote(self._folder, None)
+                continue
+            for each in json.loads(reply.result()):
+                self._actors[each["attempt"]] = self._adopted[each["attempt"]] = actor
+                running.append(each)
+        return running
 
 
 def explain(failure: dict) -> str:

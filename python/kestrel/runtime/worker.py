@@ -36,6 +36,16 @@ class TaskRunner:
         self._worker.cancel(folder, attempt)
 
     @ray.method(concurrency_group="control")
+    def hand_over(self, folder: str) -> str:
+        """For a new coordinator: the attempts that are running in `folder`, in JSON."""
+        return self._worker.hand_over(folder)
+
+    @ray.method(concurrency_group="control")
+    def collect(self, folder: str, attempt: int) -> str | None:
+        """The receipt of one of those, or None while it runs."""
+        return self._worker.collect(folder, attempt)
+
+    @ray.method(concurrency_group="control")
     def lend(self, folder: str, threads: int, time: float) -> None:
         """Lets tasks use this many threads beyond the node's own, because other nodes of its host are idle."""
         self._worker.lend(folder, threads, time)

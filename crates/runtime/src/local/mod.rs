@@ -307,6 +307,8 @@ impl Job<'_, '_> {
             outcome,
             written,
             read,
+            kept: Vec::new(),
+            reused: Vec::new(),
             unreachable: Vec::new(),
             missing: Vec::new(),
             seconds: self.started.elapsed().as_secs_f64() - start,

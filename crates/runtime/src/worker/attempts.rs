@@ -1,10 +1,11 @@
 //! Which attempts are running, and which are no longer wanted.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use kestrel_scheduler::protocol::AttemptId;
+use kestrel_scheduler::protocol::{AttemptId, Receipt};
+use kestrel_task::TaskId;
 
 /// A cancel can overtake its attempt only by the few calls that are queued at this worker.
 const CANCELS_KEPT: usize = 1024;
@@ -16,7 +17,9 @@ pub struct Attempts(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    running: Vec<(Key, Arc<AtomicBool>)>,
+    running: Vec<(Key, TaskId, Arc<AtomicBool>)>,
+    /// Those that the latest coordinator has taken over, each with its receipt once it has ended.
+    handed_over: HashMap<Key, Option<Receipt>>,
     cancelled: VecDeque<Key>,
 }
 
@@ -27,11 +30,23 @@ pub struct Running<'a> {
 }
 
 impl Attempts {
-    pub fn begin(&self, folder: &str, attempt: AttemptId) -> Running<'_> {
+    pub fn begin(&self, folder: &str, attempt: AttemptId, task: TaskId) -> Running<'_> {
         let (mut state, key) = (self.0.lock().unwrap(), (folder.to_owned(), attempt));
         let stop = Arc::new(AtomicBool::new(state.cancelled.contains(&key)));
-        state.running.push((key, Arc::clone(&stop)));
+        state.running.push((key, task, Arc::clone(&stop)));
         Running { attempts: self, stop }
+    }
+
+    pub fn hand_over(&self, folder: &str) -> Vec<(AttemptId, TaskId)> {
+        let state = &mut *self.0.lock().unwrap();
+        let wanted =
+            || state.running.iter().filter(|(key, _, stop)| key.0 == folder && !stop.load(Ordering::Relaxed));
+        state.handed_over = wanted().map(|(key, ..)| (key.clone(), None)).collect();
+        wanted().map(|((_, attempt), task, _)| (*attempt, *task)).collect()
+    }
+
+    pub fn collect(&self, folder: &str, attempt: AttemptId) -> Option<Option<Receipt>> {
+        self.0.lock().unwrap().handed_over.get(&(folder.to_owned(), attempt)).cloned()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -40,7 +55,7 @@ impl Attempts {
 
     pub fn cancel(&self, folder: &str, attempt: Option<AttemptId>) {
         let mut state = self.0.lock().unwrap();
-        for ((its_folder, its_attempt), stop) in &state.running {
+        for ((its_folder, its_attempt), _, stop) in &state.running {
             if its_folder == folder && attempt.is_none_or(|attempt| attempt == *its_attempt) {
                 stop.store(true, Ordering::Relaxed);
             }
@@ -56,10 +71,18 @@ impl Running<'_> {
     pub fn stop(&self) -> &AtomicBool {
         &self.stop
     }
+
+    /// Leaves the receipt to be collected, if the attempt has been handed over.
+    pub fn end(&self, receipt: &Receipt) {
+        let state = &mut *self.attempts.0.lock().unwrap();
+        for (key, ..) in state.running.extract_if(.., |(_, _, stop)| Arc::ptr_eq(stop, &self.stop)) {
+            state.handed_over.entry(key).and_modify(|slot| *slot = Some(receipt.clone()));
+        }
+    }
 }
 
 impl Drop for Running<'_> {
     fn drop(&mut self) {
-        self.attempts.0.lock().unwrap().running.retain(|(_, stop)| !Arc::ptr_eq(stop, &self.stop));
+        self.attempts.0.lock().unwrap().running.retain(|(_, _, stop)| !Arc::ptr_eq(stop, &self.stop));
     }
 }

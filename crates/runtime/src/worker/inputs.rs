@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::slice;
+use std::sync::atomic::Ordering;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -9,8 +10,9 @@ use kestrel_search::Points;
 use kestrel_store::{Checksum, Durability, ErrorKind, Held, Name, Sections, StoreError};
 use kestrel_task::{Class, FileId, Input, Kind, Result, Section, TaskError, presample_rows};
 
+use super::kept::Piece;
 use super::{Attempt, ShardLoader, malformed_assignment};
-use kestrel_scheduler::protocol::{NodeId, Read, Source};
+use kestrel_scheduler::protocol::{AttemptId, NodeId, Read, Source};
 
 /// A few for each of a few jobs.
 const PLANS_KEPT: usize = 8;
@@ -25,6 +27,8 @@ pub struct Reads {
     pub by_kind: BTreeMap<Kind, Read>,
     pub unreachable: BTreeSet<String>,
     pub missing: BTreeSet<(FileId, String)>,
+    pub kept: BTreeMap<Kind, Read>,
+    pub reused: Vec<AttemptId>,
 }
 
 /// The small files that every task of a stage reads, which would otherwise swamp their holders.
@@ -60,7 +64,7 @@ struct Wanted {
     /// The ways to it that are still to be tried, best first.
     ways: VecDeque<Way>,
     failures: Vec<String>,
-    found: Option<Sections>,
+    found: Option<Piece>,
 }
 
 impl Attempt<'_> {
@@ -158,16 +162,45 @@ impl Attempt<'_> {
         }
     }
 
-    /// Tries the best way to every file, then the next best of those that failed, and so on. It goes on
-    /// past a lost file, so that one receipt names them all.
+    /// What every file holds under `key`. If some of a shuffle cannot be had, the rest is kept for the next attempt.
     fn gather(&self, kind: Kind, key: u32, sources: &[Source]) -> Result<Vec<Section>> {
         // A task's work begins when its points are here. The plan may come before they are asked for.
         let is_at_work = self.turn.is_held() || kind.class() != Class::Control;
-        let mut wanted = Vec::with_capacity(sources.len());
+        let (mut wanted, mut kept) = (Vec::with_capacity(sources.len()), self.take_pieces(kind, key));
         for Source(index, holders) in sources {
             let (file, ways) = (FileId { kind, index: *index }, self.ways(holders));
-            wanted.push(Wanted { file, name: self.name(file)?, ways, failures: Vec::new(), found: None });
+            let found = kept.remove(index);
+            wanted.push(Wanted { file, name: self.name(file)?, ways, failures: Vec::new(), found });
         }
+        let outcome = self.find(kind, key, &mut wanted);
+        self.count_or_keep(kind, key, &wanted);
+        outcome?;
+        let mut sections = Vec::new();
+        for Wanted { file, failures, found, .. } in wanted {
+            let batches = found.ok_or_else(|| unreadable(file, &failures))?.sections.batches;
+            sections.extend(batches.into_iter().map(|batch| Section { from: file.index, batch }));
+        }
+        if is_at_work {
+            self.take_turn()?;
+        }
+        Ok(sections)
+    }
+
+    fn count_or_keep(&self, kind: Kind, key: u32, wanted: &[Wanted]) {
+        let pieces =
+            Vec::from_iter(wanted.iter().filter_map(|each| Some((each.file.index, each.found.as_ref()?))));
+        let is_kept = kind.class() == Class::Exchange
+            && pieces.len() < wanted.len()
+            && !self.stop.load(Ordering::Relaxed)
+            && self.keep_pieces(kind, key, &pieces);
+        let reads = &mut *self.reads();
+        let account = if is_kept { &mut reads.kept } else { &mut reads.by_kind };
+        pieces.iter().for_each(|(_, piece)| count(account, kind, piece.sections.bytes, piece.is_remote));
+    }
+
+    /// Tries the best way to every file, then the next best of those that failed, and so on. It goes on
+    /// past a lost file, so that one receipt names them all.
+    fn find(&self, kind: Kind, key: u32, wanted: &mut [Wanted]) -> Result<()> {
         loop {
             let mut by_asked = BTreeMap::<NodeId, Vec<(Way, &mut Wanted)>>::new();
             let mut local = Vec::new();
@@ -179,7 +212,7 @@ impl Attempt<'_> {
                 }
             }
             if by_asked.is_empty() && local.is_empty() {
-                break;
+                return Ok(());
             }
             self.fetch(kind, by_asked, key)?;
             for (way, file) in local {
@@ -187,15 +220,6 @@ impl Attempt<'_> {
                 self.receive(file, way, answer)?;
             }
         }
-        let mut sections = Vec::new();
-        for Wanted { file, failures, found, .. } in wanted {
-            let batches = found.ok_or_else(|| unreadable(file, &failures))?.batches;
-            sections.extend(batches.into_iter().map(|batch| Section { from: file.index, batch }));
-        }
-        if is_at_work {
-            self.take_turn()?;
-        }
-        Ok(sections)
     }
 
     fn fetch(
@@ -229,8 +253,7 @@ impl Attempt<'_> {
     fn receive(&self, file: &mut Wanted, way: Way, answer: kestrel_store::Result<Sections>) -> Result<()> {
         match answer {
             Ok(sections) => {
-                self.count(file.file.kind, way.holder, sections.bytes);
-                file.found = Some(sections);
+                file.found = Some(Piece { sections, is_remote: way.holder != self.assignment.node })
             }
             Err(error) if way.asked == way.holder => {
                 file.failures.push(self.note_failure(file.file, way.holder, error)?);
@@ -268,10 +291,7 @@ impl Attempt<'_> {
     }
 
     fn count(&self, kind: Kind, holder: NodeId, bytes: u64) {
-        let mut reads = self.reads();
-        let read = reads.by_kind.entry(kind).or_insert(Read { kind, bytes: 0, remote_bytes: 0 });
-        read.bytes += bytes;
-        read.remote_bytes += if holder == self.assignment.node { 0 } else { bytes };
+        count(&mut self.reads().by_kind, kind, bytes, holder != self.assignment.node);
     }
 
     /// Records why `holder` could not supply `file`, and words it.
@@ -287,6 +307,12 @@ impl Attempt<'_> {
         };
         Ok(reason)
     }
+}
+
+fn count(account: &mut BTreeMap<Kind, Read>, kind: Kind, bytes: u64, is_remote: bool) {
+    let read = account.entry(kind).or_insert(Read { kind, bytes: 0, remote_bytes: 0 });
+    read.bytes += bytes;
+    read.remote_bytes += if is_remote { bytes } else { 0 };
 }
 
 fn unreadable(file: FileId, failures: &[String]) -> TaskError {

@@ -5,6 +5,7 @@
 
 mod attempts;
 mod inputs;
+mod kept;
 mod outputs;
 mod turn;
 
@@ -26,10 +27,13 @@ use kestrel_task::{
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
+use self::kept::Kept;
 use self::outputs::Outputs;
 use self::turn::{Core, Loan, Turn};
 use crate::cache::Cache;
-use kestrel_scheduler::protocol::{self, Assignment, AttemptId, NodeId, Receipt, Source, Waits, Written};
+use kestrel_scheduler::protocol::{
+    self, Assignment, AttemptId, NodeId, Receipt, Source, Unfinished, Waits, Written,
+};
 
 /// Short, because another mirror will do as well.
 const MIRROR_SILENCE: Duration = Duration::from_secs(1);
@@ -55,6 +59,7 @@ pub struct Worker {
     shard_loader: Option<ShardLoader>,
     attempts: Attempts,
     plans: PlanCache,
+    kept: Kept,
     cache: Cache,
     core: Core,
     /// How many calls to other nodes are being waited for.
@@ -75,6 +80,7 @@ impl Worker {
             shard_loader: None,
             attempts,
             plans,
+            kept: Kept::default(),
             cache: Cache::default(),
             core: Core::new(threads),
             peer_waits: AtomicU32::new(0),
@@ -99,7 +105,7 @@ impl Worker {
     /// Every failure, a panic included, comes back in the receipt.
     pub fn run(&self, assignment: &Assignment) -> Receipt {
         let (started, own_cpu) = (Instant::now(), ThreadTime::now());
-        let running = self.attempts.begin(&assignment.folder, assignment.attempt);
+        let running = self.attempts.begin(&assignment.folder, assignment.attempt, assignment.task);
         self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
         let (reads, outputs, waits) = Default::default();
         let turn = Turn::new(&self.core);
@@ -107,7 +113,7 @@ impl Worker {
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
         let outcome = attempt.perform(&mut cpu_seconds, &mut written);
-        let Reads { by_kind, unreachable, missing } = std::mem::take(&mut *attempt.reads());
+        let Reads { by_kind, unreachable, missing, kept, reused } = std::mem::take(&mut *attempt.reads());
         let receipt = Receipt {
             task: assignment.task,
             attempt: assignment.attempt,
@@ -117,6 +123,8 @@ impl Worker {
             outcome,
             written,
             read: by_kind.into_values().collect(),
+            kept: kept.into_values().collect(),
+            reused,
             unreachable: unreachable.into_iter().collect(),
             missing: missing.into_iter().collect(),
             seconds: started.elapsed().as_secs_f64(),
@@ -126,7 +134,19 @@ impl Worker {
         };
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let _ = attempt.keep(&receipt);
+        running.end(&receipt);
         receipt
+    }
+
+    /// For a new coordinator: the attempts that are running in `folder`, whose receipts it will [`Self::collect`].
+    pub fn hand_over(&self, folder: &str) -> Vec<Unfinished> {
+        let unfinished = |(attempt, task)| Unfinished { task, attempt, node: self.node.clone() };
+        self.attempts.hand_over(folder).into_iter().map(unfinished).collect()
+    }
+
+    /// Of an attempt that was handed over: its receipt, or `Some(None)` while it runs. `None` if it is unknown.
+    pub fn collect(&self, folder: &str, attempt: AttemptId) -> Option<Option<Receipt>> {
+        self.attempts.collect(folder, attempt)
     }
 
     /// For how long, in all, a task has wanted the processor and not been waiting for a peer.

@@ -17,6 +17,8 @@ pub enum Trouble {
     Pause,
     WorkerHangs,
     WorkerDies,
+    /// Its worker dies, and the next one is there only when the fault ends. It is not among those that are drawn.
+    WorkerRestarts,
     Slow,
     SlowDisk,
     FullDisk,
@@ -85,6 +87,11 @@ impl World<'_> {
             }
             Trouble::Pause => machine.is_silent = is_on,
             Trouble::WorkerHangs => machine.is_hung = is_on,
+            Trouble::WorkerRestarts => {
+                machine.has_no_worker = is_on;
+                self.kill_worker(fault.node);
+                self.announce(fault.node);
+            }
             Trouble::Slow => machine.is_slow = is_on,
             Trouble::SlowDisk => machine.has_slow_disk = is_on,
             Trouble::FullDisk => machine.is_full = is_on,
@@ -120,6 +127,7 @@ fn lose_power(machine: &mut Machine, is_destroyed: bool, is_on: bool) {
     machine.is_silent = is_on;
     machine.incarnation += u64::from(!is_on);
     machine.running.clear();
+    machine.kept.clear();
     if is_on {
         machine.receipts.clear();
         machine.disk.retain(|_, stored| stored.is_synced && !is_destroyed);

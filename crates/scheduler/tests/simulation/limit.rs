@@ -98,3 +98,24 @@ fn the_time_left_is_honest_after_a_loss() {
         }
     });
 }
+
+#[test]
+fn a_job_that_must_pass_its_limit_spends_only_a_little_more_and_says_so() {
+    let mut model = connected(24, Some(PARTED_REPLICATION - 0.2));
+    model.surprises.extend([1, 4, 7, 9, 12, 15].map(|region| (region, 6.0)));
+    let report = World::new(&model, 1, 0).run(&[]).unwrap();
+    assert!(
+        moved_bytes(&report) > 0 && report.replication < PARTED_REPLICATION + 0.4,
+        "{}",
+        report.replication
+    );
+    assert!(report.warning.is_some_and(|warning| warning.contains("over the limit of 1.4")));
+}
+
+#[test]
+fn an_overrun_that_shows_only_at_the_end_is_in_the_report() {
+    let mut model = connected(6, None);
+    model.spec.max_replication = Some(PARTED_REPLICATION - 0.01);
+    let report = World::new(&model, 1, 0).run(&[]).unwrap();
+    assert!(report.limit_out_of_reach_at.is_some() && report.warning.is_some());
+}

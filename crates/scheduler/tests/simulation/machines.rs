@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_scheduler::protocol::{Assignment, NodeId, Read, Receipt, Waits, Written};
-use kestrel_task::{Class, FileId, Input, Kind, TaskError, Width};
+use kestrel_scheduler::protocol::{Assignment, AttemptId, NodeId, Read, Receipt, Waits, Written};
+use kestrel_task::{Class, FileId, Input, Kind, TaskError, TaskId, Width};
 
 use crate::model::Model;
 
 /// How long a worker waits for a node that neither answers nor refuses.
-pub const TIMEOUT_SECONDS: f64 = 2.0;
+const TIMEOUT_SECONDS: f64 = 2.0;
+/// The same in a lifelike cluster, where it is the store client's own limit.
+const LIFELIKE_TIMEOUT_SECONDS: f64 = 4.0;
+const FETCHED_BYTES_PER_SECOND: f64 = 400e6;
 
 /// The share of a part's work, and of any other task's, that more threads do not speed up.
 const SERIAL_SHARES: [f64; 2] = [0.05, 0.25];
@@ -19,12 +22,17 @@ pub struct Stored {
     pub is_synced: bool,
 }
 
+/// Files, each with the node that it came from and its content.
+pub type Fetched = BTreeMap<FileId, (usize, u64)>;
+
 pub struct Running {
     pub assignment: Assignment,
     pub started: f64,
     /// Of a core.
     pub seconds_left: f64,
     pub waits_until: f64,
+    /// When its inputs arrive, if they have yet to.
+    fetches_until: Option<f64>,
     /// The borrowed threads that have joined it. They stay to its end.
     borrowed_threads: u32,
     /// The sum of the inputs' contents.
@@ -41,6 +49,8 @@ pub struct Machine {
     pub disk_bytes: Option<u64>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
+    /// What failed attempts have fetched, in a lifelike cluster.
+    pub kept: BTreeMap<TaskId, (AttemptId, Fetched)>,
     /// The threads that it may borrow.
     pub loan: u32,
     pub cpu_seconds: f64,
@@ -55,6 +65,12 @@ pub struct Machine {
     pub is_slow: bool,
     pub is_full: bool,
     pub has_slow_disk: bool,
+    /// No `fsync` ever returns.
+    pub has_stuck_disk: bool,
+    /// Every `fsync` fails, and its file is gone.
+    pub fails_to_sync: bool,
+    /// Its worker is being started again, while the store answers.
+    pub has_no_worker: bool,
     /// It writes wrong bytes.
     pub is_faulty: bool,
     /// The coordinator cannot hear it, though the others can.
@@ -84,9 +100,16 @@ pub struct Machines {
     pub all: Vec<Machine>,
     /// Pairs of hosts where the first cannot reach the second.
     pub cuts: BTreeSet<(usize, usize)>,
+    /// Fetches take time, go on past a lost file and are kept; silence is waited out for as long as it really is; and a
+    /// new coordinator has the last one's history, and lets its attempts go on.
+    pub is_lifelike: bool,
 }
 
 impl Machines {
+    pub fn timeout_seconds(&self) -> f64 {
+        if self.is_lifelike { LIFELIKE_TIMEOUT_SECONDS } else { TIMEOUT_SECONDS }
+    }
+
     pub fn reaches(&self, from: usize, to: usize) -> bool {
         self.all[to].answers() && !self.cuts.contains(&(self.all[from].host, self.all[to].host))
     }
@@ -99,7 +122,6 @@ impl Machines {
         self.all[node].loan = threads;
     }
 
-    /// Reads all the inputs at once, as they are on the disks now.
     pub fn start(&mut self, node: usize, assignment: Assignment, model: &Model, now: f64) {
         self.lend(node, assignment.borrowed_threads);
         let receipt = Receipt {
@@ -111,6 +133,8 @@ impl Machines {
             outcome: Err(TaskError::Cancelled),
             written: Vec::new(),
             read: Vec::new(),
+            kept: Vec::new(),
+            reused: Vec::new(),
             unreachable: Vec::new(),
             missing: Vec::new(),
             seconds: 0.0,
@@ -124,19 +148,66 @@ impl Machines {
             started: now,
             seconds_left,
             waits_until: now,
+            fetches_until: None,
             borrowed_threads: 0,
             read: Ok(0),
             receipt,
         };
-        task.read = self.read_inputs(node, &task.assignment, model, &mut task.receipt);
+        if self.is_lifelike {
+            let mut trial = task.receipt.clone();
+            let _ = self.read_inputs(node, &task.assignment, model, &mut trial, &mut Fetched::new());
+            let bytes: u64 = trial.read.iter().map(|read| read.remote_bytes).sum();
+            task.fetches_until = Some(now + bytes as f64 / FETCHED_BYTES_PER_SECOND);
+            (task.waits_until, task.receipt.cpu_seconds) = (f64::INFINITY, seconds_left);
+        } else {
+            self.fetch(node, &mut task, model, now);
+        }
+        self.all[node].running.push(task);
+    }
+
+    /// Ends the fetches that are due.
+    fn deliver(&mut self, model: &Model, now: f64) {
+        for node in 0..self.all.len() {
+            let mut running = std::mem::take(&mut self.all[node].running);
+            for task in running.iter_mut().filter(|task| task.fetches_until.is_some_and(|end| end <= now)) {
+                self.fetch(node, task, model, now);
+                task.receipt.waits.inputs = (task.waits_until - task.started) as f32;
+            }
+            self.all[node].running = running;
+        }
+    }
+
+    /// Frees the tasks that wait only for this node.
+    pub fn give_up_on(&mut self, name: &str) {
+        let tasks = self.all.iter_mut().flat_map(|machine| &mut machine.running);
+        for task in tasks.filter(|task| task.fetches_until.is_none()) {
+            if task.receipt.unreachable.iter().all(|other| other == name) {
+                task.waits_until = 0.0;
+            }
+        }
+    }
+
+    /// Reads all the inputs at once, as they are on the disks now.
+    fn fetch(&mut self, node: usize, task: &mut Running, model: &Model, now: f64) {
+        (task.fetches_until, task.waits_until) = (None, now);
+        let (attempt, mut fetched) = self.all[node].kept.remove(&task.assignment.task).unwrap_or_default();
+        task.receipt.reused.extend((!fetched.is_empty()).then_some(attempt));
+        task.read = self.read_inputs(node, &task.assignment, model, &mut task.receipt, &mut fetched);
+        if let Err(TaskError::Unreadable { file, .. }) = task.read
+            && self.is_lifelike
+            && file.kind.class() == Class::Exchange
+        {
+            fetched.retain(|id, _| id.kind == file.kind);
+            task.receipt.kept.extend(task.receipt.read.pop_if(|read| read.kind == file.kind));
+            self.all[node].kept.insert(task.assignment.task, (task.assignment.attempt, fetched));
+        }
         if task.receipt.unreachable.iter().any(|name| !self.all[number(name)].is_dead) {
-            task.waits_until += TIMEOUT_SECONDS;
+            task.waits_until += self.timeout_seconds();
         }
         if task.read.is_err() {
             task.seconds_left = 0.0;
         }
         task.receipt.cpu_seconds = task.seconds_left;
-        self.all[node].running.push(task);
     }
 
     fn read_inputs(
@@ -145,20 +216,29 @@ impl Machines {
         work: &Assignment,
         model: &Model,
         receipt: &mut Receipt,
+        fetched: &mut Fetched,
     ) -> Result<u64, TaskError> {
         let shard = work.shard.iter().map(|shard| (Kind::Shard, work.task.index, &shard.holders));
         let others =
             work.inputs.iter().flat_map(|(kind, files)| files.iter().map(|file| (*kind, file.0, &file.1)));
         let readers = u64::from(model.graph.tasks(work.task.stage));
         let (inputs, mut sum) = (&work.stage.inputs, 0u64);
+        let mut lost: Option<FileId> = None;
         for (kind, index, holders) in shard.chain(others) {
+            if lost.is_some_and(|lost| lost.kind != kind || !self.is_lifelike) {
+                break;
+            }
             let id = FileId { kind, index };
-            let found = self.read_file(node, id, holders, work, receipt);
+            let found =
+                fetched.get(&id).copied().or_else(|| self.read_file(node, id, holders, work, receipt));
+            fetched.extend(found.map(|found| (id, found)));
             if inputs.contains(&Input::Earlier(kind)) {
                 continue;
             }
-            let (holder, content) =
-                found.ok_or(TaskError::Unreadable { file: id, reason: "no copy".into() })?;
+            let Some((holder, content)) = found else {
+                lost.get_or_insert(id);
+                continue;
+            };
             sum = sum.wrapping_add(content);
             let file = &model.truth[&id];
             let bytes = match work.stage.input(kind) {
@@ -174,7 +254,7 @@ impl Machines {
             read.bytes += bytes;
             read.remote_bytes += if holder == node { 0 } else { bytes };
         }
-        Ok(sum)
+        lost.map_or(Ok(sum), |file| Err(TaskError::Unreadable { file, reason: "no copy".into() }))
     }
 
     fn read_file(
@@ -199,6 +279,7 @@ impl Machines {
 
     /// Lets `seconds` pass, and returns the receipts of the tasks that end.
     pub fn work(&mut self, model: &Model, now: f64, seconds: f64) -> Vec<Receipt> {
+        self.deliver(model, now);
         // For each host: its cores, and the threads that want them. The kernel shares the first among the second.
         let mut hosts = vec![(0.0, 0.0); self.all.len()];
         for machine in &mut self.all {
@@ -275,6 +356,7 @@ impl Machines {
     pub fn cancel(&mut self, node: usize, is_meant: impl Fn(&Assignment) -> bool) {
         for task in self.all[node].running.iter_mut().filter(|task| is_meant(&task.assignment)) {
             task.receipt.cpu_seconds -= task.seconds_left.max(0.0);
+            task.fetches_until = None;
             (task.read, task.seconds_left, task.waits_until) = (Err(TaskError::Cancelled), 0.0, 0.0);
         }
     }

@@ -5,10 +5,12 @@
 mod account;
 mod faults;
 mod hosts;
+mod lifelike;
 mod limit;
 mod machines;
 mod model;
 mod parts;
+mod setbacks;
 mod world;
 
 use std::panic::catch_unwind;

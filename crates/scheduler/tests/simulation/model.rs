@@ -64,6 +64,8 @@ pub struct Model {
     pub is_memory_tight: bool,
     /// Whether each early part has senders of its own, and not those of every other.
     has_own_senders: bool,
+    /// Whether its files have the sizes of connected data, and its plan forecasts them.
+    has_real_sizes: bool,
     /// Every file of an undisturbed run.
     pub truth: BTreeMap<FileId, Output>,
 }
@@ -107,6 +109,7 @@ impl Model {
             forecast_errors: [1.0; 2],
             is_memory_tight: false,
             has_own_senders: false,
+            has_real_sizes: segments > 1 || parts > 1,
             truth: BTreeMap::new(),
         };
         model.graph = Graph::new(&model.spec, Some(&model.plan()));
@@ -116,6 +119,14 @@ impl Model {
             println!("model {seed} has no rows, and is drawn again");
             return Model::with_segments(seed + (1 << 40), workers, shards, regions, segments, parts);
         }
+        model
+    }
+
+    /// Undivided regions with sizes like real ones: much state, and a replication that leaves little room under 2.
+    pub fn clustered(workers: u32, regions: u32) -> Model {
+        let mut model = Model::new(0, workers, 2 * workers, regions);
+        (model.has_real_sizes, model.truth, model.spec.max_replication) = (true, BTreeMap::new(), Some(2.0));
+        model.run();
         model
     }
 
@@ -257,7 +268,7 @@ impl Model {
             Class::Control if id.kind == Kind::Plan => 1 << 20,
             Class::Control => 1000,
             Class::Input => share,
-            _ if self.is_divided() => (share as f64 * self.parted_size(id.kind)) as u64,
+            _ if self.has_real_sizes => (share as f64 * self.parted_size(id.kind)) as u64,
             _ if matches!(id.kind, Kind::IdCollisions | Kind::WholeIds) => share / 1000,
             _ => share / 4,
         };
@@ -288,6 +299,7 @@ impl Model {
             (Class::Exchange, ..) if kind.is_durable() => 0.002,
             (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / shuffle as f64,
             (Class::State, 1, Width::Segments) if is_first => 1.0,
+            (Class::State, 1, Width::Regions) if is_first => 1.0,
             (Class::State, 1, Width::Parts) if is_first => 0.77,
             (Class::Result, _, Width::Segments) if kind.scores().is_some() => 1.2,
             (Class::State, 2.., _) => 0.15,
@@ -401,7 +413,7 @@ impl Model {
     fn forecast_bytes(&self) -> BTreeMap<Kind, f64> {
         let kinds = Vec::from_iter(self.graph.kinds().filter(|kind| kind.class() == Class::Exchange));
         let bytes = |kind: Kind| match self.files(kind).map(|(_, file)| file.bytes as f64).sum::<f64>() {
-            _ if !self.is_divided() => self.spec.input_bytes() as f64 / kinds.len() as f64,
+            _ if !self.has_real_sizes => self.spec.input_bytes() as f64 / kinds.len() as f64,
             bytes if kind < Kind::Support => bytes,
             bytes if kind == Kind::Support => bytes * self.forecast_errors[0],
             bytes => bytes * self.forecast_errors[0] * self.forecast_errors[1],
@@ -429,7 +441,7 @@ impl Model {
                     segments: self.segments,
                     parts: self.parts,
                 },
-                replication: if self.is_divided() { PARTED_REPLICATION } else { 1.0 },
+                replication: if self.has_real_sizes { PARTED_REPLICATION } else { 1.0 },
                 seconds: 10.0,
                 task_memory_bytes: if self.is_memory_tight { 3 << 30 } else { 1 << 28 },
                 disk_bytes: 0,

@@ -120,6 +120,11 @@ fn helpers_get_no_copies_once_a_new_owner_has_used_up_the_room() {
 }
 
 #[test]
+fn a_seed_that_once_failed_for_want_of_the_receipt_of_the_plan_commits() {
+    simulate(700_011_173);
+}
+
+#[test]
 fn random_faults_in_regions_of_several_segments_break_no_promise() {
     check_seeds(|seed| simulate_segments(seed, 2 + (seed / 4 % 2) as u32, |model| model));
 }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use kestrel_scheduler::metrics::Report;
-use kestrel_scheduler::protocol::path;
-use kestrel_scheduler::{Action, Event, Failure, Member, Meters, Progress, Schedule, Setup, StoredFile};
-use kestrel_task::{FileId, JobSpec, Kind, Pace};
+use kestrel_scheduler::protocol::{AttemptId, Unfinished, path};
+use kestrel_scheduler::{
+    Action, Event, Failure, History, Member, Meters, Progress, Schedule, Setup, StoredFile,
+};
+use kestrel_task::{FileId, JobSpec, Kind, Pace, Stage};
 
 use crate::account::Account;
 use crate::faults::Fault;
-use crate::machines::{Machine, Machines, Stored, TIMEOUT_SECONDS, name, number};
+use crate::machines::{Machine, Machines, Stored, name, number};
 use crate::model::{Dice, Model};
 
 const TICK_SECONDS: f64 = 0.02;
@@ -42,12 +44,17 @@ pub struct World<'a> {
     account: Account,
     /// What the catalog has recorded, which outlives a coordinator.
     pace: Option<Pace>,
+    history: History,
+    /// The attempts of earlier coordinators that this one waits for.
+    adopted: BTreeSet<AttemptId>,
     /// How many steps have ordered optional copies under a limit.
     pub optional_copies: u32,
     /// Files that lost a copy behind their node's back, which no confirmation in the past can know.
     pub lost_unseen: Vec<FileId>,
     /// Faults wait for this round, and count their times from its start.
     pub fault_round: u8,
+    /// A new coordinator finds no receipt of this stage.
+    pub forgotten_stage: Option<Stage>,
     pub peak_bytes: u64,
     /// The real seconds that each step of the schedule took.
     pub steps: Vec<f64>,
@@ -63,7 +70,11 @@ impl<'a> World<'a> {
         let machine = |node| Machine { host: node / nodes_per_host, ..Machine::default() };
         let mut world = World {
             model,
-            machines: Machines { all: (0..count).map(machine).collect(), cuts: BTreeSet::new() },
+            machines: Machines {
+                all: (0..count).map(machine).collect(),
+                cuts: BTreeSet::new(),
+                is_lifelike: false,
+            },
             dice: Dice(seed),
             now: 0.0,
             schedule: None,
@@ -76,9 +87,12 @@ impl<'a> World<'a> {
             ids: model.truth.keys().map(|id| (path(FOLDER, *id), *id)).collect(),
             account: Account::default(),
             pace: None,
+            history: History::default(),
+            adopted: BTreeSet::new(),
             optional_copies: 0,
             lost_unseen: Vec::new(),
             fault_round: 0,
+            forgotten_stage: None,
             peak_bytes: 0,
             steps: Vec::new(),
             first_theft_at: f64::INFINITY,
@@ -91,6 +105,13 @@ impl<'a> World<'a> {
             world.catalog[index as usize].push(name(node));
         }
         world.repair_shards();
+        world
+    }
+
+    /// See [`Machines::is_lifelike`].
+    pub fn lifelike(model: &'a Model, nodes_per_host: usize, seed: u64) -> World<'a> {
+        let mut world = World::new(model, nodes_per_host, seed);
+        world.machines.is_lifelike = true;
         world
     }
 
@@ -120,10 +141,10 @@ impl<'a> World<'a> {
             let seconds = if self.now < 100.0 { TICK_SECONDS } else { 10.0 * TICK_SECONDS };
             self.now += seconds;
             for receipt in self.machines.work(self.model, self.now, seconds) {
-                if receipt.attempt >> 32 == self.turn && !self.machines.all[number(&receipt.node)].is_unheard
-                {
+                let is_ours = self.is_ours(receipt.attempt);
+                if is_ours && !self.machines.all[number(&receipt.node)].is_unheard {
                     self.events.push(Event::Receipt(Box::new(receipt)));
-                } else if receipt.attempt >> 32 == self.turn {
+                } else if is_ours {
                     self.events.push(Event::Crashed { attempt: receipt.attempt, reason: "no reply".into() });
                 }
             }
@@ -163,7 +184,11 @@ impl<'a> World<'a> {
                     self.check_commit(&files);
                     return Some(Ok(self.schedule.as_mut()?.report(self.now)));
                 }
-                Action::Fail { failure } => return Some(Err(failure)),
+                Action::Fail { failure } => {
+                    // A coordinator publishes this after every step, the last one too.
+                    self.progress.push((self.now, self.schedule.as_ref()?.progress()));
+                    return Some(Err(failure));
+                }
                 other => self.act(other),
             }
         }
@@ -217,18 +242,16 @@ impl<'a> World<'a> {
                 self.machines.cancel(number(&node), |work| work.attempt == attempt)
             }
             Action::Lend { node, threads, .. } => self.machines.lend(number(&node), threads),
-            Action::GiveUp { node, is_down, .. } => {
-                let tasks = self.machines.all.iter_mut().flat_map(|machine| &mut machine.running);
-                let waiting =
-                    tasks.filter(|task| is_down && task.receipt.unreachable.iter().all(|name| *name == node));
-                waiting.for_each(|task| task.waits_until = 0.0);
-            }
+            Action::GiveUp { node, is_down: true, .. } => self.machines.give_up_on(&node),
+            Action::GiveUp { .. } => {}
             Action::Delete { node, paths } => {
                 for id in paths.iter().map(|path| self.ids[path]) {
                     assert!(!id.kind.is_durable(), "{id} was deleted");
                     self.machines.all[number(&node)].disk.remove(&id);
                 }
             }
+            Action::Copy { node, .. } | Action::Confirm { node, .. }
+                if self.machines.all[number(&node)].has_stuck_disk => {}
             Action::Copy { ref node, .. } | Action::Confirm { ref node, .. } => {
                 let is_slow = self.machines.all[number(node)].has_slow_disk;
                 let seconds = self.dice.between(0.02, 0.2) * if is_slow { 1000.0 } else { 1.0 }
@@ -271,7 +294,7 @@ impl<'a> World<'a> {
             };
             let (node, source) = (number(&node), number(&source));
             let unreachable = !self.machines.all[node].answers() || !self.machines.reaches(node, source);
-            if unreachable && self.now < end + TIMEOUT_SECONDS {
+            if unreachable && self.now < end + self.machines.timeout_seconds() {
                 self.operations.push((turn, end, action));
                 continue;
             }
@@ -288,6 +311,10 @@ impl<'a> World<'a> {
 
     fn sync(&mut self, node: usize, source: usize, path: &str, checksum: &str) -> bool {
         let id = self.ids[path];
+        if self.machines.all[node].fails_to_sync && id.kind.is_durable() {
+            self.machines.all[node].disk.remove(&id);
+            return false;
+        }
         let found =
             self.machines.all[source].disk.get(&id).filter(|stored| stored.content.to_string() == checksum);
         let stored = found.map(|stored| Stored { is_synced: id.kind.is_durable(), ..*stored });
@@ -319,7 +346,7 @@ impl<'a> World<'a> {
                         host,
                         address: name(node),
                         incarnation,
-                        works: true,
+                        works: !machine.has_no_worker,
                         stores: true,
                     };
                     self.events.push(Event::Up(member));
@@ -330,13 +357,28 @@ impl<'a> World<'a> {
         }
     }
 
+    /// Has the next ping tell the coordinator of the node again, since its details have changed.
+    pub fn announce(&mut self, node: usize) {
+        self.seen[node].0 = None;
+    }
+
     pub fn kill_worker(&mut self, node: usize) {
-        let attempts = self.machines.all[node].running.drain(..).map(|task| task.assignment.attempt);
-        let ours = attempts.filter(|attempt| attempt >> 32 == self.turn);
-        self.events.extend(ours.map(|attempt| Event::Crashed { attempt, reason: "killed".into() }));
+        self.machines.all[node].kept.clear();
+        for task in std::mem::take(&mut self.machines.all[node].running) {
+            let crash = Event::Crashed { attempt: task.assignment.attempt, reason: "killed".into() };
+            self.events.extend(self.is_ours(task.assignment.attempt).then_some(crash));
+        }
+    }
+
+    fn is_ours(&self, attempt: AttemptId) -> bool {
+        attempt >> 32 == self.turn || self.adopted.contains(&attempt)
     }
 
     pub fn lose_coordinator(&mut self) {
+        if let Some(schedule) = self.schedule.as_ref().filter(|_| self.machines.is_lifelike) {
+            self.history = schedule.progress().history;
+        }
+        self.adopted.clear();
         (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
         self.turn += 1;
         self.account = Account::default();
@@ -357,13 +399,28 @@ impl<'a> World<'a> {
             poll_seconds: POLL_SECONDS,
             plan_only: false,
             is_external: false,
+            history: self.history.clone(),
+            barren_turns: 0,
+            earlier_runs: BTreeMap::new(),
         };
-        let (mut receipts, mut files) = (Vec::new(), Vec::new());
+        let (mut receipts, mut files, mut running) = (Vec::new(), Vec::new(), Vec::new());
         for node in 0..self.machines.all.len() {
-            self.machines.cancel(node, |_| true);
+            let machine = &self.machines.all[node];
+            if self.machines.is_lifelike && machine.answers() && !machine.is_unheard && !machine.is_hung {
+                let work = machine.running.iter().map(|task| &task.assignment);
+                running.extend(work.map(|work| Unfinished {
+                    task: work.task,
+                    attempt: work.attempt,
+                    node: name(node),
+                }));
+            } else {
+                self.machines.cancel(node, |_| true);
+            }
             let machine = &self.machines.all[node];
             if machine.answers() && !machine.is_unheard {
-                receipts.extend(machine.receipts.iter().cloned());
+                let found =
+                    machine.receipts.iter().filter(|each| Some(each.task.stage) != self.forgotten_stage);
+                receipts.extend(found.cloned());
                 let held =
                     machine.disk.iter().map(|(id, stored)| (path(FOLDER, *id), stored.content.to_string()));
                 files.push((name(node), held.collect()));
@@ -371,7 +428,8 @@ impl<'a> World<'a> {
         }
         self.schedule = Some(Schedule::new(setup, self.now));
         self.seen = vec![(None, self.now); self.machines.all.len()];
-        self.events = vec![Event::Inherited { receipts, files }];
+        self.adopted = running.iter().map(|each| each.attempt).collect();
+        self.events = vec![Event::Inherited { receipts, files, running }];
     }
 
     /// As the cluster's repair does: gives each shard two copies on hosts that answer.

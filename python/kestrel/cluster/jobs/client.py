@@ -47,7 +47,8 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         folder, revision = catalog.new_folder("job"), old.revision if old else 0
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
-        writes = [job.put(), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
+        spent = (records.history(etcd, job_id).get("replicated_bytes") or old.earlier_runs) if old else {}
+        writes = [job.put(earlier_runs=spent), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
         writes += [] if pin else catalog.pin(dataset, job_id)
         # A dataset goes with its last batch, and a job that pinned nothing could never run.
         has_points = [] if pin else [Exists(keys.dataset(dataset))]

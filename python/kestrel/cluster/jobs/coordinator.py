@@ -1,7 +1,8 @@
 """The coordinator: whichever control node holds the lease runs the queued jobs, oldest first.
 
 It is a thread of that node's worker, so it is connected to Ray and to every store before a job arrives.
-It keeps nothing that matters: its successor goes on from the receipts and files in the stores.
+It keeps nothing that matters: its successor goes on from the receipts and files in the stores, and from the
+history that it publishes with the job's progress.
 """
 
 from __future__ import annotations

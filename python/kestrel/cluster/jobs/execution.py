@@ -5,9 +5,10 @@ from __future__ import annotations
 import contextlib
 import json
 import logging
-import shutil
+import statistics
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from kestrel import _native
@@ -31,11 +32,14 @@ from kestrel.runtime.driver import (
     explain,
 )
 from kestrel.runtime.failure_detector import FailureDetector
+from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
-#: A disk with less than this share free counts as full.
-_FULL_DISK_SHARE = 0.02
+#: How many hosts are asked at once for their free space, and how long each has to answer.
+_SPACE_CALLS_MAX, _SPACE_SECONDS = 128, 2.0
+#: As many as the failures that the schedule allows one task.
+_BARREN_TURNS_MAX = 16
 #: In a cluster this large, coordinating is work enough for a node.
 _NODES_FOR_A_WHOLE_CORE = 200
 #: How often a job that stands still asks whether repair has moved its shards.
@@ -65,6 +69,8 @@ class Execution:
                 return
             spec = self._spec(snapshot, job.options, excluded)
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
+        else:
+            job = self._count_turn(job)
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
         if not taken.succeeded:
@@ -72,7 +78,14 @@ class Execution:
         job = replace(job, revision=taken.revision)
         earlier = taken.reads[0][0].value if taken.reads[0] else {}
         seconds = max(time.time() - job.started, earlier.get("seconds", 0.0))
-        setup = self._setup(job.folder, job.spec, snapshot, job.revision)
+        if job.barren_turns >= _BARREN_TURNS_MAX:
+            self.fail(job, _explain_barren_turns(earlier))
+            return
+        setup = self._setup(job.folder, job.spec, snapshot, job.revision) | {
+            "history": earlier.get("history", {}),
+            "barren_turns": job.barren_turns,
+            "earlier_runs": job.earlier_runs,
+        }
 
         def record(spec: dict) -> bool:
             nonlocal job
@@ -91,6 +104,7 @@ class Execution:
         with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
             for _ in steps:
                 if is_over(job):
+                    driver.has_successor = self._goes_on(job)
                     return
                 publisher.offer(driver)
                 self._detector.adapt_timeout(driver.schedule.round(), driver.now())
@@ -102,6 +116,18 @@ class Execution:
         else:
             self.fail(job, _explain(driver.ending["failure"], snapshot))
 
+    def _count_turn(self, job: Job) -> Job:
+        """The record as a successor writes it. A coordinator that dies cannot count its own failure."""
+        done = records.history(self._etcd, job.id).get("tasks_done", 0)
+        if done > job.tasks_done:
+            return replace(job, barren_turns=0, tasks_done=done)
+        return replace(job, barren_turns=job.barren_turns + 1)
+
+    def _goes_on(self, job: Job) -> bool:
+        """Whether the job is still running, though this turn at it is over."""
+        entry = self._etcd.get(records.JOBS + job.id)
+        return entry is not None and (now := Job.decode(entry)).is_active and now.folder == job.folder
+
     def _guards(self, job: Job) -> list[Clause]:
         return [self._leadership.guard, job.is_unchanged]
 
@@ -111,14 +137,10 @@ class Execution:
         return Excluded(tasks=draining | ({self._context.node.name} if is_large else set()), files=draining)
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
-        config, here = self._context.config, self._context.node
         members = [
             live.member for name, live in self._detector.live_nodes().items() if name not in excluded.tasks
         ]
-        nodes = members or [here]
-        # This node's disk stands for all, unless it is full: one full disk must not get every job refused.
-        disk = shutil.disk_usage(here.dir)
-        is_typical = disk.free > _FULL_DISK_SHARE * disk.total
+        nodes = members or [self._context.node]
         return {
             **options,
             "dim": snapshot.dim,
@@ -129,8 +151,22 @@ class Execution:
             **describe_hosts(nodes),
             "worker_threads": min(node.cores for node in nodes),
             "worker_memory_bytes": int(min(node.memory for node in nodes) * TASK_MEMORY_SHARE),
-            "worker_disk_bytes": disk.free // len(config.nodes_on(here.host)) if is_typical else None,
+            "worker_disk_bytes": self._typical_disk_bytes(members),
         }
+
+    def _typical_disk_bytes(self, members: list[Member]) -> int | None:
+        """A node's share of its host's free space, on the median host: the schedule goes round a disk that fills."""
+        store = self._detector.store.impatient(timeout=_SPACE_SECONDS)
+        hosts = {member.host: member for member in members}
+        with ThreadPoolExecutor(_SPACE_CALLS_MAX, "free space") as pool:
+            calls = {host: pool.submit(store.space, member.peer) for host, member in hosts.items()}
+        shares = [
+            call.result()[0] // max(1, len(self._context.config.nodes_on(host)))
+            for host, call in calls.items()
+            if not call.exception()
+        ]
+        # One disk must not speak for all because the others were slow to answer.
+        return statistics.median_high(shares) if 2 * len(shares) > len(hosts) else None
 
     def _setup(self, folder: str, spec: dict, snapshot: Snapshot, revision: int) -> dict:
         shards = [
@@ -240,6 +276,16 @@ def _check_options(options: dict) -> None:
             f"the coordinator runs an older Kestrel, which does not know the option {', '.join(unknown)}: "
             "upgrade every host, and run it again"
         )
+
+
+def _explain_barren_turns(progress: dict) -> str:
+    wait, trouble = progress.get("waiting_for"), progress.get("history", {}).get("last_trouble")
+    return (
+        f"{_BARREN_TURNS_MAX} coordinators in a row were lost with no task done"
+        + (f" in stage {wait['stage']}" if wait else "")
+        + (f" (last, {trouble})" if trouble else "")
+        + "; a task may be running out of memory: see the workers' logs"
+    )
 
 
 def _explain(failure: dict, snapshot: Snapshot) -> str:

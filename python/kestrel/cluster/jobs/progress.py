@@ -28,7 +28,7 @@ class Publisher:
     ) -> None:
         self._etcd, self._key, self._guards = etcd, PROGRESS + job_id, guards
         self._latest = {"round": 0, "progress": 0.0, "plan": None, **earlier, "coordinator": coordinator}
-        self._next_at = 0.0
+        self._next_at, self._crashes = 0.0, 0
         self._changed = threading.Event()
         self._closed = False
         threading.Thread(target=self._publish, name="progress", daemon=True).start()
@@ -39,11 +39,15 @@ class Publisher:
         return bool(self._latest.get("stalled"))
 
     def offer(self, driver: Driver) -> None:
-        """Called after every step. A new round goes out at once."""
+        """Called after every step. A new round goes out at once. So does a crash, since its task may come here next."""
         now, old = driver.now(), self._latest
-        if now < self._next_at and driver.schedule.round() <= old["round"]:
+        if (
+            now < self._next_at
+            and driver.schedule.round() <= old["round"]
+            and driver.crashes == self._crashes
+        ):
             return
-        self._next_at = now + _INTERVAL_SECONDS
+        self._next_at, self._crashes = now + _INTERVAL_SECONDS, driver.crashes
         new = json.loads(driver.schedule.progress())
         if not old["plan"] and (plan := driver.schedule.plan()):
             new["plan"] = outline(json.loads(plan))

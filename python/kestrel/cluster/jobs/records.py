@@ -1,7 +1,7 @@
 """What etcd holds of jobs.
 
     jobs/ID         the job: queued -> running -> committed, failed or cancelled
-    progress/ID     how far it has got, for people to watch; nothing is decided by it
+    progress/ID     how far it has got, for people to watch; and its history, for the next coordinator
     forecasts/NAME  a request for a plan and then the answer, for as long as its client's lease lasts
     coordinator     the node that runs jobs, under its lease
 
@@ -45,6 +45,11 @@ class Job:
     #: Only the hosts' measured pace is added later, once.
     spec: dict | None = None
     error: str | None = None
+    #: How many coordinators in a row were lost with no task done, and how many tasks were done before them.
+    barren_turns: int = 0
+    tasks_done: int = 0
+    #: By kind of file, the replication of its runs that failed or were cancelled.
+    earlier_runs: dict = field(default_factory=dict)
     #: The main figures of its report, once it has committed.
     summary: dict | None = None
     #: The revisions at which the record was first and last written; 0 if never. Not themselves stored.
@@ -90,6 +95,12 @@ def find(etcd: Etcd, job_id: str) -> Job:
     return Job.decode(entry)
 
 
+def history(etcd: Etcd, job_id: str) -> dict:
+    """What the job's last coordinator left for the next: see `crates/scheduler/src/history.rs`."""
+    progress = etcd.get(PROGRESS + job_id)
+    return progress.value.get("history", {}) if progress else {}
+
+
 def next_job(entries: dict[str, Entry]) -> Job | None:
     """One that is running, or else the one that has been queued longest."""
     for state in (RUNNING, QUEUED):
@@ -131,7 +142,8 @@ def _describe(job: Job, progress: dict, leader: dict) -> dict:
         "waiting_for": live.get("waiting_for"),
         "slowest_nodes": live.get("slowest_nodes", []),
         "stalled": live.get("stalled"),
-        "warning": (summary.get("plan") or progress.get("plan") or {}).get("warning"),
+        "warning": summary.get("warning")
+        or (summary.get("plan") or progress.get("plan") or {}).get("warning"),
         "digest": summary.get("digest"),
         "error": job.error,
     }

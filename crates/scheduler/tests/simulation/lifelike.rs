@@ -1,0 +1,158 @@
+//! Hosts of five nodes, as at the full load, with the real limit on silence and fetches that take time.
+
+use kestrel_scheduler::metrics::Report;
+use kestrel_task::{Kind, Stage};
+use rayon::prelude::*;
+
+use crate::faults::{self, Fault, Trouble};
+use crate::machines::number;
+use crate::model::{Dice, Model};
+use crate::parts::connected;
+use crate::world::World;
+use crate::{check_seeds, forever};
+
+const PER_HOST: usize = 5;
+
+/// Even seeds have one fault at a time. Returns whether the job committed.
+fn simulate(seed: u64) -> bool {
+    let mut dice = Dice(seed ^ 0x11fe);
+    let nodes = PER_HOST * (3 + dice.below(4));
+    let (shards, regions) = (1 + dice.below(2 * nodes) as u32, 1 + dice.below(nodes) as u32);
+    let parts = [1, 1, 2, 4][dice.below(4)];
+    let mut model = Model::with_parts(seed / 2, nodes as u32, shards, regions, parts);
+    model.hardness = 3.0;
+    model.spec.max_replication = [None, Some(2.0), Some(3.0)][dice.below(3)];
+    let is_one_at_a_time = seed.is_multiple_of(2);
+    let faults = faults::draw(&mut dice, nodes, is_one_at_a_time);
+    let ending = World::lifelike(&model, PER_HOST, seed).run(&faults);
+    assert!(ending.is_ok() || !is_one_at_a_time, "{:?} on {nodes} nodes after {faults:?}", ending.err());
+    ending.is_ok()
+}
+
+#[test]
+fn random_faults_on_hosts_of_five_nodes_break_no_promise() {
+    check_seeds(simulate);
+}
+
+#[test]
+fn a_host_with_a_cut_link_fails_no_job() {
+    let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
+    let cases =
+        Vec::from_iter(troubles.into_iter().flat_map(|trouble| (2..10).map(move |seed| (trouble, seed))));
+    cases.into_par_iter().for_each(|(trouble, seed)| {
+        let mut model = Model::with_parts(seed, 30, 60, 30, [1, 8][seed as usize % 2]);
+        model.hardness = 40.0;
+        let mut world = World::lifelike(&model, PER_HOST, seed);
+        world.fault_round = (seed / 2 - 1) as u8;
+        assert_eq!(world.run(&[forever(trouble, 3 * PER_HOST)]).err(), None, "{trouble:?}, seed {seed}");
+    });
+}
+
+#[test]
+fn a_full_host_of_many_nodes_fails_no_job() {
+    (0..4).into_par_iter().for_each(|round| {
+        let mut model = Model::with_parts(1, 84, 168, 42, 2);
+        model.hardness = 4.0;
+        let mut world = World::lifelike(&model, 21, 1);
+        world.fault_round = round;
+        let faults = Vec::from_iter((42..63).map(|node| forever(Trouble::FullDisk, node)));
+        assert_eq!(world.run(&faults).err(), None, "from round {round}");
+    });
+}
+
+/// When the first of each of a job's stages began.
+fn stage_starts(model: &Model, report: &Report) -> Vec<(Stage, f64)> {
+    let start = |stage| {
+        let spans = report.timeline.iter().filter(|span| span.task.stage == stage);
+        Some((stage, spans.map(|span| span.start).reduce(f64::min)?))
+    };
+    model.graph.stages().iter().filter(|spec| spec.round > 0).filter_map(|spec| start(spec.stage)).collect()
+}
+
+/// `KESTREL_NODES=400` tries the full load.
+#[test]
+fn a_host_that_is_lost_as_any_stage_fetches_costs_about_its_share() {
+    let nodes = std::env::var("KESTREL_NODES").map_or(60, |nodes| nodes.parse().unwrap());
+    let model = connected(nodes, Some(2.0));
+    let run = |faults: &[Fault]| World::lifelike(&model, PER_HOST, 0).run(faults).unwrap();
+    stage_starts(&model, &run(&[])).into_par_iter().for_each(|(stage, start)| {
+        let report = run(&[Fault { start, ..forever(Trouble::Destroy, 17) }]);
+        println!("{stage:?}: {:.3}", report.replication);
+        assert!(report.replication < 2.0, "{} for a loss in {stage:?}", report.replication);
+    });
+}
+
+#[test]
+fn small_regions_keep_what_they_have_fetched_when_a_node_dies() {
+    let model = Model::clustered(20, 60);
+    let calm = World::lifelike(&model, PER_HOST, 0).run(&[]).unwrap();
+    let (_, start) =
+        stage_starts(&model, &calm).into_iter().find(|(stage, _)| *stage == Stage::Home).unwrap();
+    for trouble in [Trouble::Kill, Trouble::Destroy] {
+        let report =
+            World::lifelike(&model, PER_HOST, 0).run(&[Fault { start, ..forever(trouble, 7) }]).unwrap();
+        let points = report.kinds[&Kind::Points];
+        assert!(points.read_bytes <= points.written_bytes, "{trouble:?}: {points:?}");
+    }
+}
+
+#[test]
+fn a_task_leaves_its_state_only_if_the_limit_has_room_or_its_node_is_past_waiting_for() {
+    let model = Model::clustered(10, 10);
+    let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+    let refine = calm.timeline.iter().find(|span| span.task.stage == Stage::Refine).unwrap();
+    let (node, start) = (number(&refine.node), refine.start);
+    let troubles = [Trouble::WorkerRestarts, Trouble::WorkerHangs, Trouble::FullDisk, Trouble::Slow];
+    for (trouble, seconds) in troubles.into_iter().flat_map(|each| [(each, 6.0), (each, f64::INFINITY)]) {
+        let fault = Fault { trouble, node, start, end: start + seconds };
+        let report = World::lifelike(&model, 1, 0).run(&[fault]).unwrap();
+        println!("{trouble:?} for {seconds} s: {:.3} in {:.0} s", report.replication, report.seconds);
+        assert!(
+            report.replication < 2.0,
+            "{} for {fault:?}, and else {}",
+            report.replication,
+            calm.replication
+        );
+    }
+}
+
+#[test]
+fn a_coordinator_that_is_lost_in_any_stage_costs_no_bytes() {
+    [connected(20, Some(1.65)), Model::clustered(20, 20)].into_par_iter().for_each(|model| {
+        let run = |faults: &[Fault]| World::lifelike(&model, PER_HOST, 0).run(faults).unwrap();
+        let calm = run(&[]);
+        for (stage, start) in stage_starts(&model, &calm) {
+            let report = run(&[Fault { start: start + 0.03, ..forever(Trouble::NewCoordinator, 0) }]);
+            assert!(report.replication < calm.replication + 0.05, "{} in {stage:?}", report.replication);
+        }
+    });
+}
+
+#[test]
+fn what_a_lost_host_had_spent_still_counts_under_the_next_coordinator() {
+    let model = connected(20, Some(1.65));
+    let run = |faults: &[Fault]| {
+        let mut world = World::lifelike(&model, PER_HOST, 0);
+        world.fault_round = 3;
+        world.forgotten_stage = Some(Stage::Sketch).filter(|_| faults.len() > 1);
+        world.run(faults).unwrap()
+    };
+    let loss = forever(Trouble::Destroy, 7);
+    let (alone, both) =
+        (run(&[loss]), run(&[loss, Fault { start: 5.0, ..forever(Trouble::NewCoordinator, 0) }]));
+    let written = |report: &Report| report.kinds[&Kind::Support].written_bytes as f64;
+    // Every `sketch` ran again for want of its receipt, so its first run must be counted from the history.
+    assert!(written(&both) > 1.5 * written(&alone), "{} and {}", written(&both), written(&alone));
+}
+
+#[test]
+fn spare_copies_keep_to_their_share_though_a_whole_stage_starts_at_once() {
+    let shares = [10, 100].map(|regions| {
+        let mut model = Model::clustered(10, regions);
+        model.spec.max_replication = Some(2.2);
+        let report = World::lifelike(&model, 2, 0).run(&[]).unwrap();
+        let scratch = report.kinds.iter().filter(|(kind, _)| !kind.is_durable());
+        scratch.map(|(_, each)| each.copied_bytes).sum::<u64>() as f64 / report.input_bytes as f64
+    });
+    assert!(shares[1] > 0.0 && shares.iter().all(|share| *share <= 0.05), "{shares:?}");
+}

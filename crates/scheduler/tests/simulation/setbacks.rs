@@ -1,0 +1,70 @@
+//! Jobs that must end although nothing fails outright, and what outlives a coordinator.
+
+use kestrel_scheduler::Failure;
+use kestrel_scheduler::metrics::Ending;
+use kestrel_task::Stage;
+
+use crate::faults::{Fault, Trouble};
+use crate::forever;
+use crate::machines::number;
+use crate::model::Model;
+use crate::world::World;
+
+#[test]
+fn a_job_of_one_region_goes_round_a_holder_whose_fsync_never_returns() {
+    let model = Model::new(0, 4, 1, 1);
+    let calm = World::new(&model, 1, 0).run(&[]).unwrap();
+    let home = calm.timeline.iter().find(|span| span.task.stage == Stage::Home).unwrap();
+    let mut world = World::new(&model, 1, 0);
+    world.machines.all[number(&home.node)].has_stuck_disk = true;
+    assert_eq!(world.run(&[]).unwrap().digest, calm.digest);
+}
+
+#[test]
+fn a_job_fails_if_no_disk_can_sync_and_commits_if_only_one_host_cannot() {
+    let model = Model::new(0, 6, 6, 6);
+    let run = |failing: usize| {
+        let mut world = World::new(&model, 2, 0);
+        world.machines.all[..failing].iter_mut().for_each(|machine| machine.fails_to_sync = true);
+        world.run(&[])
+    };
+    assert!(run(2).is_ok());
+    assert!(matches!(run(6), Err(Failure::Stuck(why)) if why.contains("sync")));
+}
+
+#[test]
+fn a_new_coordinator_that_lacks_the_receipt_of_the_plan_repeats_only_round_zero() {
+    let model = Model::new(0, 8, 16, 16);
+    let mut world = World::new(&model, 1, 0);
+    (world.fault_round, world.forgotten_stage) = (3, Some(Stage::Plan));
+    let report = world.run(&[forever(Trouble::NewCoordinator, 0)]).unwrap();
+    let done = |stage| {
+        report.timeline.iter().filter(|span| span.task.stage == stage && span.ending == Ending::Done).count()
+    };
+    assert_eq!([done(Stage::Route), done(Stage::Home)], [16, 16]);
+}
+
+#[test]
+fn a_job_that_stands_still_fails_though_no_coordinator_lasts_for_the_time_allowed() {
+    let model = Model::new(0, 4, 8, 8);
+    let takeover = |turn| Fault { start: 20.0 * f64::from(turn), ..forever(Trouble::NewCoordinator, 0) };
+    let mut world = World::lifelike(&model, 1, 0);
+    world.machines.all.iter_mut().for_each(|machine| machine.disk.retain(|id, _| id.index != 6));
+    let ending = world.run(&Vec::from_iter((1..300).map(takeover)));
+    assert_eq!(ending.err(), Some(Failure::ShardLost { index: 6 }));
+}
+
+#[test]
+fn a_contradiction_that_a_coordinator_inherits_fails_the_job_in_its_first_step() {
+    let model = Model::with_parts(0, 3, 3, 3, 2);
+    let mut calm = World::new(&model, 1, 0);
+    calm.run(&[]).unwrap();
+    let mut receipts = Vec::from_iter(calm.machines.all.iter().flat_map(|machine| machine.receipts.clone()));
+    receipts.retain(|receipt| receipt.task.stage <= Stage::Search);
+    let mut other = receipts.iter().find(|receipt| receipt.task.stage == Stage::Search).unwrap().clone();
+    (other.attempt, other.written[0].checksum) = (other.attempt + 1_000_000, "other".into());
+    receipts.push(other);
+    let mut world = World::new(&model, 1, 0);
+    world.machines.all[0].receipts = receipts;
+    assert!(matches!(world.run(&[]), Err(Failure::Stuck(why)) if why.contains("ran twice")));
+}

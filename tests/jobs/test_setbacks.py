@@ -1,0 +1,151 @@
+"""What counts towards a job's failure and towards its replication, across coordinators and runs."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import kestrel
+import pytest
+from kestrel.cluster import etcd
+from kestrel.cluster.jobs import records
+
+#: Each region is then searched by one `home` task, and the limit on replication still applies.
+UNDIVIDED = "--parts=1", "--segments=1"
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster, module_failpoints, points):
+    cluster = start_module_cluster(4, env=module_failpoints.env)
+    cluster.kestrel("ingest", "cards", *points.files)
+    return cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    shared_cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    return shared_cluster
+
+
+def status_of(status: dict, job: str) -> dict:
+    return next(each for each in status["jobs"] if each["id"] == job)
+
+
+def wait_for_stage(cluster, job: str, stage: str) -> dict:
+    """The job's status, once what it publishes shows that it waits for running tasks of `stage`."""
+
+    def found(status: dict) -> dict | None:
+        wait = (now := status_of(status, job))["waiting_for"]
+        return now if wait and wait["stage"] == stage and wait["nodes"] else None
+
+    return cluster.wait_for(found)
+
+
+def unseat(cluster, job: str) -> None:
+    """Returns once another turn at the job has begun, or the job has ended."""
+    client = etcd.connect(cluster.config)
+    before = records.find(client, job).revision
+    client.delete(records.COORDINATOR)
+    cluster.wait_for(lambda _: (now := records.find(client, job)).revision > before or not now.is_active)
+
+
+def test_a_task_that_kills_every_worker_fails_its_job_and_the_next_job_runs(cluster, failpoints):
+    failpoints.arm("task.home.start", "always hold")
+    cluster.kestrel("run", "cards", "--job=deadly", "--regions=1", *UNDIVIDED, "--detach")
+    client, turns = etcd.connect(cluster.config), set()
+
+    def kill_until_it_fails(_status: dict) -> bool:
+        """The worst case: the task is always beside the coordinator, which so never sees it fail."""
+        job, seat = records.find(client, "deadly"), client.get(records.COORDINATOR)
+        if job.is_active and seat and seat.created < job.revision and job.revision not in turns:
+            turns.add(job.revision)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(seat.value["pid"], signal.SIGKILL)
+        assert len(turns) <= 5 * 16
+        return not job.is_active
+
+    wait_for_stage(cluster, "deadly", "home")
+    cluster.wait_for(kill_until_it_fails)
+    assert records.find(client, "deadly").state == "failed"
+    failpoints.release()
+    cluster.kestrel("run", "cards", "--job=next")
+
+
+def test_a_job_that_gets_on_between_twenty_coordinators_commits(cluster, failpoints, points):
+    stages = ["route", "home", "sketch", "refine", "finish"]
+    for stage in stages:
+        failpoints.arm(f"task.{stage}.start", "always hold")
+    cluster.kestrel("run", "cards", "--job=relay", *points.options, *UNDIVIDED, "--detach")
+    for stage in stages:
+        wait_for_stage(cluster, "relay", stage)
+        for _ in range(4):
+            unseat(cluster, "relay")
+        for file in failpoints.folder.glob(f"task.{stage}.start*"):
+            file.unlink(missing_ok=True)
+    cluster.kestrel("run", "cards", "--job=relay", *points.options, *UNDIVIDED)
+    assert status_of(cluster.status(), "relay")["digest"] == points.digest
+
+
+def test_attempts_that_die_with_the_coordinator_are_counted(cluster, failpoints, points):
+    run = "run", "cards", *points.options, *UNDIVIDED
+    failpoints.arm("task.home.end", "always hold")
+    cluster.kestrel(*run, "--job=handed-over", "--detach")
+    wait_for_stage(cluster, "handed-over", "home")
+    for node in cluster.status()["nodes"]:
+        os.kill(node["worker_pid"], signal.SIGKILL)
+    failpoints.release()
+    cluster.kestrel(*run, "--job=handed-over")
+    report = kestrel.connect(cluster.file).result("handed-over").report
+    # Only attempts that left a receipt, or that the last coordinator lost, are on the timeline.
+    assert report["tasks_run"] > len(report["timeline"])
+    assert report["digest"] == points.digest
+
+
+def test_cancelled_runs_count_and_an_overrun_is_told_even_when_quiet(cluster, failpoints):
+    run = "run", "cards", "--job=retried", *UNDIVIDED
+    spent = 0.0
+    for moment in ("start", "end"):
+        failpoints.arm(f"task.home.{moment}", "always hold")
+        cluster.kestrel(*run, "--detach")
+        before, spent = spent, wait_for_stage(cluster, "retried", "home")["replication"]
+        assert spent > before + 0.5
+        cluster.kestrel("cancel", "retried")
+        failpoints.release()
+    assert "warning: replication ended at" in cluster.kestrel(*run, "--quiet").stderr
+    with pytest.warns(UserWarning, match="over the limit of 2"):
+        report = kestrel.connect(cluster.file).run("cards", job="retried", parts=1, segments=1).report
+    assert report["replication"] > spent and report["limit_out_of_reach_at"] is not None
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a small disk needs root, to mount it")
+def test_a_small_disk_under_the_coordinator_gets_no_job_refused(start_cluster, points, tmp_path):
+    cluster = start_cluster(3)
+    cluster.kestrel("ingest", "cards", *points.files)
+    folder = cluster.config.nodes["node0"].dir
+    cluster.kill("node0")
+    shutil.copytree(folder, tmp_path / "saved")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", folder], check=True)
+    try:
+        shutil.copytree(tmp_path / "saved", folder, dirs_exist_ok=True)
+        (folder / "filler").write_bytes(bytes(shutil.disk_usage(folder).free - (3 << 20)))
+        cluster.up()
+        client = etcd.connect(cluster.config)
+
+        def make_it_coordinate(status: dict) -> bool:
+            seat = client.get(records.COORDINATOR)
+            if seat and seat.value["node"] != "node0":
+                for node in status["nodes"]:
+                    if node["name"] != "node0" and node["worker_pid"]:
+                        with contextlib.suppress(ProcessLookupError):
+                            os.kill(node["worker_pid"], signal.SIGKILL)
+                return False
+            return bool(seat) and all(node["worker_pid"] for node in status["nodes"])
+
+        cluster.wait_for(make_it_coordinate)
+        plan = json.loads(cluster.kestrel("plan", "cards", "--json").stdout)
+        assert plan["worker_disk_bytes"] > 64 << 20
+        cluster.kestrel("run", "cards", "--job=night", *points.options)
+    finally:
+        subprocess.run(["umount", "--lazy", folder], check=True)
