@@ -15,6 +15,7 @@ from pathlib import Path
 
 import grpc
 import pytest
+from google.protobuf.wrappers_pb2 import BytesValue
 from kestrel import _native
 
 SERVE = """
@@ -189,26 +190,39 @@ def test_idle_strangers_cannot_use_up_the_descriptors(store):
             assert client.get([store.peer], "f") == DATA
 
 
-def test_a_reader_who_never_reads_its_downloads_stalls_nobody(store):
-    store.client.put(store.peer, "f", DATA)
-    request = json.dumps({"files": [["f", None]] * 100, "key": None}).encode()
-    ticket = bytes([0x0A, len(request) & 127 | 128, len(request) >> 7]) + request  # As Flight frames it.
-    headers = {
-        "authorization": "Bearer r",
-        "kestrel-version": "1",
-        "kestrel-cluster": "c",
-        "kestrel-node": "n",
-    }
+@contextlib.contextmanager
+def unread_downloads(store, connections: int, each: int, padding: int = 0):
+    """Those of a holder of the read-only token, who asks for the file `f` many times over."""
+    request = json.dumps({"files": [["f", None]] * 100, "key": None}).encode() + b" " * padding
+    ticket = BytesValue(value=request).SerializeToString()  # Flight's `Ticket` has the same one field.
+    headers = [("authorization", "Bearer r"), ("kestrel-version", "1")]
+    headers += [("kestrel-cluster", "c"), ("kestrel-node", "n")]
     options = {"enable_http_proxy": 0, "ssl_target_name_override": "kestrel", "use_local_subchannel_pool": 1}
     options = [(f"grpc.{name}", value) for name, value in (options | {"http2.bdp_probe": 0}).items()]
     tls, downloads = grpc.ssl_channel_credentials(store.authority.encode()), []
     with contextlib.ExitStack() as channels:
-        for _ in range(5):
+        for _ in range(connections):
             channel = channels.enter_context(grpc.secure_channel(store.peer[1], tls, options))
             get = channel.unary_stream("/arrow.flight.protocol.FlightService/DoGet")
-            downloads += [get(ticket, metadata=list(headers.items())) for _ in range(60)]
+            downloads += [get(ticket, metadata=headers) for _ in range(each)]
         for download in downloads:
             download.initial_metadata()
-        reader = _native.StoreClient(cluster="c", token="r", ca_pem=store.authority)
+        yield downloads
+
+
+def test_a_reader_who_never_reads_its_downloads_stalls_nobody(store):
+    store.client.put(store.peer, "f", DATA)
+    reader = _native.StoreClient(cluster="c", token="r", ca_pem=store.authority)
+    with unread_downloads(store, connections=5, each=60):
         for client in (store.client, reader) * 10:
             assert client.get([store.peer], "f") == DATA
+            assert [file.name for file in client.list(store.peer)] == ["f"]
+
+
+def test_a_reader_cannot_fill_the_memory_with_requests(store):
+    store.client.put(store.peer, "f", DATA)
+    with unread_downloads(store, connections=1, each=30, padding=4 << 20) as downloads:
+        with pytest.raises(grpc.RpcError):
+            for download in downloads:
+                sum(1 for _ in download)
+        assert store.client.get([store.peer], "f") == DATA

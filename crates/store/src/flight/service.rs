@@ -107,6 +107,8 @@ pub struct Node {
     uploads: Semaphore,
     sending_bytes: Arc<Semaphore>,
     readers_sending_bytes: Arc<Semaphore>,
+    /// A reader's answer is in memory before its size is known, so few are prepared at a time.
+    readers_answers: Semaphore,
 }
 
 impl Node {
@@ -129,6 +131,7 @@ impl Node {
             uploads: Semaphore::new(UPLOADS_MAX),
             sending_bytes: Arc::new(Semaphore::new(SENDING_BYTES_MAX)),
             readers_sending_bytes: Arc::new(Semaphore::new(READERS_SENDING_BYTES_MAX)),
+            readers_answers: Semaphore::new(LANE_THREADS[Lane::Reader as usize]),
         }
     }
 
@@ -282,19 +285,18 @@ impl Node {
     }
 
     /// The answer is a `Result` too, so that a peer that a copy could not reach is not taken for this one.
-    async fn act(self: &Arc<Self>, request: Request<Action>) -> Result<Bytes> {
+    async fn act(self: &Arc<Self>, request: Request<Action>) -> Result<(Bytes, Option<Unsent>)> {
         let command: Command = wire::decode_request(&request.get_ref().body)?;
         let caller = Caller::of(&request);
         if matches!(command, Command::Confirm(_) | Command::Copy { .. } | Command::Delete(_)) {
             self.expect_writer(&caller)?;
         }
         let (other_gates, lane): (&[Gate], _) = match command {
-            Command::Ping => return self.expect_gate(&[]).map(|()| wire::encode(&Result::Ok(()))),
+            Command::Ping => return self.expect_gate(&[]).map(|()| (wire::encode(&Result::Ok(())), None)),
             Command::List(_) => (&[], Lane::Read),
             Command::Confirm(_) => (&[], Lane::Slow),
             Command::Space => (&[Gate::Closed, Gate::Salvage], Lane::Read),
-            Command::Verify(_) => (&[Gate::Closed], Lane::Slow),
-            Command::Copy { .. } => (&[Gate::Closed], Lane::Slow),
+            Command::Verify(_) | Command::Copy { .. } => (&[Gate::Closed], Lane::Slow),
             Command::Delete(_) => (&[Gate::Closed], Lane::Write),
             Command::FindRow { .. }
             | Command::FindIds { .. }
@@ -303,7 +305,15 @@ impl Node {
         };
         self.expect_gate(other_gates)?;
         let node = Arc::clone(self);
-        self.on_disk(caller.lane(lane), move || Ok(perform(command, &node))).await
+        let answer = self.on_disk(caller.lane(lane), move || Ok(perform(command, &node)));
+        if caller.may_write() {
+            return Ok((answer.await?, None));
+        }
+        let _turn = self.readers_answers.acquire().await;
+        let answer = answer.await?;
+        let bytes = answer.len().min(READERS_SENDING_BYTES_MAX) as u32;
+        let permit = Arc::clone(&self.readers_sending_bytes).acquire_many_owned(bytes).await.ok();
+        Ok((answer, Some(Unsent::new(permit, &caller))))
     }
 }
 
@@ -329,7 +339,7 @@ fn perform(command: Command, node: &Node) -> Bytes {
     }
 }
 
-/// A download's share of the bytes for sending, while it waits for its caller to take them.
+/// An answer's share of the bytes for sending, while it waits for its caller to take them.
 struct Unsent {
     _permit: Option<OwnedSemaphorePermit>,
     eviction: Option<JoinHandle<()>>,
@@ -444,10 +454,14 @@ impl FlightService for Service {
     }
 
     async fn do_action(&self, request: Request<Action>) -> Reply<Self::DoActionStream> {
-        let answer = self.0.act(request).await.map_err(|error| self.0.failed(error))?;
+        let (answer, unsent) = self.0.act(request).await.map_err(|error| self.0.failed(error))?;
         // A long listing would not fit in one message.
         let pieces: Vec<_> = answer.chunks(CHUNK_BYTES).map(|piece| answer.slice_ref(piece)).collect();
-        Ok(Response::new(stream::iter(pieces).map(|body| Ok(arrow_flight::Result { body })).boxed()))
+        let send = move |body| {
+            let _until_the_last_has_left = &unsent;
+            Ok(arrow_flight::Result { body })
+        };
+        Ok(Response::new(stream::iter(pieces).map(send).boxed()))
     }
 
     async fn do_exchange(&self, _: Request<Streaming<FlightData>>) -> Reply<Self::DoExchangeStream> {

@@ -1,4 +1,4 @@
-//! Bounds the connections of callers who may not write, so that they cannot use up a node's descriptors.
+//! Bounds the connections of callers who may not write, so that they cannot use up a node's descriptors or memory.
 //!
 //! A newcomer never waits for room, or idle sockets could keep everyone out. It displaces the oldest connection
 //! of its kind from the address that has the most, so a flood from one machine displaces only itself.
@@ -20,6 +20,11 @@ use super::connection::Counted;
 /// Strangers, and readers too, may have this many connections, or a quarter of the descriptors if that is less.
 /// Every other node may connect in the same instant, and is a stranger until its first request.
 const CONNECTIONS_MAX: u64 = 4096;
+/// Any of what readers have sent on their open connections may still be in memory, as requests that never end.
+/// Beyond this much, the one that has sent the most must connect again.
+const READERS_SENT_BYTES_MAX: u64 = 64 << 20;
+/// That is checked each time a connection has sent this much more.
+const SENT_BYTES_PER_CHECK: u64 = 16 << 10;
 
 /// What a caller has shown that it may do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +38,8 @@ pub enum Access {
 pub struct Visit {
     id: u64,
     address: IpAddr,
+    sent_bytes: AtomicU64,
+    may_write: AtomicBool,
     is_ended: AtomicBool,
     task: AtomicWaker,
 }
@@ -57,8 +64,9 @@ pub struct Visitors {
 
 impl Visitors {
     pub fn receive(self: &Arc<Self>, socket: Counted, address: IpAddr) -> Socket {
-        let (id, (is_ended, task)) = (self.next_id.fetch_add(1, Ordering::Relaxed), Default::default());
-        let visit = Arc::new(Visit { id, address, is_ended, task });
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let (sent_bytes, may_write, is_ended, task) = Default::default();
+        let visit = Arc::new(Visit { id, address, sent_bytes, may_write, is_ended, task });
         join(&mut self.strangers_and_readers.lock().unwrap().0, Arc::clone(&visit));
         Socket { socket, visit, visitors: Arc::clone(self) }
     }
@@ -69,7 +77,24 @@ impl Visitors {
         match access {
             Access::None => {}
             Access::Read => strangers.remove(&visit.id).into_iter().for_each(|visit| join(readers, visit)),
-            Access::Write => drop((strangers.remove(&visit.id), readers.remove(&visit.id))),
+            Access::Write => {
+                visit.may_write.store(true, Ordering::Relaxed);
+                strangers.remove(&visit.id);
+                readers.remove(&visit.id);
+            }
+        }
+    }
+
+    fn hear(&self, visit: &Visit, bytes: u64) {
+        let before = visit.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let is_due = before / SENT_BYTES_PER_CHECK != (before + bytes) / SENT_BYTES_PER_CHECK;
+        if is_due && !visit.may_write.load(Ordering::Relaxed) {
+            let readers = &mut self.strangers_and_readers.lock().unwrap().1;
+            let sent = |visit: &Arc<Visit>| visit.sent_bytes.load(Ordering::Relaxed);
+            if readers.values().map(sent).sum::<u64>() > READERS_SENT_BYTES_MAX {
+                let loudest = readers.values().max_by_key(|visit| sent(visit)).map(|visit| visit.id);
+                loudest.and_then(|id| readers.remove(&id)).inspect(|visit| visit.end());
+            }
         }
     }
 }
@@ -112,8 +137,15 @@ impl Drop for Socket {
 }
 
 impl AsyncRead for Socket {
-    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, out: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        self.open(cx)?.poll_read(cx, out)
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        out: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = out.filled().len();
+        let polled = self.as_mut().open(cx)?.poll_read(cx, out);
+        self.visitors.hear(&self.visit, (out.filled().len() - before) as u64);
+        polled
     }
 }
 
