@@ -10,7 +10,8 @@ Those 170 points can use only k each. A batch of searches was also sized for the
 A shortlist that is mostly a crowd's is not stored, and its point is searched for again. A batch of searches fits a quarter of the memory at its worst.
 
 **Test.** `test_skewed_points_stay_within_memory_and_get_the_same_rows[bot_across_a_border]`, and `every_pair_that_may_be_listed_is_kept_or_wanted` for the cut.
+Afterwards 4,665 random jobs beside dense groups, of 141 million rows in all, equalled the same jobs in one region on every row.
 
 **Cost.** Little on `ledger` and `cards` of 3M points in 24 regions: the digests are the same, replication went from 1.6379 to 1.6380 and stayed at 0.791, and CPU time is within the noise of single runs (80 s and 81 s; 11 s and 12 s).
 With little memory, batches are smaller: `ledger` in 4 regions and 256 MiB took 85 s, against 76 s just before and 84 s at `6ea3dbd`. Some tasks write other bytes than before, so no job may span the upgrade.
-The case above now grows by 267 MiB beside the interpreter, since a receiver still holds one sender's sketches twice, and there the sender sends nearly all that it has.
+The case above still peaks at 306 MiB with the interpreter's 45, since a receiver still holds one sender's sketches twice, and there the sender sends nearly all that it has.

@@ -5,7 +5,7 @@
 **Cause.** A remote point kept up to 8k + 16 candidates in each of the receiver's segments, with a level or a distance for each, although it can use k in all. And the planner's figure for a task left out the pairs that other regions find.
 
 **Fix.** No shortlist over 256 is stored, and a point keeps only its nearest k as the segments go by (`Least`). The probes count each region's pairs abroad, with k from every region in reach where a list ends among ties.
-The plan takes segments until those fit, or is refused. The two cases now peak at 188 MiB with the interpreter, and at about 150.
+The plan takes segments until those fit, or is refused. The two cases now peak at 129 MiB and 111, with the interpreter.
 
 **Partly open.** A probe lists only the points nearer than some of the sample's. In a far group of a little under k points it sees only its own group, so the plan does not expect that group's pairs. 30,000 such points grow by 175 MiB
 under a limit of 128, where they grew by 910. Telling each receiver how many neighbours a point still lacks would mend that, and needs a new field in the protocol and its proof.
