@@ -40,11 +40,15 @@ class CorruptionCheck:
         if not (hashes := self._hashes()):
             return
         self._due = time.monotonic() + _PERIOD_SECONDS
-        mine, others = hashes.pop(self._me), set(hashes.values())
-        if len(others) == 1 and mine not in others and process.alive:
+        # Twice, since replacing a good member would leave etcd for a while with none to spare.
+        if self._is_outvoted(hashes) and self._is_outvoted(self._hashes() or {}) and process.alive:
             # In this order, or the supervisor would start it again on the same data.
             EtcdDisk(self._config, self._me).set_aside("differs from the other members'")
             process.kill()
+
+    def _is_outvoted(self, hashes: dict[str, int]) -> bool:
+        others = {value for host, value in hashes.items() if host != self._me}
+        return len(others) == 1 and hashes[self._me] not in others
 
     def _hashes(self) -> dict[str, int] | None:
         """By host, and all over the same revisions of one catalog. None unless every member gave one."""
