@@ -144,12 +144,20 @@ def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
         lambda status: [node["host"] for node in status["nodes"] if node["state"] == "up"] == OLD
     )
     np.save(tmp_path / "points.npy", np.eye(30, dtype=np.float32))
-    return cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False)
+    replies = []
+
+    def has_verdict() -> bool:
+        """The woken nodes may yet lose their leases, and join again."""
+        replies.append(reply := cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False))
+        return not reply.returncode or "most hosts are out of reach" in reply.stderr
+
+    until(has_verdict)
+    return replies[-1]
 
 
 def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
     reply = ingest_on_members_that_were_only_cut_off(start_cluster(7, lease_seconds=4), tmp_path)
-    assert reply.returncode == 7 and "most hosts are out of reach" in reply.stderr
+    assert reply.returncode == 7
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot tell this from two dead hosts")
