@@ -13,6 +13,7 @@ from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.storage import keys
 from kestrel.errors import UnavailableError
 
 from tests.cluster.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
@@ -133,6 +134,11 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
 def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
     """They wake while the restored catalog's hosts are out of reach, and a client asks them that never saw it."""
     others = [host for host in cluster.config.hosts if host not in OLD]
+    catalog = connect(cluster.config, patience=120)
+    for host in others:  # For a moment, so that the old members' side has all of this batch.
+        catalog.put(keys.draining(cluster.config.nodes_on(host)[0].name), {})
+    ingest(cluster, "saved", 200)
+    catalog.delete(keys.DRAINING, prefix=True)
     cluster.kestrel("backup", tmp_path / "backup")
     with paused(cluster, OLD):
         cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
@@ -156,8 +162,15 @@ def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
 
 
 def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
-    reply = ingest_on_members_that_were_only_cut_off(start_cluster(7, lease_seconds=4), tmp_path)
-    assert reply.returncode == 7
+    cluster = start_cluster(7, lease_seconds=4, stall_seconds=10)
+    assert ingest_on_members_that_were_only_cut_off(cluster, tmp_path).returncode == 7
+
+    def refuses_to_commit() -> bool:
+        reply = cluster.kestrel("run", "d", "--job", "night", "--k", 2, check=False)
+        assert reply.returncode
+        return "most hosts are out of reach" in reply.stderr
+
+    until(refuses_to_commit)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot tell this from two dead hosts")
