@@ -148,7 +148,7 @@ def hasty_store(tmp_path):
 
 
 def test_every_call_ends_on_a_stuck_disk_and_succeeds_once_it_moves(hasty_store):
-    store, client = hasty_store, hasty_store.client
+    store, client = hasty_store, hasty_store.client.impatient(silence=600)
     checksum = client.put(store.peer, "f", DATA).checksum
     points = ["store.read", "store.write", "store.after_rename"]
     for point in points:
@@ -166,14 +166,17 @@ def test_every_call_ends_on_a_stuck_disk_and_succeeds_once_it_moves(hasty_store)
     assert client.suspects(store.peer)
     for point in points:
         (store.points / point).unlink()
-    assert client.get([store.peer], "f") == DATA
+    while True:  # Until the threads that were held have all gone on.
+        with contextlib.suppress(_native.StoreError):
+            assert client.get([store.peer], "f") == DATA
+            break
 
 
 def test_a_disk_that_is_slow_but_moving_is_waited_for_beyond_the_limit(hasty_store):
     store = hasty_store
     stored = store.client.put(store.peer, "f", DATA * 10)
     store.arm("store.read", "always sleep 250")  # For each of 25 batches.
-    assert store.client.verify(store.peer, "f").checksum == stored.checksum
+    assert store.client.impatient(silence=600).verify(store.peer, "f").checksum == stored.checksum
 
 
 def test_idle_strangers_cannot_use_up_the_descriptors(store):

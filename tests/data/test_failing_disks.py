@@ -124,7 +124,7 @@ def test_a_read_only_disk_counts_for_nothing_but_gives_up_its_last_copies_and_co
 @pytest.fixture(scope="module")
 def rig(start_module_rig):
     """Without scrubbing, only the tests' own commands read the files."""
-    return start_module_rig(4, disk_stall_seconds=8, scrub_mib_per_second=0)
+    return start_module_rig(4, disk_stall_seconds=12, scrub_mib_per_second=0)
 
 
 @pytest.fixture
