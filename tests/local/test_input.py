@@ -55,6 +55,23 @@ def test_pyarrow_layouts(tmp_path, vector_type, compression, layout):
     assert_reads(Input.open(local_files([tmp_path])))
 
 
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize(
+    ("rows", "dim", "page_bytes", "group_rows"),
+    [(2, 4096, 1, 1), (300, 1536, 1024, 101)],
+)
+def test_the_empty_pages_that_arrow_writes_between_long_vectors(
+    tmp_path, version, rows, dim, page_bytes, group_rows
+):
+    vectors = np.random.default_rng(0).random((rows, dim), np.float32)
+    layout = {"data_page_size": page_bytes, "row_group_size": group_rows, "data_page_version": version}
+    pq.write_table(table(IDS[:rows], vectors), path := tmp_path / "a.parquet", **layout)
+    points, expected = Input.open([path]), inputs.from_memory(vectors, IDS[:rows])
+    for row in range(min(rows, 40)):
+        for stop in (row + 1, rows):
+            assert bytes(points.shard(row, stop)) == bytes(expected.shard(row, stop))
+
+
 @pytest.mark.parametrize("id_type", [pa.int64(), pa.int32(), pa.uint32(), pa.uint16()])
 def test_narrower_ids(tmp_path, id_type):
     pq.write_table(table(id_type=id_type), tmp_path / "a.parquet")

@@ -147,9 +147,17 @@ impl Column<'_> {
 }
 
 /// A chunk's pages from some point on, after its dictionary if it has one.
-struct LaterPages {
+///
+/// Pages without entries are left out. Arrow writes them, and the library's reader takes one for the chunk's end.
+pub(super) struct LaterPages {
     dictionary: Option<Page>,
     pages: Box<dyn PageReader>,
+}
+
+impl LaterPages {
+    pub fn from_start(pages: Box<dyn PageReader>) -> Self {
+        Self { dictionary: None, pages }
+    }
 }
 
 impl Iterator for LaterPages {
@@ -162,7 +170,15 @@ impl Iterator for LaterPages {
 
 impl PageReader for LaterPages {
     fn get_next_page(&mut self) -> Result<Option<Page>, ParquetError> {
-        self.dictionary.take().map_or_else(|| self.pages.get_next_page(), |page| Ok(Some(page)))
+        if let Some(dictionary) = self.dictionary.take() {
+            return Ok(Some(dictionary));
+        }
+        while let Some(page) = self.pages.get_next_page()? {
+            if page.is_dictionary_page() || page.num_values() > 0 {
+                return Ok(Some(page));
+            }
+        }
+        Ok(None)
     }
 
     fn peek_next_page(&mut self) -> Result<Option<PageMetadata>, ParquetError> {

@@ -15,7 +15,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
-use super::column::Column;
+use super::column::{Column, LaterPages};
 use super::values::{Coordinates, Element};
 use super::{DIM_MAX, InputOptions, overlapping};
 use crate::{IdType, Problem};
@@ -136,7 +136,8 @@ impl Table {
             chunks if chunks.len() <= DIM_MAX => return Ok(chunks.len()),
             chunks => return Err(Problem::Dimension(chunks.len() as u64)),
         };
-        match get_column_reader(chunk.column_descr_ptr(), self.origin.pages(chunk)?) {
+        let pages = LaterPages::from_start(self.origin.pages(chunk)?);
+        match get_column_reader(chunk.column_descr_ptr(), Box::new(pages)) {
             ColumnReader::FloatColumnReader(reader) => first_length(reader),
             ColumnReader::DoubleColumnReader(reader) => first_length(reader),
             ColumnReader::Int32ColumnReader(reader) => first_length(reader),
