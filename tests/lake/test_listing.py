@@ -123,3 +123,14 @@ def test_a_doubled_slash_changes_nothing(tmp_path, s3):
     assert cli.main(["knn", "s3://lake/in/cards", "s3://lake//out", "--scores"]) == 0
     assert len(kestrel.outliers("s3://lake//out")) == 200
     assert manifest.result_files("s3://lake//out", manifest.read_report("s3://lake/out"))
+
+
+def test_the_markers_of_folders_in_a_bucket_are_not_files(tmp_path, s3):
+    for number, day in enumerate(["monday", "tuesday"]):
+        write(tmp_path / f"in/{day}.parquet/part-0.parquet", 100 * number)
+    for folder in ("", "monday.parquet/", "tuesday.parquet/", "empty.parquet/"):
+        s3.bucket().put_object(Key=f"in/{folder}", Body=b"")
+    assert_reads(url := s3.upload(tmp_path / "in", "in"), range(200))
+    assert_reads(f"{url}/*.parquet", range(200))
+    s3.bucket().put_object(Key="in/cut.parquet", Body=b"")
+    assert_refused([url], "cut.parquet")

@@ -156,7 +156,11 @@ def _in_bucket(url: str) -> list[store.Object]:
         if any(name.startswith(table) for name in chosen):
             logs.refuse_logs(root, [log])
     logs.refuse_logs_above([root])
-    return list(chosen.values())
+    # The marker of a folder, such as Spark's `day.parquet/`, is listed without its slash. No object has that name.
+    empty = [each for each in chosen.values() if not each.size and each.url.lower().endswith(SUFFIXES)]
+    heads = zip(empty, in_parallel(store.head, [each.url for each in empty], REQUESTS_AT_ONCE), strict=True)
+    markers = {each for each, found in heads if not found}
+    return [each for each in chosen.values() if each not in markers]
 
 
 def _on_disk(path: str) -> list[store.Object]:
