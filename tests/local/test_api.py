@@ -221,3 +221,16 @@ def test_arrays_need_not_be_aligned():
 def test_lists_of_only_the_point_itself_have_outliers():
     alone, with_one = (kestrel.knn(VECTORS, k, include_self=True, scores=True) for k in (1, 2))
     assert alone.neighbors.shape == (500, 1) and alone.outliers(5) == with_one.outliers(5)
+
+
+def test_scores_are_not_gathered_from_a_temporary_folder_that_has_lost_rows(monkeypatch):
+    run_job = knn.local.run_job
+
+    def run_and_lose_a_file(points, folder, *arguments, **options):
+        report = run_job(points, folder, *arguments, **options)
+        max(folder.glob("*.parquet")).unlink()
+        return report
+
+    monkeypatch.setattr(knn.local, "run_job", run_and_lose_a_file)
+    with pytest.raises(kestrel.errors.UnavailableError, match="files were removed"):
+        kestrel.knn(np.random.default_rng(0).random((2000, 4), np.float32), scores=True, regions=4)

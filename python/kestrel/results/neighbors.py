@@ -7,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.core.parallel import in_parallel
+from kestrel.errors import UnavailableError
 from kestrel.results import ranking
 
 #: Threads that turn ids into row numbers. Each builds a hash table of all ids, so they are few.
@@ -118,11 +119,16 @@ def gather(batches: Iterable[pa.RecordBatch], ids: np.ndarray, report: dict) -> 
     scores = [np.empty(len(ids), dtype) for dtype in (np.float32, bool) if report["scores"]]
     found = Neighbors(ids, np.empty(shape, ids.dtype), np.empty(shape, np.float32), report, *scores)
     order = np.argsort(ids)
-    ascending = ids[order]
+    ascending, is_read = ids[order], np.zeros(len(ids), bool)
     for batch in batches:
         rows = order[np.searchsorted(ascending, batch["id"].to_numpy())]
+        is_read[rows] = True
         for name, matrix in ("neighbors", found.neighbors), ("distances", found.distances):
             matrix[rows] = batch[name].flatten().to_numpy().reshape(len(rows), shape[1])
         if scores:
             found.scores[rows], found.is_local[rows] = ranking.scores_of(batch)
+    if not is_read.all():
+        raise UnavailableError(
+            f"files were removed while the result was read, which lacks {np.count_nonzero(~is_read):,} rows; try again"
+        )
     return found
