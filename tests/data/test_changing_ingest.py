@@ -5,7 +5,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.cluster.storage import datasets
+from kestrel.cluster.etcd import Put
+from kestrel.cluster.storage import datasets, keys
 from kestrel.cluster.storage.upload import Upload
 from kestrel.io import kept_files
 
@@ -105,3 +106,28 @@ def test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_i
         rig.client.run("repeats", "repeats")
     rig.client.drop("repeats", "tuesday")
     assert len(rig.client.run("repeats", "mended")) == 1200
+
+
+def as_an_earlier_release_recorded(rig, dataset: str) -> None:
+    for entry in rig.etcd.list(keys.batch(dataset)):
+        value = {name: value for name, value in entry.value.items() if name not in ("key", "keyed_digest")}
+        rig.etcd.txn(then=[Put(entry.key, value)])
+
+
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_batches_whose_records_do_not_name_their_key_are_checked_for_repeats(rig, metric):
+    keyed, keyless = f"keyed-{metric}", f"keyless-{metric}"
+    for name, first in {"monday": 0, "tuesday": 599}.items():
+        rig.client.ingest(keyed, cards(rig, first), batch=name, id_column="card", metric=metric)
+        rig.client.ingest(keyless, cards(rig, first), batch=name, keep="card", metric=metric)
+    for dataset in (keyed, keyless):
+        as_an_earlier_release_recorded(rig, dataset)
+    with pytest.raises(errors.JobFailedError, match="'card-00599' appears in both batch monday and batch"):
+        rig.client.run(keyed, keyed)
+    assert len(rig.client.run(keyless, keyless)) == 1200
+
+
+def test_a_column_may_repeat_in_a_batch_of_which_it_is_not_the_key(rig):
+    rig.client.ingest("mixed", cards(rig), id_column="card")
+    rig.client.ingest("mixed", rig.points(50, 7000).append_column("card", [["one"] * 50]), keep="card")
+    assert len(rig.client.run("mixed", "mixed")) == 650

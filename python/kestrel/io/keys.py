@@ -1,8 +1,10 @@
 """Keys: ids that are strings, bytes or UUIDs. Rows are numbered in their place, so no job would notice a repeat."""
 
 import contextlib
+import io
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -10,11 +12,16 @@ import pyarrow as pa
 
 from kestrel import _native
 from kestrel.core.text import texts
+from kestrel.errors import StorageError
 
 #: About this many hashes are in memory at once, and the rest in the temporary folder.
 HASHES_AT_ONCE = 1 << 21
 _FILES_MAX = 256
 _SUSPECTS_AT_ONCE = 1 << 10
+
+
+class ScratchError(StorageError):
+    """The hashes could not be written to their folder, or read back."""
 
 
 class Repeat(NamedTuple):
@@ -52,8 +59,13 @@ def hashes(keys: pa.Array) -> np.ndarray:
     return np.frombuffer(_native.hash_keys(np.frombuffer(data or b"", np.uint8), offsets), np.uint64)
 
 
-def find_repeat(read: Callable[[], Iterable[tuple[str, pa.Array]]], count: int) -> Repeat | None:
-    """Looks among `count` keys, which `read` gives in runs, each after its owner's name. A null is no key."""
+def find_repeat(
+    read: Callable[[], Iterable[tuple[str, pa.Array]]], count: int, scratch: Path | None = None
+) -> Repeat | None:
+    """Looks among `count` keys, which `read` gives in runs, each after its owner's name. A null is no key.
+
+    Many keys need 8 bytes each in the folder `scratch`, or else in the temporary one.
+    """
 
     def runs() -> Iterator[tuple[str, pa.Array, np.ndarray]]:
         for owner, keys in read():
@@ -61,7 +73,7 @@ def find_repeat(read: Callable[[], Iterable[tuple[str, pa.Array]]], count: int) 
                 yield owner, keys, hashes(keys)
 
     # Different keys may share a hash, so the keys of those that repeat are read again.
-    for suspects in _repeated((hashed for *_, hashed in runs()), count):
+    for suspects in _repeated((hashed for *_, hashed in runs()), count, scratch):
         owners = {}
         for owner, keys, hashed in runs():
             for key in texts(keys.take(np.flatnonzero(np.isin(hashed, suspects)))):
@@ -71,18 +83,38 @@ def find_repeat(read: Callable[[], Iterable[tuple[str, pa.Array]]], count: int) 
     return None
 
 
-def _repeated(runs: Iterable[np.ndarray], count: int) -> Iterator[np.ndarray]:
+def _repeated(runs: Iterable[np.ndarray], count: int, scratch: Path | None) -> Iterator[np.ndarray]:
     """The numbers that appear more than once, some at a time."""
     parts = min(_FILES_MAX, 1 + count // HASHES_AT_ONCE)
     edges = np.arange(1, parts, dtype=np.uint64) * np.uint64((2**64 - 1) // parts)
+
+    @contextlib.contextmanager
+    def blaming_scratch() -> Iterator[None]:
+        try:
+            yield
+        except OSError as error:
+            folder = scratch or tempfile.gettempdir()
+            raise ScratchError(f"cannot sort the keys' hashes in {folder} ({error.strerror})") from None
+
+    def close(file: io.BufferedIOBase) -> None:
+        # On a full disk it fails again to write what it holds.
+        with contextlib.suppress(OSError):
+            file.close()
+
     with contextlib.ExitStack() as stack:
-        files = [stack.enter_context(tempfile.TemporaryFile()) for _ in range(parts)]
+        files = []
+        with blaming_scratch():
+            for _ in range(parts):
+                files.append(tempfile.TemporaryFile(dir=scratch) if parts > 1 else io.BytesIO())  # noqa: SIM115
+                stack.callback(close, files[-1])
         for run in map(np.sort, runs):
-            for file, some in zip(files, np.split(run, np.searchsorted(run, edges)), strict=True):
-                file.write(some)
+            with blaming_scratch():
+                for file, some in zip(files, np.split(run, np.searchsorted(run, edges)), strict=True):
+                    file.write(some)
         for file in files:
-            file.seek(0)
-            (numbers := np.fromfile(file, np.uint64)).sort()
+            with blaming_scratch():
+                file.seek(0)
+                numbers = np.sort(np.frombuffer(file.read(), np.uint64))
             repeats = np.unique(numbers[1:][numbers[1:] == numbers[:-1]])
             yield from (
                 repeats[at : at + _SUSPECTS_AT_ONCE] for at in range(0, len(repeats), _SUSPECTS_AT_ONCE)

@@ -64,7 +64,7 @@ class Execution:
         snapshot, excluded = catalog.snapshot(self._etcd, job.dataset, job.id), self._excluded()
         if not is_takeover:
             try:
-                refuse_repeated_keys(self._context.config, self._etcd, snapshot, lambda: is_over(job))
+                refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
             except TurnEnded:
                 return
             spec = self._spec(snapshot, job.options, excluded)

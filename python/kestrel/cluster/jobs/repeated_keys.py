@@ -1,60 +1,140 @@
 """Looks for a key that two batches share. A job checks its ids, but rows with keys are numbered, each batch on its own."""
 
+import tempfile
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
 
-from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage.manifest import DurableFile, Snapshot, is_shard
+from kestrel.cluster.context import Context
+from kestrel.cluster.storage.manifest import Batch, DurableFile, Snapshot, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
+from kestrel.io.kept_files import first_row_number
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+    from kestrel.io.keys import Repeat
+
+Answer = TypeVar("Answer")
 
 _FILES_AT_ONCE = 4
+#: How the records' names of the types that a key may have begin.
+_KEY_TYPES = ("string", "binary", "fixed_size_binary", "extension<arrow.uuid>")
 
 
 class TurnEnded(Exception):
     """The job is no longer this coordinator's, so the search was given up."""
 
 
-def refuse_repeated_keys(config: Config, etcd: Etcd, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
+def refuse_repeated_keys(context: Context, snapshot: Snapshot, is_over: Callable[[], bool]) -> None:
     """Raises `JobFailedError` if a key repeats, or cannot be read, and `TurnEnded` once `is_over`."""
-    dataset, key = snapshot.dataset, next((batch.key for batch in snapshot.batches if batch.key), None)
-    # `ingest` has looked within each batch.
-    if not key or len(snapshot.batches) == 1:
-        return
-    import pyarrow as pa
-    import pyarrow.parquet as pq
+    search = _Search(context, snapshot.dataset, is_over)
+    keyed = [batch for batch in snapshot.batches if batch.key]
+    # An earlier release did not record a batch's key. Proof is costly, so it is sought only if that column repeats.
+    possible = [batch for batch in snapshot.batches if batch.key is None and search.may_have_key(batch)]
+    repeat = search.find_repeat(keyed + possible)
+    if repeat and possible:
+        named = [batch for batch in possible if _owner(batch) in (repeat.first, repeat.second)]
+        if not all(map(search.has_key, named)):
+            repeat = search.find_repeat(keyed)
+    if repeat:
+        from kestrel.io.keys import REMEDY
 
-    from kestrel.io import keys
+        raise JobFailedError(
+            f"{repeat} of dataset {snapshot.dataset}: remove {repeat.second} with `kestrel drop`, ingest it again, "
+            f"and run under a new job id; {REMEDY}"
+        )
 
-    def files() -> Iterator[tuple[str, SealedFolder, DurableFile]]:
-        for batch in snapshot.batches:
-            remedy = f"`kestrel drop {dataset} {batch.name}`, ingest it again, and run under a new job id"
-            folder = SealedFolder(
-                config, etcd, batch.folder, f"batch {batch.name} of dataset {dataset}", remedy
-            )
-            yield from ((f"batch {batch.name}", folder, file) for file in folder.files if not is_shard(file))
 
-    def keys_in(place: tuple[str, SealedFolder, DurableFile]) -> list[tuple[str, pa.Array]]:
-        owner, folder, file = place
-        deadline = time.monotonic() + config.settings.stall_seconds
-        while not is_over():
+def _owner(batch: Batch) -> str:
+    return f"batch {batch.name}"
+
+
+class _Search:
+    """Reads batches of one dataset, for as long as the job is this coordinator's."""
+
+    def __init__(self, context: Context, dataset: str, is_over: Callable[[], bool]):
+        self._context, self._dataset, self._is_over = context, dataset, is_over
+
+    def may_have_key(self, batch: Batch) -> bool:
+        """Whether its rows are numbered, and its first kept column has a key's type."""
+        if not (batch.kept_order and batch.kept[batch.kept_order[0]].startswith(_KEY_TYPES)):
+            return False
+        import numpy as np
+
+        folder = self._folder(batch)
+        shard = next(filter(is_shard, folder.files))
+        some_id = self._patiently(batch, lambda: folder.read_ids(shard, np.zeros(1)))
+        return int.from_bytes(some_id, "little") - first_row_number(batch.digest) in range(batch.points)
+
+    def has_key(self, batch: Batch) -> bool:
+        """Whether the digest of a batch with numbered rows covers more than its shards, which this reads."""
+        import numpy as np
+
+        from kestrel.io import inputs
+
+        def digest(file: DurableFile) -> int:
+            shard = self._table(batch, folder, file, ["id", "vector"])
+            numbers = shard["id"].to_numpy() - np.uint64(first_row_number(batch.digest))
+            return int(inputs.from_memory(shard, numbers).validate(), 16)
+
+        folder = self._folder(batch)
+        return sum(map(digest, filter(is_shard, folder.files))) % 2**128 != int(batch.digest, 16)
+
+    def find_repeat(self, batches: list[Batch]) -> "Repeat | None":
+        """Looks among the first kept columns of these batches."""
+        # `ingest` has looked within each batch whose key it recorded.
+        if len(batches) < 2 and all(batch.key for batch in batches):
+            return None
+        from kestrel.io import keys
+
+        def files() -> Iterator[tuple[Batch, SealedFolder, DurableFile]]:
+            for batch in batches:
+                folder = self._folder(batch)
+                yield from ((batch, folder, file) for file in folder.files if not is_shard(file))
+
+        def keys_in(place: tuple[Batch, SealedFolder, DurableFile]) -> list[tuple[str, "pa.Array"]]:
+            table = self._table(*place, [place[0].kept_order[0]])
+            return [(_owner(place[0]), chunk) for chunk in table.column(0).chunks]
+
+        def read() -> Iterator[tuple[str, "pa.Array"]]:
+            return (run for runs in in_parallel(keys_in, files(), _FILES_AT_ONCE) for run in runs)
+
+        # The temporary folder may be small, or in memory. But one full disk must not get every job refused.
+        folders = [Path(self._context.node.dir), Path(tempfile.gettempdir())]
+        for folder in folders:
             try:
-                table = pq.ParquetFile(pa.BufferReader(folder.fetch(file))).read([key], use_threads=False)
-                return [(owner, chunk) for chunk in table[key].chunks]
+                return keys.find_repeat(read, sum(batch.points for batch in batches), folder)
+            except keys.ScratchError as error:
+                reason = error
+        raise JobFailedError(
+            f"the keys of dataset {self._dataset} cannot be checked for repeats: {reason}; "
+            f"free 8 bytes for each point in {folders[0]} on {self._context.node.name}, and run the job again"
+        )
+
+    def _folder(self, batch: Batch) -> SealedFolder:
+        owner = f"{_owner(batch)} of dataset {self._dataset}"
+        remedy = f"`kestrel drop {self._dataset} {batch.name}`, ingest it again, and run under a new job id"
+        return SealedFolder(self._context.config, self._context.etcd, batch.folder, owner, remedy)
+
+    def _table(self, batch: Batch, folder: SealedFolder, file: DurableFile, names: list[str]) -> "pa.Table":
+        import pyarrow as pa
+        import pyarrow.parquet as pq
+
+        data = self._patiently(batch, lambda: folder.fetch(file))
+        return pq.ParquetFile(pa.BufferReader(data)).read(names, use_threads=False)
+
+    def _patiently(self, batch: Batch, read: Callable[[], Answer]) -> Answer:
+        deadline = time.monotonic() + self._context.config.settings.stall_seconds
+        while not self._is_over():
+            try:
+                return read()
             except UnavailableError as error:
                 if time.monotonic() > deadline:
                     raise JobFailedError(
-                        f"the keys of {owner} cannot be checked for repeats: {error}"
+                        f"the keys of {_owner(batch)} cannot be checked for repeats: {error}"
                     ) from None
         raise TurnEnded
-
-    def read() -> Iterator[tuple[str, pa.Array]]:
-        return (run for runs in in_parallel(keys_in, files(), _FILES_AT_ONCE) for run in runs)
-
-    if repeat := keys.find_repeat(read, snapshot.points):
-        raise JobFailedError(
-            f"{repeat} of dataset {dataset}: remove {repeat.second} with `kestrel drop`, ingest it again, and run "
-            f"under a new job id; {keys.REMEDY}"
-        )

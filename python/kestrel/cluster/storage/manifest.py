@@ -105,8 +105,8 @@ class Batch(_Record):
     kept_order: tuple[str, ...] = ()
     #: For cosine, the shards hold unit vectors.
     metric: str = "euclidean"
-    #: The kept column that stands in for ids. Empty without one, and in the records of earlier releases.
-    key: str = ""
+    #: The kept column that stands in for ids. Empty without one, and None in the records of earlier releases.
+    key: str | None = None
     #: With a key, `digest` depends on the order of the rows, as their numbers do. This one does not.
     keyed_digest: str = ""
 
