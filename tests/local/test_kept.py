@@ -9,11 +9,12 @@ import uuid
 import kestrel
 import numpy as np
 import pandas as pd
+import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.io import kept
+from kestrel.io import kept, keys
 from kestrel.results import ranking
 
 ROWS = 6000
@@ -287,3 +288,37 @@ def test_rows_of_very_different_lengths_are_joined_in_small_pieces():
     with kept.Aligned(np.array_split(order, 7), [table], 3000, memory=1 << 18) as aligned:
         assert aligned.table["text"].to_pylist() == [texts[row] for row in order]
         assert all(len(batch) == 1 or batch.nbytes <= 1 << 15 for batch in aligned.table.to_batches())
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        pa.FixedShapeTensorArray.from_numpy_ndarray(np.arange(4 * ROWS).reshape(ROWS, 2, 2)),
+        pa.array([[str(row)] for row in range(ROWS)], pa.list_(pa.string_view())),
+        pa.array([[b"%d" % row] for row in range(ROWS)], pa.large_list(pa.binary_view())),
+    ],
+    ids=["tensor", "list of views", "large list of views"],
+)
+def test_tensors_and_lists_of_views_are_kept(tmp_path, column):
+    table = pa.table({"id": np.arange(ROWS), "vector": transactions()["vector"], "extra": column})
+    pq.write_table(table, given := str(tmp_path / "in.parquet"), write_batch_size=ROWS)
+    out = str(tmp_path / "out")
+    assert cli.main(["knn", given, out, "--scores", "--keep=extra"]) == 0
+    assert cli.main(["verify", given, out]) == 0
+    top = kestrel.outliers(out, 5)
+    assert top["extra"].to_pylist() == [column[row].as_py() for row in top["id"].to_pylist()]
+
+
+def test_views_within_a_polars_frame_are_kept():
+    frame = polars.from_arrow(transactions()).with_columns(extra=polars.struct(polars.concat_list("card")))
+    top = kestrel.knn(frame.drop("id").with_row_index("id"), scores=True, keep="extra").outliers(5)
+    assert top["extra"].to_pylist() == frame["extra"][top["id"].to_pylist()].to_list()
+
+
+def test_only_many_keys_need_a_disk_to_be_checked(tmp_path, monkeypatch):
+    read = lambda: [("the input", pa.array(["a", "b", "a"]))]
+    assert keys.find_repeat(read, 3, tmp_path / "absent").key == "a"
+    monkeypatch.setattr(keys, "HASHES_AT_ONCE", 2)
+    assert keys.find_repeat(read, 3, tmp_path).key == "a"
+    with pytest.raises(errors.StorageError, match="cannot sort the keys' hashes in .*absent"):
+        keys.find_repeat(read, 3, tmp_path / "absent")

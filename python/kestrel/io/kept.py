@@ -211,7 +211,21 @@ def _plain_type(kind: pa.DataType) -> pa.DataType:
     """Writers differ in how they encode text, and that is no difference of type."""
     kind = kind.value_type if pa.types.is_dictionary(kind) else kind
     text, raw = (pa.large_string(), pa.string_view()), (pa.large_binary(), pa.binary_view())
-    return pa.string() if kind in text else pa.binary() if kind in raw else kind
+    return pa.string() if kind in text else pa.binary() if kind in raw else _without_views(kind)
+
+
+def _without_views(kind: pa.DataType) -> pa.DataType:
+    """Arrow cannot reorder rows that hold views of text, which is what Polars puts in its lists and structs."""
+    plain = lambda field: field.with_type(_without_views(field.type))
+    if kind in (pa.string_view(), pa.binary_view()):
+        return pa.string() if kind == pa.string_view() else pa.binary()
+    if pa.types.is_struct(kind):
+        return pa.struct(list(map(plain, kind)))
+    if pa.types.is_fixed_size_list(kind):
+        return pa.list_(plain(kind.value_field), kind.list_size)
+    if pa.types.is_list(kind) or pa.types.is_large_list(kind):
+        return (pa.list_ if pa.types.is_list(kind) else pa.large_list)(plain(kind.value_field))
+    return kind
 
 
 def _chosen(schema: pa.Schema, names: dict[str, str], owner: str) -> pa.Schema:
@@ -370,7 +384,7 @@ class _Dealer:
 def _drain(path: Path) -> Iterator[pa.Table]:
     """A file's rows, in at least one table. The file is then deleted."""
     with pa.OSFile(str(path)) as file, pa.ipc.open_stream(file) as batches:
-        yield batches.schema.empty_table()
+        yield pa.Table.from_batches([], batches.schema)
         yield from (pa.Table.from_batches([batch]) for batch in batches)
     path.unlink()
 

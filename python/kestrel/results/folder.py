@@ -113,7 +113,7 @@ class FolderResult:
         with integrity.opened(path, footer) as file:
             if positions is None:
                 return file.read_row_groups(groups, names, use_threads=False).select(names)
-            tables, start = [file.schema_arrow.empty_table().select(names)], 0
+            tables, start = [pa.Table.from_batches([], file.schema_arrow).select(names)], 0
             for group in groups:
                 stop = start + footer.row_group(group).num_rows
                 if len(within := positions[(start <= positions) & (positions < stop)]):
