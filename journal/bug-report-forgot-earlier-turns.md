@@ -8,6 +8,6 @@
 
 That made a real cost visible: a new coordinator cancelled every attempt in flight, so one that took over during `home` had the whole shuffle fetched twice. Workers now hand their running attempts over, and the new coordinator collects their receipts.
 
-**Test.** `test_attempts_that_die_with_the_coordinator_are_counted`, `test_cancelled_runs_count_and_an_overrun_is_told_even_when_quiet`, `what_a_lost_host_had_spent_still_counts_under_the_next_coordinator` and `a_coordinator_that_is_lost_in_any_stage_costs_no_bytes`.
+**Test.** On Ray, `test_columns_stay_with_their_rows_when_every_worker_is_lost`. On a cluster, `test_attempts_that_die_with_the_coordinator_are_counted`, `test_cancelled_runs_count_and_an_overrun_is_told_even_when_quiet`, `what_a_lost_host_had_spent_still_counts_under_the_next_coordinator` and `a_coordinator_that_is_lost_in_any_stage_costs_no_bytes`.
 
 **Cost.** The history is published twice a second, so an attempt that began in a coordinator's last half second and left no receipt is still missed. A retried job may well end over its limit, and says why. Workers have two new calls; those of an older release are cancelled as before.

@@ -8,4 +8,4 @@
 
 **Test.** `test_other_rows_of_the_same_size_and_time_are_another_input`.
 
-**Cost.** The driver reads such input whole, twice. Keys have changed, so a rerun over a result of an earlier release exits with a conflict; that result is still read.
+**Cost.** The driver reads such input whole, twice. Keys have changed, so a rerun over a result of an earlier release exits with a conflict that says so; that result is still read.

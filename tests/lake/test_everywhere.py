@@ -1,5 +1,6 @@
 """Keys and kept columns give the same answers wherever a job ran."""
 
+import json
 import signal
 
 import kestrel
@@ -122,7 +123,8 @@ def test_columns_stay_with_their_rows_when_every_worker_is_lost(sandbox, numbere
     send(sandbox.workers(), signal.SIGKILL)
     sandbox.release()
     finish(job)
-    assert "made again" in (fetched(sandbox, out) / "_report.json").read_text()
+    report = (fetched(sandbox, out) / "_report.json").read_text()
+    assert "made again" in report and json.loads(report)["tasks_redone"] > 0
     assert_same_rows(fetched(sandbox, out), kestrel.knn(numbered, K, scores=True, keep=KEEP))
 
 

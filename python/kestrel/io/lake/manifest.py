@@ -294,9 +294,11 @@ class Output:
             if runs := {file[1] for file in listed if file[0] not in files}:
                 standing = self._sweep(runs)
         if standing and standing.report.get("job_key") != job_key and not standing.is_void:
+            # Releases that listed no checksums knew an input by its sizes and times, which prove too little.
+            is_earlier = "files" in standing.report and "checksums" not in standing.report
             raise ConflictError(
-                f"{self.url} already holds the result of other input or options; "
-                "remove it, or choose another name"
+                f"{self.url} already holds the result of other input or options"
+                f"{', or of an earlier release' if is_earlier else ''}; remove it, or choose another name"
             )
         return standing
 
