@@ -31,6 +31,11 @@ The id check became three stages that no result depends on, so a scheduler that 
 job with a repeated id can show that, so these runs have one. At 24ca090, 30 runs with 269 faults and 631 jobs gave no wrong answer and lost
 nothing; four did not pass for the check's own reasons, which [docs/promises.md](../docs/promises.md#results) gives with the counts.
 
+**Faults that kill nothing.** Every fault of a disk used to come with a reboot, and the clients waited during a restore. So the check could not see
+[a dead disk that still counted](bug-dead-disk-counted.md), nor [a job that ran before the orphans were adopted](bug-jobs-before-the-catalog-is-whole.md).
+Seeds from four billion on have both. A copy that is counted wrongly shows only if it is needed, so one fault takes `status` at its word and destroys a second host's files.
+Amid a restore the checker excuses what the catalog denies, and nothing that it affirms.
+
 Small jobs never reach the search's planes. So 207 jobs of 50,000 to 160,000 points in 10 to 33 dimensions, with ties, repeats and extreme scales, were run at 24ca090
 in random layouts on all three kernels. Each had the digest that 9dd3fd9 gives with one region.
 

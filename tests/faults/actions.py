@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
-from .cluster import NODE, Cluster
+from .cluster import ETCD, NODE, Cluster
 from .machines import CLIENTS_ADDRESS, Host, command_line, sh, signal_all
 
 
@@ -156,6 +156,50 @@ def old_folder(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
         if folder:
             with victim.hosts[0].disk.as_backed_up() as backup:
                 sh("cp", "--archive", backup / folder.name, folder.parent)
+        yield
+
+
+@action("dead disk")
+def dead_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Every call on the disk fails while the host runs on. In the end it is switched off, and gets a new one."""
+    host = victim.hosts[0]
+    cluster.keep_logs(host)
+    host.disk.lose_power()
+    try:
+        yield
+    finally:
+        host.kill()
+        host.disk.unmount()
+        host.disk.format()
+        host.disk.mount()
+        cluster.before_reboot(host)
+
+
+@action("read-only disk")
+def read_only_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """The host runs on, until a reboot mends its disk."""
+    victim.hosts[0].disk.turn_read_only()
+    yield
+    with disk_out(cluster, victim.hosts[0]):
+        pass
+
+
+@action("emptied disk")
+def emptied_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    """Everything on the disk is removed under the running host, whose nodes are never restarted."""
+    host = victim.hosts[0]
+    cluster.keep_logs(host)
+    for folder in list(host.disk.path.iterdir()):
+        shutil.rmtree(folder, ignore_errors=True)
+    sh("sync", "--file-system", host.disk.path)
+    yield
+    # It would go on in its deleted files, and its next restart would be a second loss of data.
+    signal_all(host.pids(ETCD), signal.SIGKILL)
+
+
+@action("stuck disk")
+def stuck_disk(cluster: Cluster, victim: Victim, rng: Random) -> Iterator[None]:
+    with victim.hosts[0].disk.frozen():
         yield
 
 

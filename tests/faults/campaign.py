@@ -15,6 +15,7 @@ from pathlib import Path
 
 from .checker import Checker, Violation
 from .history import History
+from .machines import SCRATCH
 
 REPOSITORY = Path(__file__).parents[2]
 CORES_PER_RUN = 4
@@ -58,7 +59,9 @@ def run_seed(seed: int, kestrel: Path, folder: Path, slot: int = 0) -> Verdict:
     mine = {cores[(slot * CORES_PER_RUN + i) % len(cores)] for i in range(CORES_PER_RUN)}
     pinned = ["taskset", "--cpu-list", ",".join(map(str, mine))]
     # The shell is the sandbox's first process: it reaps orphans, and all the others die with it.
-    init = ["bash", "-c", f'timeout {RUN_SECONDS_MAX} "$@"; exit $?', "-"]
+    # A process that waits for a frozen disk cannot die, so no disk is left frozen.
+    thaw = f"for disk in {SCRATCH}/*/disk; do fsfreeze --unfreeze $disk 2>/dev/null; done"
+    init = ["bash", "-c", f'timeout {RUN_SECONDS_MAX} "$@"; code=$?; {thaw}; exit $code', "-"]
     run = [sys.executable, "-m", "tests.faults", "--kestrel", kestrel, "sandboxed", str(seed), folder]
     with (folder / "harness.log").open("w") as log:
         done = subprocess.run(

@@ -8,7 +8,7 @@ outcome is unknown may take effect at any later time, or never.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -30,6 +30,16 @@ def first_start(ops: Iterable[Op]) -> float:
 
 def first_end(ops: Iterable[Op]) -> float:
     return min((op.end for op in ops), default=math.inf)
+
+
+def amid_a_restore(op: Op) -> Op:
+    """From a restore until its orphans are adopted, the catalog may deny what it knew. What it affirms still binds."""
+    if op.kind == "status" and op.ok:
+        return replace(op, got={"jobs": {job: s for job, s in op.got["jobs"].items() if s == "committed"}})
+    is_denial = op.outcome in (Outcome.REFUSED, Outcome.NOT_COMMITTED, Outcome.FAILED)
+    if (is_denial and op.kind in ("run", *READS)) or (op.ok and op.kind in ("batches", "cancel")):
+        return replace(op, outcome=Outcome.UNKNOWN)
+    return op
 
 
 class Job:
@@ -82,6 +92,8 @@ class Checker:
     def __init__(self, history: History):
         self.history = history
         self.ops = history.ops()
+        self.restores = self.of("restore")
+        self.ops = [amid_a_restore(op) if self.meets_a_restore(op.start, op.end) else op for op in self.ops]
         setup = self.of("setup")[0].got
         self.points = Points(**setup["points"])
         self.must_commit = setup["one_at_a_time"]
@@ -89,6 +101,9 @@ class Checker:
 
     def of(self, *kinds: str) -> list[Op]:
         return [op for op in self.ops if op.kind in kinds]
+
+    def meets_a_restore(self, start: float, end: float) -> bool:
+        return any(start < restore.end and restore.start < end for restore in self.restores)
 
     def violations(self) -> list[Violation]:
         found = [*self.snapshots(), *self.same_answers(), *self.nothing_lost(), *self.explicit_and_timely()]
@@ -204,8 +219,12 @@ class Checker:
             if op.ok:
                 yield View(str(op), frozenset(op.got["batches"]), op.start, op.end)
         for job in self.jobs:
+            start, end = job.submitted_between()
+            # A restore may forget a job that has not committed, which then takes its batches anew.
+            if self.meets_a_restore(start, first_end(job.committed)):
+                end = first_end(job.committed)
             for name in {op.got["rows"] for op in job.exports if "rows" in op.got}:
-                yield View(job.name, batches_of(self.history.rows(name).ids), *job.submitted_between())
+                yield View(job.name, batches_of(self.history.rows(name).ids), start, end)
 
     def snapshots(self) -> Iterator[Violation]:
         """Jobs and listings see every batch acknowledged before them, and none that could not be there."""

@@ -76,6 +76,8 @@ class Client:
     history: History
     patience_seconds: float
     turnstile: Turnstile = field(default_factory=Turnstile)
+    removals: Turnstile = field(default_factory=Turnstile)
+    """Drops and deletions pass this one too."""
 
     def ingest(self, batch: int) -> Op:
         ids, vectors = self.points.batch(batch)
@@ -89,7 +91,8 @@ class Client:
             return self._call("ingest", batch, [self.dataset, file.name, "--batch", f"b{batch}", *flags])
 
     def drop(self, batch: int) -> Op:
-        return self._call("drop", batch, [self.dataset, f"b{batch}"])
+        with self.removals.passing():
+            return self._call("drop", batch, [self.dataset, f"b{batch}"])
 
     def batches(self) -> Op:
         def parse(stdout: str) -> dict:
@@ -105,7 +108,8 @@ class Client:
         return self._call("cancel", job, [job])
 
     def delete(self, job: str) -> Op:
-        return self._call("delete", job, [job])
+        with self.removals.passing():
+            return self._call("delete", job, [job])
 
     def export(self, job: str) -> Op:
         out = Path(tempfile.mkdtemp()) / "out"

@@ -23,6 +23,8 @@ SETTINGS = {
     "repair_after_seconds": 3,
     "maintenance_seconds": 1,
 }
+#: So that a disk can be stuck for longer than its node waits.
+IMPATIENT_WITH_DISKS = {"disk_stall_seconds": 4}
 
 # Parts of the command lines by which processes are found.
 NODE, ETCD, RAY_HEAD = "kestrel node", "bin/etcd ", "gcs/gcs_server --"
@@ -38,7 +40,7 @@ class Cluster:
     A wide cluster has twice as many nodes on each host.
     """
 
-    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool):
+    def __init__(self, kestrel: Path, logs: Path, rng: Random, wide: bool, large: bool, settings: dict):
         self.hosts = [Host(number) for number in range(rng.choice([5, 6, 7] if large else [3, 4, 4]))]
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
@@ -48,7 +50,7 @@ class Cluster:
         rng.choice([0, 1])  # Once chose a setting. Without it, every seed would make another run than it did.
         self.environment = {
             **os.environ,
-            "KESTREL_CLUSTER": str(self._write_config(SETTINGS, 2 if wide else 1)),
+            "KESTREL_CLUSTER": str(self._write_config(SETTINGS | settings, 2 if wide else 1)),
             "KESTREL_FAILPOINTS": str(self.failpoints.folder),
             "XDG_STATE_HOME": str(SCRATCH / "state"),
         }

@@ -83,10 +83,22 @@ class Disk:
         fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
         os.close(descriptor)
 
-    def back_up(self) -> None:
+    def turn_read_only(self) -> None:
+        """As ext4 does when it meets an error: even files that are open can no longer be written."""
+        sh("mount", "-o", "remount,errors=remount-ro,abort", self.path)
+
+    @contextlib.contextmanager
+    def frozen(self) -> Iterator[None]:
+        """Every write waits."""
         sh("fsfreeze", "--freeze", self.path)
-        sh("cp", "--sparse=always", self._image, self._backup)
-        sh("fsfreeze", "--unfreeze", self.path)
+        try:
+            yield
+        finally:
+            sh("fsfreeze", "--unfreeze", self.path)
+
+    def back_up(self) -> None:
+        with self.frozen():
+            sh("cp", "--sparse=always", self._image, self._backup)
 
     @contextlib.contextmanager
     def as_backed_up(self) -> Iterator[Path]:

@@ -22,6 +22,7 @@ from .schedule import (
     DRAINED_DEPOSAL,
     LATE_SENDER,
     OPERATIONS,
+    ORDEALS,
     PACED_AIMS,
     PHASES,
     READERS,
@@ -94,7 +95,7 @@ class Nemesis:
 
     def strike(self, fault: Fault) -> None:
         rng = Random(fault.seed)
-        if fault.action in (*OPERATIONS, DRAINED_DEPOSAL, RETURN):
+        if fault.action in (*OPERATIONS, *ORDEALS, DRAINED_DEPOSAL, RETURN):
             return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
         if fault.action in SCRIPTS:
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}

@@ -1,4 +1,4 @@
-"""The faults of large runs: long absences, cold starts, and what an operator does to a cluster under load.
+"""The faults of large and ailing runs: long absences, cold starts, and what an operator does to a cluster under load.
 
 The operator follows docs/operations.md and nothing else.
 """
@@ -13,16 +13,17 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from functools import partial
 from random import Random
 from typing import TYPE_CHECKING
 
 from . import actions
 from .actions import Victim
-from .adoption import Story
-from .client import Turnstile
-from .cluster import CONTROL_HOSTS, RECOVERY_SECONDS, Stuck, ails
-from .machines import SCRATCH, Host
-from .schedule import Fault
+from .adoption import MAINTENANCE_SECONDS, Story
+from .client import Client, Turnstile
+from .cluster import CONTROL_HOSTS, LEASE_SECONDS, RECOVERY_SECONDS, Stuck, ails
+from .machines import SCRATCH, Host, sh
+from .schedule import COMBINED, DISK_AILMENTS, Fault
 
 if TYPE_CHECKING:
     from .nemesis import Nemesis
@@ -192,6 +193,96 @@ class Operations:
             client.batches()
             if workload.run(client, job).ok:
                 client.export(job)
+
+    def loss_after_an_ailment(self, fault: Fault, rng: Random) -> None:
+        """A disk fails under its running host. Once `status` says that no file is short of a copy, that disk
+        and the files of another host are destroyed together. Only a copy that was really rebuilt is left.
+        """
+        cluster, nemesis, ailment = self._cluster, self._nemesis, rng.choice(DISK_AILMENTS)
+        with self._whole(fault):
+            sick = nemesis.doom(rng.choice(cluster.hosts))
+            other = rng.choice([host for host in cluster.hosts if host is not sick])
+            nodes = [node["name"] for node in nemesis.look()["nodes"] if node["host"] == other.name]
+            with actions.ACTIONS[ailment](cluster, Victim([sick]), rng):
+                if ailment == "emptied disk":
+                    time.sleep(2 * LEASE_SECONDS)
+                else:
+                    self._until(f"the notice of a {ailment}", lambda: self._counts_for_nothing(sick))
+                batch = self._workload.new_batch()
+                self._until(f"an ingest beside a {ailment}", lambda: nemesis.client.ingest(batch).ok)
+                self._until(f"the repair of a {ailment}", self._has_all_copies)
+                other.kill()
+                for node in nodes:
+                    shutil.rmtree(other.disk.path / node)
+                sh("sync", "--file-system", other.disk.path)
+            if ailment != "emptied disk":  # That one is in use again.
+                self._spoil_disk(sick, rng, [actions.empty_disk])
+            nemesis.recover()
+
+    def lasting_cut(self, fault: Fault, rng: Random) -> None:
+        """Two hosts of several nodes cannot reach each other until a batch is stored and a job has been verified."""
+        one, other = hosts = rng.sample(self._cluster.hosts, 2)
+        nemesis, workload = self._nemesis, self._workload
+        with (
+            nemesis.having(hosts),
+            nemesis.recording(fault, hosts),
+            one.dropping(f"ip saddr {other.address}", f"ip daddr {other.address}"),
+        ):
+            workload.ingest_once(nemesis.client)
+            job = workload.new_job(rng, regions=8, **COMBINED)
+            if workload.run(nemesis.client, job).ok:
+                workload.persist(lambda: nemesis.client.verify(job))
+
+    def restore_under_load(self, fault: Fault, rng: Random) -> None:
+        """The catalog goes back while the clients ingest, run and read, and one keeps repeating a committed job.
+
+        Only their drops and deletions wait, since a restore is meant to undo those.
+        """
+        backup, workload, history = SCRATCH / f"backup-{fault.seed}", self._workload, self._nemesis.history
+        client, adopted = self._nemesis.client, threading.Event()
+
+        def repeat(job: str, client: Client, _: Random) -> None:
+            while not adopted.wait(0.2):
+                if client.run(job, workload.jobs[job]).ok:
+                    client.export(job)
+
+        with self._whole(fault), client.removals.shut():
+            members = self._members()
+            self._insist("backup", backup)
+            workload.ingest_once(client)
+            workload.run(client, job := workload.new_job(rng))
+            client.export(job)
+            workload.ingest_once(client)  # so that the job would have other rows if it ran anew
+            workload.spawn(f"repeat-{fault.seed}", partial(repeat, job))
+            workload.spawn(f"bait-{fault.seed}", workload.submit)
+            time.sleep(rng.uniform(0, 3))
+            since = history.now()
+            try:
+                if rng.random() < 0.4:
+                    self._destroy_catalog(rng.sample(members, 2))
+                self._insist("restore", backup, "--overwrite", on=rng.choice(self._control))
+                workload.spawn(f"early-{fault.seed}", workload.submit)
+                self._until("whole after a restore", lambda: not ails(self._json("status")))
+                workload.spawn(f"late-{fault.seed}", workload.submit)
+                time.sleep(rng.uniform(0, 3))
+                self._insist("orphans", "adopt", "--all")
+                with client.turnstile.shut():  # A command from before the restore may yet leave an orphan.
+                    time.sleep(MAINTENANCE_SECONDS)
+                    self._insist("orphans", "adopt", "--all")
+                    self._insist("orphans", "discard", "--all", "--last-copy")
+            finally:
+                adopted.set()
+                history.note("restore", since=since)
+            client.batches()
+            client.export(job)
+
+    def _counts_for_nothing(self, host: Host) -> bool:
+        status = self._json("status")
+        return bool(status) and all(n["state"] != "up" for n in status["nodes"] if n["host"] == host.name)
+
+    def _has_all_copies(self) -> bool:
+        status = self._json("status")
+        return bool(status) and not status["short_of_copies"]
 
     def _destroy_catalog(self, hosts: list[Host]) -> None:
         """The data of those members. No other host is restarted."""

@@ -6,7 +6,7 @@ from random import Random
 
 from . import schedule
 from .client import Client
-from .cluster import LEASE_SECONDS, Cluster, Stuck
+from .cluster import IMPATIENT_WITH_DISKS, LEASE_SECONDS, Cluster, Stuck
 from .history import History
 from .machines import prepare_sandbox
 from .nemesis import Nemesis
@@ -32,7 +32,9 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     history.note("setup", points=vars(points), one_at_a_time=plan.one_at_a_time, faults=faults)
 
     prepare_sandbox()
-    cluster = Cluster(kestrel, folder / "logs", rng, schedule.is_wide(seed), schedule.is_large(seed))
+    is_wide = schedule.is_wide(seed) or schedule.is_ailing(seed)
+    settings = IMPATIENT_WITH_DISKS if schedule.is_ailing(seed) else {}
+    cluster = Cluster(kestrel, folder / "logs", rng, is_wide, schedule.is_large(seed), settings)
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )

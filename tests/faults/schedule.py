@@ -74,7 +74,7 @@ RETURN = "old members return"
 """One more operation, which follows the other faults of each run that has a restore."""
 
 FOLDERS = ["empty folder", "old folder"]
-DESTRUCTIVE = {"empty disk", "old disk", "flip bits", *FOLDERS}
+DESTRUCTIVE = {"empty disk", "old disk", "flip bits", "dead disk", "emptied disk", *FOLDERS}
 
 READERS = [f"task.{stage}.start" for stage in ("home", "match", "refine", "join", "finish")]
 """Where a task is about to fetch other tasks' files, each host's through one of its nodes: the relay."""
@@ -176,6 +176,18 @@ LATE_SENDER = "task.sketch.end"
 """Where one sender is held in the phase "late sender", so that only parts that do not wait for it can end."""
 PACED_ACTIONS = [*LOSSES, "pause node", "partition", "silent connections"]
 
+FIRST_AILING_SEED = 4 * 10**9
+
+
+def is_ailing(seed: int) -> bool:
+    """Seeds from four billion on are paced too, but every other fault is one under which all nodes run on."""
+    return seed >= FIRST_AILING_SEED
+
+
+DISK_AILMENTS = ["dead disk", "read-only disk", "emptied disk", "stuck disk"]
+ORDEALS = ["loss after an ailment", "lasting cut", "restore under load"]
+"""The faults of ailing runs that have several steps. See `operations`."""
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -234,6 +246,10 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         faults = [amid_segments(fault, seed, lease_seconds) for fault in faults]
     if is_paced(seed) and not only:
         faults = [around_the_pace(fault, lease_seconds) for fault in faults]
+    if is_ailing(seed) and not only:
+        chosen = Random(f"{seed} ailments").sample([*DISK_AILMENTS, *ORDEALS], len(faults[::2]))
+        for index, action in enumerate(chosen):
+            faults[2 * index] = as_ailment(faults[2 * index], action, lease_seconds)
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
@@ -286,6 +302,22 @@ def around_the_pace(fault: Fault, lease_seconds: float) -> Fault:
         phase=phase,
         failpoint=rng.choice(PACED_AIMS[phase]),
         seconds=lease_seconds + rng.randint(1, 3),
+    )
+
+
+def as_ailment(fault: Fault, action: str, lease_seconds: float) -> Fault:
+    """A disk's ailment strikes where something is stored or confirmed, and may last until its node has given up."""
+    if action in ORDEALS:
+        return replace(fault, action=action, target="", phase="", failpoint="")
+    rng = Random(f"{fault.seed} ailment")
+    phase = rng.choice(["ingest", "ingest", "result write", "commit", "round 1", "round 4"])
+    return replace(
+        fault,
+        action=action,
+        target=rng.choice(["holder", "holder", "coordinator", "etcd leader", "another host"]),
+        phase=phase,
+        failpoint=rng.choice(PHASES[phase]),
+        seconds=lease_seconds + rng.choice([1, 5, 15]),
     )
 
 

@@ -259,3 +259,19 @@ def test_a_file_that_no_node_has_is_lost(story):
 
 def test_overlapping_faults_may_fail_a_job(tmp_path):
     assert not Story(tmp_path, one_at_a_time=False).ingest(0).run(FAILED).run().export(0).broken()
+
+
+@pytest.mark.parametrize(("until", "broken"), [(20, set()), (4.7, {"included", "atomic", "repeatable"})])
+def test_the_catalog_may_deny_what_it_knew_only_until_its_orphans_are_adopted(story, until, broken):
+    story.run().op("restore", span=(4.6, until)).op("batches", got={"batches": []}).status("failed")
+    story.op("export", "j", Outcome.REFUSED).run(Outcome.REFUSED)
+    assert story.export(0, span=(21, 22)).broken() == broken
+
+
+def test_no_job_may_leave_out_a_batch_even_amid_a_restore(story):
+    assert story.ingest(1).op("restore", span=(5, 20)).run().export(0).broken() == {"included"}
+
+
+def test_no_job_may_change_its_rows_even_amid_a_restore(story):
+    story.run().export(0).ingest(1).op("restore", span=(7, 20)).run().export(0, 1)
+    assert "repeatable" in story.broken()

@@ -115,6 +115,11 @@ class Workload:
         if len(self._window) > WINDOW_BATCHES:
             client.drop(self._window.pop(0))
 
+    def ingest_once(self, client: Client) -> None:
+        """Of a batch that stays."""
+        batch = self.new_batch()
+        self.persist(lambda: client.ingest(batch))
+
     def ingest_and_drop(self, client: Client, _: Random) -> None:
         batch = self.new_batch()
         if self.persist(lambda: client.ingest(batch)).ok:
