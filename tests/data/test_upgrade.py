@@ -4,6 +4,7 @@ from kestrel import errors
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Modified, Put
+from kestrel.cluster.host.layout import parse_settings
 from kestrel.cluster.jobs.records import JOBS
 from kestrel.cluster.storage import keys
 
@@ -71,3 +72,7 @@ def test_a_cluster_file_with_a_setting_under_its_old_name_is_read(tmp_path):
         'format = 1\nid = "x"\nupkeep_seconds = 7\nhosts = []\nnodes = []\n'
     )
     assert Config.load(tmp_path).settings.maintenance_seconds == 7
+
+
+def test_a_setting_can_be_given_by_its_former_name():
+    assert parse_settings(["upkeep_seconds=7"]) == {"maintenance_seconds": 7}

@@ -26,6 +26,8 @@ NODE_PORTS = 2
 CONTROL_HOSTS = 5
 #: In a node's folder, the name of the catalog that its files belong to.
 CATALOG_ID_FILE = "catalog-id"
+#: What some settings were called in earlier releases, and are called now.
+FORMER_NAMES = {"upkeep_seconds": "maintenance_seconds"}
 
 
 @dataclass(frozen=True)
@@ -225,8 +227,8 @@ def _parse(path: Path, top: dict) -> Config:
             f"{path} has format {found}, and this Kestrel reads {FORMAT}: install one that matches"
         )
     top.pop("etcd_replace_seconds", None)  # Earlier releases wrote it.
-    if "upkeep_seconds" in top:  # Its name in earlier releases.
-        top.setdefault("maintenance_seconds", top.pop("upkeep_seconds"))
+    for former in FORMER_NAMES.keys() & top.keys():
+        top.setdefault(FORMER_NAMES[former], top.pop(former))
     hosts, nodes = {}, {}
     for kind, records, rows in ((Host, hosts, top.pop("hosts")), (Node, nodes, top.pop("nodes"))):
         for row in rows:

@@ -11,7 +11,7 @@ import socket
 from dataclasses import dataclass, fields
 from pathlib import Path
 
-from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config, Host, Node, Settings
+from kestrel.cluster.config import FORMER_NAMES, HOST_PORTS, NODE_PORTS, Config, Host, Node, Settings
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.host import credentials
 from kestrel.cluster.processes import private_folder
@@ -46,6 +46,7 @@ def parse_settings(assignments: list[str]) -> dict:
     known = [field.name for field in fields(Settings) if field.name != "id"]
     settings = {}
     for name, _, text in (assignment.partition("=") for assignment in assignments):
+        name = FORMER_NAMES.get(name, name)
         if name not in known:
             raise ConfigError(f"{name!r} is not a setting: choose from {', '.join(known)}")
         try:
