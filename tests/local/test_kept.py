@@ -322,3 +322,18 @@ def test_only_many_keys_need_a_disk_to_be_checked(tmp_path, monkeypatch):
     assert keys.find_repeat(read, 3, tmp_path).key == "a"
     with pytest.raises(errors.StorageError, match="cannot sort the keys' hashes in .*absent"):
         keys.find_repeat(read, 3, tmp_path / "absent")
+
+
+@pytest.mark.parametrize("nest", [lambda at: at, lambda at: [{"to": at}]], ids=["flat", "nested"])
+@pytest.mark.parametrize("year", [1, 2026, 9999])
+def test_sparks_times_are_kept_as_they_are_or_refused(tmp_path, nest, year):
+    times = [nest(datetime.datetime.fromisoformat(f"{year:04}-12-31")), None]
+    table = pa.table({"id": [0, 1], "vector": transactions()["vector"][:2], "valid": times})
+    pq.write_table(
+        table, path := tmp_path / "a.parquet", use_deprecated_int96_timestamps=True, store_schema=False
+    )
+    if year == 2026:
+        assert kestrel.knn(path, keep="valid").kept["valid"].to_pylist() == times
+    else:
+        with pytest.raises(errors.InputError, match="column 'valid' has a time outside"):
+            kestrel.knn(path, keep="valid")

@@ -244,7 +244,7 @@ def _schema_of_file(file: PinnedFile, names: dict[str, str]) -> pa.Schema:
     if matrix_suffix(file.object):
         raise InputError(f"{file.object.url}: cannot read the columns to keep (only Parquet has columns)")
     live = ParquetRows(file)
-    live.refuse_ambiguous(list(names.values()))
+    live.require_kept(list(names.values()))
     return _chosen(live.schema, names, file.object.url)
 
 

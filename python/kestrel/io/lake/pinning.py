@@ -26,6 +26,8 @@ from kestrel.io.lake.tables import Column
 _BUFFER_BYTES = 8 << 20
 #: A batch has about this many bytes at most, as far as the footer tells.
 _BATCH_BYTES = 8 << 20
+#: How far from 1970 a time may lie, if its nanoseconds are to fit 64 bits.
+_MILLISECONDS_MAX = 2**63 // 10**6 - 1
 
 
 class PinnedFile(NamedTuple):
@@ -94,7 +96,7 @@ class ParquetRows:
     """
 
     def __init__(self, pinned: PinnedFile):
-        self._url = pinned.object.url
+        self._object, self._url = pinned.object, pinned.object.url
         with self._blaming_the_file():
             self._file = pq.ParquetFile(
                 store.Reader(pinned.object),
@@ -130,12 +132,33 @@ class ParquetRows:
             )
 
     def require_kept(self, names: Sequence[str]) -> None:
-        """The same for columns to keep, which may also be its partition's."""
+        """The same for columns to keep, which may also be its partition's, and whose values must be readable."""
         self.refuse_ambiguous(names)
         if absent := [name for name in names if name not in self.schema.names]:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r} to keep, only {', '.join(self.schema.names)}"
             )
+        for name in filter(self._stored.__contains__, names):
+            if self._has_far_times(self._stored[name].name):
+                raise InputError(
+                    f"{self._url}: column {name!r} has a time outside the years 1678 to 2261, which cannot be kept "
+                    "from INT96; write it as TIMESTAMP_MICROS"
+                )
+
+    def _has_far_times(self, stored: str) -> bool:
+        """Spark writes times as INT96. Arrow reads them as nanoseconds, and silently wraps those that do not fit."""
+        paths = [leaf.path for leaf in self._file.schema if leaf.physical_type == "INT96"]
+        for path in (path for path in paths if f"{path}.".startswith(f"{stored}.")):
+            with self._blaming_the_file():
+                options = {"metadata": self._file.metadata, "buffer_size": _BUFFER_BYTES, "pre_buffer": False}
+                file = pq.ParquetFile(store.Reader(self._object), coerce_int96_timestamp_unit="ms", **options)
+                for batch in file.iter_batches(columns=[path], use_threads=False):
+                    times = batch[0]
+                    while pa.types.is_nested(times.type):
+                        times = times.flatten()[0] if pa.types.is_struct(times.type) else times.flatten()
+                    if (abs(times.drop_null().cast(pa.int64()).to_numpy()) > _MILLISECONDS_MAX).any():
+                        return True
+        return False
 
     def has_index_of_ids(self, first_id: int) -> bool:
         """For a file without the column `id`: whether pandas left the ids in its footer, as it does a range.
