@@ -156,3 +156,19 @@ fn spare_copies_keep_to_their_share_though_a_whole_stage_starts_at_once() {
     });
     assert!(shares[1] > 0.0 && shares.iter().all(|share| *share <= 0.05), "{shares:?}");
 }
+
+#[test]
+fn a_second_lost_host_costs_about_its_share_too() {
+    let model = connected(40, Some(2.0));
+    let run = |faults: &[Fault]| World::lifelike(&model, PER_HOST, 0).run(faults).unwrap();
+    let calm = run(&[]);
+    let (_, start) =
+        stage_starts(&model, &calm).into_iter().find(|(stage, _)| *stage == Stage::Index).unwrap();
+    let first = Fault { start, ..forever(Trouble::Destroy, 17) };
+    let once = run(&[first]);
+    // Late enough for the shards to have been repaired.
+    let twice = run(&[first, Fault { start: first.start + 20.0, ..forever(Trouble::Destroy, 33) }]);
+    let share = calm.replication / 7.0;
+    assert!(twice.replication < once.replication + 1.5 * share, "{}", twice.replication);
+    println!("{:.3}, {:.3} and {:.3}", calm.replication, once.replication, twice.replication);
+}
