@@ -9,3 +9,18 @@
 **Test.** `a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot`. Two older tests of the planner have higher limits, since theirs had no such room.
 
 **Cost.** Connected data on a small cluster may get fewer regions, and so take longer. A plan of few regions counts one whole region as lost, however many hosts there are. A higher `--max-replication` buys the time back.
+
+On 1M points of `ledger` with scores, all on five shared cores, the first node to begin each stage was killed in turn. Every job had the same digest.
+
+| Stage | 6 hosts | 24 hosts |
+|---|---|---|
+| no fault | 1.33 | 1.55 |
+| `route` | 1.45 | 1.58 |
+| `index`, `profile`, `price`, `balance`, `search`; or `home` | 1.46, 1.73, 1.61, 1.64, 1.45 | 1.61 |
+| `sketch`, `match` | 1.73, 1.69 | 1.63, 1.63 |
+| `refine`, `measure`, `shrink`, `complete`, `answer` | 1.82, 1.52, 1.75, 1.57, 1.59 | 1.63, 1.64, 1.64, 1.67, 1.68 |
+| `merge`, `resolve`, `finish` | 1.59, 1.58, 1.59 | 1.68, 1.67, 1.68 |
+| the five stages of the scores | 1.34, 1.34, 1.34, 1.34, 1.35 | 1.61, 1.55, 1.55, 1.55, 1.55 |
+
+On 6 hosts the plan is as at 6ea3dbd, and two calm runs took 12.8 and 7.4 s, against 6.9 and 7.1 s. On 24 it has 12 regions for 13, and they took 14.1 and 12.0 s, against 17.6 and 15.0 s.
+Other work shared those cores, so the times show no more than that the cost is small there. In the simulation, 400 nodes on 80 hosts ended between 1.74 and 1.93, whichever stage was beginning when a host was lost.

@@ -85,7 +85,12 @@ def test_a_job_that_gets_on_between_twenty_coordinators_commits(cluster, failpoi
         for file in failpoints.folder.glob(f"task.{stage}.start*"):
             file.unlink(missing_ok=True)
     cluster.kestrel("run", "cards", "--job=relay", *points.options, *UNDIVIDED)
-    assert status_of(cluster.status(), "relay")["digest"] == points.digest
+    report = kestrel.connect(cluster.file).result("relay").report
+    assert report["digest"] == points.digest
+    # Attempts went on from one coordinator to the next, where they might have been cancelled.
+    takeovers = [fault["time"] for fault in report["faults"] if "took" in fault["what"]]
+    done = [span for span in report["timeline"] if span["ending"] == "done"]
+    assert any(span["start"] < time < span["end"] for span in done for time in takeovers)
 
 
 def test_attempts_that_die_with_the_coordinator_are_counted(cluster, failpoints, points):

@@ -118,11 +118,12 @@ fn a_task_leaves_its_state_only_if_the_limit_has_room_or_its_node_is_past_waitin
 
 #[test]
 fn a_coordinator_that_is_lost_in_any_stage_costs_no_bytes() {
-    [connected(20, Some(1.65)), Model::clustered(20, 20)].into_par_iter().for_each(|model| {
+    [connected(20, Some(1.65)), Model::clustered(20, 20)].into_par_iter().for_each(|mut model| {
+        model.hardness = 20.0;
         let run = |faults: &[Fault]| World::lifelike(&model, PER_HOST, 0).run(faults).unwrap();
         let calm = run(&[]);
         for (stage, start) in stage_starts(&model, &calm) {
-            let report = run(&[Fault { start: start + 0.03, ..forever(Trouble::NewCoordinator, 0) }]);
+            let report = run(&[Fault { start: start + 1.0, ..forever(Trouble::NewCoordinator, 0) }]);
             assert!(report.replication < calm.replication + 0.05, "{} in {stage:?}", report.replication);
         }
     });
