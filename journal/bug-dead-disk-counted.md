@@ -15,13 +15,13 @@ Acknowledgements, commits, repair, the scheduler, `drain` and `status` already g
   It is not asked to send those itself, since its threads and its log may be stuck on the same disk.
 - After three good proofs it reconciles its disk and joins with a new incarnation, which voids all that it confirmed before.
 - The note is written in place and lack of room is no fault, so a full disk still counts. If every disk stalls, all leave, nothing is struck or deleted, and all return.
-- An ingest has its holders list its files before it records them, and again if it was held up in between. That covers files that vanish alone.
+- An ingest has its holders list its files before it records them, and again at the last moment, as [a commit does](bug-vanished-before-commit.md). That covers files that vanish alone.
 - One file that cannot be deleted or repaired no longer ends a pass, and an unreadable last copy stays listed.
 
 **Test.** In `tests/data/test_failing_disks.py`: `test_the_files_of_a_disk_that_dies_under_its_node_are_rebuilt_and_status_says_why`,
 `test_a_read_only_disk_counts_for_nothing_but_gives_up_its_last_copies_and_comes_back`, `test_an_ingest_does_not_acknowledge_copies_that_vanished_under_running_nodes`,
 `test_a_job_does_not_commit_copies_that_vanished_under_a_running_node`, `test_a_stall_of_every_disk_at_once_loses_nothing` and `test_a_full_disk_still_counts`.
 
-**Cost.** One small synced write each second on each node, and one listing for each holder of an ingest. A node with a failing disk runs no tasks, and one error
+**Cost.** One small synced write each second on each node, and two listings for each holder of an ingest. A node with a failing disk runs no tasks, and one error
 costs it its worker and some seconds. There is a new file, `NODE_DIR/proof`, and a new key, which older releases pass over. A disk that dies within the second
 before a record still counts, as a node does that dies then.

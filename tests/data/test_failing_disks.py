@@ -8,6 +8,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from kestrel import errors
 from kestrel.cluster import membership, web
@@ -73,6 +74,10 @@ def take_away(rig, *paths) -> None:
     """In one step each, since their node goes on writing."""
     for path in paths:
         path.rename(Path(tempfile.mkdtemp(dir=rig.folder), path.name))
+
+
+def take_from_all(rig, folder: str) -> None:
+    take_away(rig, *filter(Path.exists, (rig.path(node, folder) for node in rig.config.nodes)))
 
 
 def assert_two_real_copies(rig, folder: str) -> None:
@@ -181,6 +186,61 @@ def test_a_job_does_not_commit_copies_that_vanished_under_a_running_node(whole):
     assert_two_real_copies(rig, catalog.committed(rig.etcd, "committed")[0].folder)
 
 
+def test_a_job_does_not_commit_files_that_vanished_alone(whole):
+    rig = whole
+    rig.client.ingest("alone", rig.points(3000))
+    before = rig.folders_on_disks()
+    rig.arm("commit.before")
+    with running(rig, "run", "alone", "--job=alone", "--regions=4") as client:
+        held = rig.caught("commit.before")
+        (folder,) = rig.folders_on_disks() - before
+        take_from_all(rig, folder)
+        held.unlink()
+        assert client.wait() == 0, client.stderr.read()
+    assert_two_real_copies(rig, folder)
+    assert len(rig.client.result("alone").to_arrow()) == 3000
+
+
+def test_an_ingest_does_not_acknowledge_files_that_vanished_a_moment_before(whole):
+    rig = whole
+    rig.arm("ingest.before_record")
+    with running(rig, "ingest", "moment", rig.parquet(10)) as client:
+        held = rig.caught("ingest.before_record")
+        (folder,) = [name for name in rig.folders_on_disks() if name.startswith("batch-moment-")]
+        take_from_all(rig, folder)
+        held.unlink()
+        assert client.wait() == 0, client.stderr.read()
+    assert_two_real_copies(rig, folder)
+
+
+def test_a_repeated_ingest_stores_again_what_no_disk_has(whole):
+    rig = whole
+    points = rig.points(9000).append_column("card", pa.array(map(str, range(9000))))
+    batch = rig.client.ingest("lost", points, keep=["card"])
+    rig.client.run("lost", "lost", k=3)
+    rig.until(rig.is_settled)
+    rows = rig.client.result("lost").to_arrow()
+    rig.until(lambda: take_from_all(rig, batch.folder) or not any(rig.listed(batch.folder).values()))
+    with pytest.raises(errors.DataLostError, match="kestrel drop lost"):
+        rig.client.ingest("lost", points.take(list(range(9000))[::-1]), keep=["card"])
+    assert rig.client.ingest("lost", points, keep=["card"]).folder == batch.folder
+    rig.until(rig.is_settled)
+    assert rig.client.result("lost").to_arrow() == rows
+    rig.kestrel("verify", "lost", "--here")
+
+
+def test_one_unreadable_file_does_not_cost_a_returning_node_the_rest_of_its_folder(start_rig):
+    rig = start_rig(2, maintenance_seconds=1000)
+    rig.client.ingest("cards", rig.points(9000))
+    (bad, *rest), listed = sorted(rig.listed()), rig.listed()
+    for node in rig.config.nodes:
+        rig.kill(node)
+        rig.path(node, bad).unlink()
+        rig.path(node, bad).symlink_to(rig.path(node, bad))  # It cannot be opened, and is not missing.
+        rig.cluster.up(node)
+    assert rest and rig.listed() == listed | {bad: ("node1",)}
+
+
 def test_an_ingest_goes_round_a_stuck_disk_which_stops_counting_until_it_moves(whole):
     rig = whole
     rig.arm("store.before_sync")
@@ -243,7 +303,11 @@ def test_a_repeated_ingest_makes_the_copy_that_is_lacking_and_fails_if_none_can_
     for node in rig.listed()[name]:
         shutil.rmtree(rig.path(node, folder))
     with pytest.raises(errors.UnavailableError, match=f"at best on {second}"):
-        rig.client.ingest("cards", points)
+        rig.client.ingest("cards", points.take(list(range(10))[::-1]))  # These make other files.
+    rig.client.ingest("cards", points)
+    assert [
+        rig.path(node, name).read_bytes() for node in rig.listed()[name] if rig.path(node, name).exists()
+    ] == [good, good]
 
 
 def test_two_nodes_cannot_share_a_folder(whole, tmp_path):

@@ -155,7 +155,10 @@ def test_copies_lost_before_the_record_are_sent_again_and_a_lost_batch_is_not_ac
     assert rig.is_settled()
     replace_every_disk()
     with pytest.raises(errors.DataLostError, match="kestrel drop cards"):
-        rig.client.ingest("cards", path)
+        rig.client.ingest("cards", rig.points(10).take(list(range(10))[::-1]))  # These make other files.
+    rig.client.ingest("cards", path)
+    ((name, nodes),) = rig.listed().items()
+    assert sorted(node for node in nodes if rig.path(node, name).exists()) == ["node0", "node1"]
 
 
 def test_a_full_disk_is_passed_over_and_all_full_is_an_error(rig):

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.cluster import schema
@@ -40,6 +40,11 @@ def is_unchanged(member: Member) -> Clause:
     lost copies that are on record by then.
     """
     return Created(NODES + member.name, member.incarnation)
+
+
+def has_stayed(member: Member, members: Mapping[str, Member]) -> bool:
+    """Whether `is_unchanged` held when `members` were read."""
+    return member.name in members and members[member.name].incarnation == member.incarnation
 
 
 def assemble(entries: Iterable[Entry]) -> dict[str, Member]:

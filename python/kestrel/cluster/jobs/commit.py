@@ -1,16 +1,23 @@
-"""The writes of a job's commit, which must fit in one request to etcd."""
+"""The last checks before a job's commit, and its writes, which must fit in one request to etcd."""
 
 from __future__ import annotations
 
 import time
+from collections import defaultdict
+from collections.abc import Callable
 
+from kestrel import _native
+from kestrel.cluster import membership
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.jobs.records import COMMITTED, Job
 from kestrel.cluster.storage import catalog, completeness, keys
 from kestrel.cluster.storage.manifest import DurableFile, Result
+from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError
+from kestrel.runtime.member import Member
 
 _SPANS_MAX = 25_000
 _FAULTS_MAX = 1_000
@@ -18,6 +25,8 @@ _FAULTS_MAX = 1_000
 _SPARE_BYTES = 16 << 10
 #: For the comparison that a holder is unchanged, beside its name: the key's prefix and a revision.
 _HOLDER_BYTES = 80
+#: How long each holder has to say that it has lost a file.
+_LAST_LOOK_SECONDS = 5.0
 #: What the job's record leaves out of the report.
 _DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
 
@@ -28,6 +37,33 @@ def wait_for_most_hosts(context: Context) -> None:
     while doubt := completeness.why_cut_off(context.config, context.etcd):
         if time.monotonic() > deadline or context.stop.wait(1.0):
             raise JobFailedError(doubt)
+
+
+def have_vanished(
+    context: Context,
+    store: _native.StoreClient,
+    folder: str,
+    files: list[DurableFile],
+    holder: Callable[[str], Member],
+) -> bool:
+    """Whether a node that has stayed says that it lacks one of the files that it confirmed.
+
+    The commit's own comparisons answer for one that has left. One that is silent is like one that dies just after.
+    """
+    members, store = membership.members(context.etcd), store.impatient(timeout=_LAST_LOOK_SECONDS)
+    held = defaultdict(list)
+    for file in files:
+        for node in file.nodes:
+            held[node].append((file.path(folder), file.checksum))
+
+    def lacks_any(node: str) -> bool:
+        try:
+            return bool(store.confirm(members[node].peer, held[node]))
+        except _native.StoreError:
+            return False
+
+    stayed = [node for node in held if membership.has_stayed(holder(node), members)]
+    return any(in_parallel(lacks_any, stayed, NODES_ASKED_AT_ONCE))
 
 
 def commit_writes(

@@ -15,7 +15,7 @@ from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause, Delete, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
-from kestrel.cluster.jobs.commit import commit_writes, wait_for_most_hosts
+from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_for_most_hosts
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
@@ -210,8 +210,8 @@ class Execution:
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
         """The one step that makes a result exist. The schedule has confirmed each file on two live hosts.
 
-        If a holder has left or restarted since, etcd refuses. The job is then still running, so the
-        coordinator takes it up again, and makes the missing copies.
+        If a holder has left or restarted since, etcd refuses, and if one has lost a file, it is not asked. The job
+        is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         wait_for_most_hosts(self._context)
         if reason := completeness.against_commit(self._etcd, job.id, job.dataset, job.folder):
@@ -236,9 +236,11 @@ class Execution:
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
         _native.failpoint("commit.before")
-        outcome = self._etcd.txn(self._guards(job) + catalog.is_open(job.folder) + holders_stay, writes)
+        conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
+        is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
+        is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded
         _native.failpoint("commit.after")
-        log.info("job %s: %s", job.id, "committed" if outcome.succeeded else "the commit was refused")
+        log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
 
     def fail(self, job: Job, reason: str, *also: Clause) -> None:
         """Records why the job failed, and gives its folder up to garbage collection."""

@@ -4,7 +4,8 @@ has failed, never says what it has lost."""
 import contextlib
 import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import membership
@@ -24,16 +25,27 @@ _ATTEMPTS = 4
 _RETRY_SECONDS = 0.25
 
 
-def confirm_copies(config: Config, etcd: Etcd, folder: str, owner: str, remedy: str) -> None:
+class Original(NamedTuple):
+    """The caller's own points, from which a file that no node has can be made again."""
+
+    #: A file's bytes, given all the files. Points in another order give other bytes, which are of no use.
+    remake: Callable[[DurableFile, list[DurableFile]], _native.Blob | bytes]
+    #: An open folder, where a node works out their checksum before they may take the file's name.
+    scratch: str
+
+
+def confirm_copies(
+    config: Config, etcd: Etcd, folder: str, original: Original, owner: str, remedy: str
+) -> None:
     """Returns once two hosts have read each file of a sealed folder through. It makes the copies that are lacking.
 
-    `owner` and `remedy` word the error for a file of which no copy can be read.
+    `owner` and `remedy` word the error for a file of which no copy can be read or made.
     """
     client = config.store_client()
     for _ in range(_ATTEMPTS):
-        attempt = _Attempt(client, etcd, folder, owner, remedy)
+        attempt = _Attempt(client, etcd, folder, original, owner, remedy)
         try:
-            confirmed = in_parallel(attempt.holders, catalog.locate(etcd, folder))
+            confirmed = in_parallel(attempt.holders, attempt.files)
             holders = {member for members in confirmed for member in members}
         except (Overtaken, DataLostError, UnavailableError) as error:
             failure = error
@@ -48,9 +60,18 @@ def confirm_copies(config: Config, etcd: Etcd, folder: str, owner: str, remedy: 
 
 
 class _Attempt:
-    def __init__(self, client: _native.StoreClient, etcd: Etcd, folder: str, owner: str, remedy: str) -> None:
+    def __init__(
+        self,
+        client: _native.StoreClient,
+        etcd: Etcd,
+        folder: str,
+        original: Original,
+        owner: str,
+        remedy: str,
+    ) -> None:
         self._client, self._etcd, self._folder = client, etcd, folder
-        self._owner, self._remedy = owner, remedy
+        self._original, self._owner, self._remedy = original, owner, remedy
+        self.files = catalog.locate(etcd, folder)
         self._members: Mapping[str, Member] = membership.members(etcd)
         self._takers = takers(etcd)
         #: The error of each node that is not to be asked again.
@@ -58,15 +79,21 @@ class _Attempt:
 
     def holders(self, file: DurableFile) -> list[Member]:
         """Members on two hosts that have a good copy, and are listed for it."""
+        for _ in range(_ATTEMPTS):
+            with contextlib.suppress(Overtaken):
+                return self._holders(file)
+        raise Overtaken
+
+    def _holders(self, file: DurableFile) -> list[Member]:
         listed = CopyList.read(self._etcd, self._folder, file)
         asked = [self._members[node] for node in listed.copies.nodes if node in self._members]
         good = [member for member in asked if self._holds(member, listed)]
-        if not good:
-            raise self._no_copy(listed)
-        for target in random.sample(list(self._takers.values()), len(self._takers)):
+        targets = [member for name, member in self._takers.items() if name not in listed.copies.leaving]
+        random.shuffle(targets)
+        good = good or [self._store_again(listed, targets)]
+        for target in targets:
             hosts = {member.host for member in good}
-            is_fit = target.host not in hosts and target.name not in listed.copies.leaving
-            if len(hosts) < COPY_COUNT and is_fit and self._copy(listed, good, target):
+            if len(hosts) < COPY_COUNT and target.host not in hosts and self._copy(listed, good, target):
                 good.append(target)
         if len({member.host for member in good}) < COPY_COUNT:
             what = f"these points are {self._owner}, but no second host took {file.name}"
@@ -78,6 +105,19 @@ class _Attempt:
             with self._noting_failure(member):
                 return self._client.verify(member.peer, str(listed)).checksum == listed.file.checksum
         return False
+
+    def _store_again(self, listed: CopyList, targets: list[Member]) -> Member:
+        """Gives the file a first holder, or raises."""
+        file, data = listed.file, self._original.remake(listed.file, self.files)
+        for target in (member for member in targets if member.name not in self._failures):
+            with self._noting_failure(target):
+                trial = self._client.put(target.peer, f"{self._original.scratch}/trial-{file.name}", data)
+                if trial.checksum != file.checksum:
+                    break
+                self._client.put(target.peer, str(listed), data)
+                listed.add(target)
+                return target
+        raise self._no_copy(listed)
 
     def _copy(self, listed: CopyList, sources: list[Member], target: Member) -> bool:
         if target.name not in self._failures:

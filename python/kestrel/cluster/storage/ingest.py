@@ -10,8 +10,8 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
 from kestrel.cluster.storage import completeness, datasets, keys, labels
-from kestrel.cluster.storage.confirmation import confirm_copies
-from kestrel.cluster.storage.manifest import Batch, Manifest, is_shard
+from kestrel.cluster.storage.confirmation import Original, confirm_copies
+from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
 from kestrel.errors import ConflictError, InputError, UnavailableError
@@ -43,6 +43,13 @@ class _Offer(NamedTuple):
     points_digest: str
     #: See `Batch`.
     keyed_digest: str
+
+    def remake(self, file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
+        """What this input would have put in one of the `files` of a batch of the same points."""
+        if not is_shard(file):
+            return next((path.read_bytes() for path, _ in self.kept.files if path.name == file.name), b"")
+        start = sum(other.rows for other in files if is_shard(other) and other.name < file.name)
+        return self.points.shard(start, start + file.rows, self.id_offset)
 
 
 def ingest(
@@ -150,7 +157,9 @@ def _add(
         is_open = etcd.get(keys.writing(upload.folder)) is not None
     remedy = f"`kestrel drop {dataset} {room.name}`, and ingest them again"
     if room.folder != upload.folder:
-        confirm_copies(config, etcd, room.folder, f"batch {room.name}", remedy)
+        confirm_copies(
+            config, etcd, room.folder, Original(offer.remake, upload.folder), f"batch {room.name}", remedy
+        )
     else:  # Its record went unanswered, and has landed.
         labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
     # A batch's digest leaves out its kept values, so a correction of those looks like a repeat.

@@ -48,7 +48,8 @@ def reconcile(context: Context) -> None:
     holdings.load_manifests(manifests)
     holdings.load_copies(copies)
     listing = holdings.listing(disk)
-    lost = [h for h in holdings.compare(listing) if node in h.copies.nodes and not h.is_present]
+    unlisted = (h for h in holdings.compare(listing) if node in h.copies.nodes and not h.is_present)
+    lost = [holding for holding in unlisted if _is_lost(disk, holding)]
     for holding in lost:
         while True:
             with contextlib.suppress(Overtaken):
@@ -62,6 +63,12 @@ def reconcile(context: Context) -> None:
         )
     labels = Labels(etcd, context.node, disk)
     labels.report(collect(etcd, disk, listing, holdings, labels), context.session.id)
+
+
+def _is_lost(disk: Disk, holding: Holding) -> bool:
+    """A listing cannot tell: one file that the disk will not open hides all of its folder. A last copy may recover."""
+    state = disk.examine(holding.folder, holding.file)
+    return len(holding.copies.nodes) > 1 if state == State.UNREADABLE else state != State.GOOD
 
 
 def maintain(context: Context) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import random
-import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
@@ -28,8 +27,6 @@ from kestrel.runtime.member import Member
 
 #: A node is given no more files once it has this often been unable to show those that it took.
 _DOUBTS_MAX = 3
-#: A client that has been held up for this long since its holders showed their files asks them again.
-_SHOWN_SECONDS = 2.0
 
 
 class FolderLost(Exception):
@@ -72,7 +69,6 @@ class Upload:
         #: What each shard adds to the digest of the points, as it was last sent.
         self._digests: dict[int, int] = {}
         self._doubts: Counter[str] = Counter()
-        self._shown_at = 0.0
 
     def announce(self) -> None:
         """Opens the folder."""
@@ -99,8 +95,11 @@ class Upload:
         return f"{sum(self._digests.values()) % 2**128:032x}"
 
     def is_still_stored(self) -> bool:
-        """For the last moment before the record. If it is false, call `store` again."""
-        return time.monotonic() - self._shown_at < _SHOWN_SECONDS or not self._in_doubt()
+        """Whether files have not vanished under a holder that stayed. Ask just before the record, and if it is
+        false, call `store` again. `holders_stay` answers for the holders that did not stay."""
+        shown = self._shown(membership.members(self._etcd))
+        stored = self._stored.values()
+        return all(self._named(file) in shown[m] for file, members in stored for m in members if m in shown)
 
     def holders_stay(self) -> list[Clause]:
         """Holds until a holder leaves. Nothing repairs these files yet, so a client that slept before
@@ -135,17 +134,22 @@ class Upload:
         return sum(entry.value[field] for entry in others + batches)
 
     def _in_doubt(self) -> dict[int, Iterable[str]]:
-        stays = {(member.name, member.incarnation) for member in self._takers.values()}
-        holders = list({member for shard in self._stored.values() for member in shard.members})
-        holders = [member for member in holders if (member.name, member.incarnation) in stays]
-        shown = dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
-        self._shown_at = time.monotonic()
+        shown = self._shown(self._takers)
         lacking = {
-            index: [m for m in members if (file.path(self.folder), file.checksum) not in shown.get(m, ())]
+            index: [m for m in members if self._named(file) not in shown.get(m, ())]
             for index, (file, members) in self._stored.items()
         }
         self._doubts.update({m.name for members in lacking.values() for m in members if m in shown})
         return {index: self._stored[index].file.nodes for index, members in lacking.items() if members}
+
+    def _named(self, file: DurableFile) -> tuple[str, str]:
+        return file.path(self.folder), file.checksum
+
+    def _shown(self, members: dict[str, Member]) -> dict[Member, set[tuple[str, str]]]:
+        """What each holder has now, of those that are still among `members`."""
+        holders = {member for shard in self._stored.values() for member in shard.members}
+        holders = [member for member in holders if membership.has_stayed(member, members)]
+        return dict(zip(holders, in_parallel(self._files_on, holders, NODES_ASKED_AT_ONCE), strict=True))
 
     def _files_on(self, member: Member) -> set[tuple[str, str]]:
         try:
