@@ -220,14 +220,13 @@ class Operations:
             nemesis.recover()
 
     def lasting_cut(self, fault: Fault, rng: Random) -> None:
-        """Two hosts of several nodes cannot reach each other until a batch is stored and a job has been verified."""
-        one, other = hosts = rng.sample(self._cluster.hosts, 2)
+        """Two hosts of several nodes cannot reach each other until a batch is stored and a job has been verified.
+
+        It is the only fault meanwhile: beside the loss of a third host's disk it would rightly leave etcd no quorum.
+        """
+        one, other = rng.sample(self._cluster.hosts, 2)
         nemesis, workload = self._nemesis, self._workload
-        with (
-            nemesis.having(hosts),
-            nemesis.recording(fault, hosts),
-            one.dropping(f"ip saddr {other.address}", f"ip daddr {other.address}"),
-        ):
+        with self._whole(fault), one.dropping(f"ip saddr {other.address}", f"ip daddr {other.address}"):
             workload.ingest_once(nemesis.client)
             job = workload.new_job(rng, regions=8, **COMBINED)
             if workload.run(nemesis.client, job).ok:
