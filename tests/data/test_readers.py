@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from unittest import mock
 
 import duckdb
 import kestrel
@@ -14,8 +15,11 @@ import polars as pl
 import pyarrow.parquet as pq
 import pytest
 from kestrel import errors
+from kestrel.cluster import etcd, membership
 from kestrel.cluster.storage import catalog, keys, manifest
+from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.verify.service import VERIFIER
+from kestrel.core.parallel import in_parallel
 
 COUNT, K = 9000, 4
 
@@ -233,3 +237,21 @@ def test_the_other_copy_is_read_and_a_loss_is_named(start_rig, tmp_path):
     assert not [path for path in tmp_path.iterdir() if "second" in path.name]
     with pytest.raises(errors.DataLostError):  # Not "no such id".
         rig.client.result("nightly").neighbors(point)
+
+
+def test_readers_of_one_folder_do_not_wait_out_an_outage_one_after_another(start_rig, monkeypatch):
+    rig, readers = start_rig(2), 12
+    batch = rig.client.ingest("cards", rig.points(100))
+    catalog_client = etcd.connect(rig.config)
+    folder = SealedFolder(rig.config, catalog_client, batch.folder, "the batch", "ingest it again")
+    rig.cluster.down()
+    catalog_client.patience = 3
+    look_up = mock.Mock(wraps=membership.members_and_failing)
+    monkeypatch.setattr(membership, "members_and_failing", look_up)
+
+    def read(_) -> None:
+        with pytest.raises(errors.UnavailableError):
+            folder.fetch(folder.files[0])
+
+    list(in_parallel(read, range(readers), readers))
+    assert 0 < look_up.call_count < readers / 2

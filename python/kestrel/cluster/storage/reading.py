@@ -38,6 +38,7 @@ class SealedFolder:
         self.folder = folder
         self._etcd, self._client, self._owner, self._remedy = etcd, config.store_client(), owner, remedy
         self._refreshing, self._refreshed = threading.Lock(), float("-inf")
+        self._outage: UnavailableError | None = None
         self._refresh()
         self.files = list(self._located.values())
 
@@ -154,11 +155,19 @@ class SealedFolder:
         return sorted(peers, key=lambda peer: (peer[0] in failing, self._client.suspects(peer)))
 
     def _refresh(self) -> None:
+        """Threads that come together share one look, and its failure, or each would wait for etcd in its turn."""
+        asked = time.monotonic()
         with self._refreshing:
-            if time.monotonic() - self._refreshed >= _RETRY_SECONDS:
-                self._members, self._failing = membership.members_and_failing(self._etcd)
-                self._located = {file.name: file for file in catalog.locate(self._etcd, self.folder)}
+            if asked - self._refreshed >= _RETRY_SECONDS:
+                try:
+                    self._members, self._failing = membership.members_and_failing(self._etcd)
+                    self._located = {file.name: file for file in catalog.locate(self._etcd, self.folder)}
+                    self._outage = None
+                except UnavailableError as error:
+                    self._outage = error
                 self._refreshed = time.monotonic()
+            if self._outage:
+                raise self._outage
 
 
 def _first_answer(ask: Callable[[Peer], Answer], peers: list[Peer]) -> Answer:
