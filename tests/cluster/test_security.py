@@ -5,12 +5,14 @@ The cluster is laid out as for separate machines.
 
 import contextlib
 import http.client
+import itertools
 import json
 import shutil
 import socket
 import ssl
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 import grpc
@@ -22,6 +24,7 @@ from kestrel.cluster import etcd, web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import gateway
+from kestrel.cluster.host.layout import reserve_ports
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.secrets import Secrets
 from kestrel.core.system import allow_many_connections
@@ -165,6 +168,26 @@ def test_readers_that_take_every_turn_do_not_keep_the_hosts_from_each_other(clus
             reader.send(head.encode())
             readers.append(reader)
         assert web.fetch(config, (host.address, host.port), "/etcd-report", timeout=60)
+
+
+def test_readers_have_only_a_few_of_any_page_made_at_once(cluster, tmp_path):
+    """A page may take the whole catalog, or a file of etcd's log, into memory."""
+    config, reader = cluster.config, Config.load(cluster.dir / "read-only")
+    address, begun, may_end = ("127.0.0.1", reserve_ports(1, tmp_path)), [], threading.Event()
+
+    def costly(_: bytes) -> str:
+        begun.append(True)
+        return str(may_end.wait())
+
+    web.serve(
+        ProcessRegistry(config, "host0"), "pages", address, {"/costly": costly, "/cheap": lambda _: "x"}
+    )
+    with ThreadPoolExecutor(8) as pool, contextlib.ExitStack() as stack:
+        stack.callback(may_end.set)
+        calls = [pool.submit(web.fetch, reader, address, "/costly", timeout=60) for _ in range(8)]
+        for refused in itertools.islice(as_completed(calls), 6):
+            assert "too many requests" in str(refused.exception())
+        assert len(begun) == 2 and web.fetch(reader, address, "/cheap", timeout=60) == "x"
 
 
 @pytest.mark.parametrize("name", ["read-token", "token"])

@@ -22,6 +22,8 @@ from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 BODY_BYTES_MAX = 1 << 20
 #: How many requests with each token are served at once. Readers have their own turns, and so hold up no host.
 REQUESTS_MAX = 64
+#: How many of those the readers may have at work on one page, which may take the whole catalog into memory.
+_READERS_AT_WORK_MAX = 2
 #: How many connections may be waiting to show a token. Each costs a thread.
 STRANGERS_MAX = 256
 #: How long a connection may be silent, and how long a request may wait for its turn.
@@ -88,9 +90,20 @@ class _Handler(BaseHTTPRequestHandler):
         if not turns.acquire(timeout=TIMEOUT_SECONDS):
             return 503, "too many requests"
         try:
-            return self._route(self.rfile.read(int(length)))
+            body = self.rfile.read(int(length))
+            return self._route_for_reader(body) if turns is self.server.readers_turns else self._route(body)
         finally:
             turns.release()
+
+    def _route_for_reader(self, body: bytes) -> tuple[int, str]:
+        if not (room := self.server.readers_room.get(self.path)):
+            return self._route(body)
+        if not room.acquire(timeout=TIMEOUT_SECONDS):
+            return 503, "too many requests"
+        try:
+            return self._route(body)
+        finally:
+            room.release()
 
     def _route(self, body: bytes) -> tuple[int, str]:
         if self.path not in self.server.routes:
@@ -113,12 +126,17 @@ class _Server(socketserver.TCPServer):
     request_queue_size = 1024
 
     def __init__(
-        self, address: tuple[str, int], tls: ssl.SSLContext, tokens: list[str], routes: dict
+        self, address: tuple[str, int], tls: ssl.SSLContext, token: str, read_token: str, routes: dict
     ) -> None:
         super().__init__(address, _Handler)
         self.tls, self.routes, self.strangers = tls, routes, _Strangers()
+        self.readers_turns = threading.Semaphore(REQUESTS_MAX)
         #: By the header that shows a token.
-        self.turns = {f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX) for token in tokens}
+        self.turns = {
+            f"Bearer {read_token}".encode(): self.readers_turns,
+            f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX),
+        }
+        self.readers_room = {path: threading.Semaphore(_READERS_AT_WORK_MAX) for path in routes}
 
     def process_request(self, request, client_address) -> None:
         request.settimeout(TIMEOUT_SECONDS)
@@ -144,7 +162,7 @@ def serve(registry: ProcessRegistry, name: str, address: tuple[str, int], routes
     tls.load_cert_chain(*registry.certificate_files(name)[1:])
     secrets = registry.config.secrets
     try:
-        server = _Server(address, tls, [secrets.token, secrets.read_token], routes)
+        server = _Server(address, tls, secrets.token, secrets.read_token, routes)
     except OSError as error:
         remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None

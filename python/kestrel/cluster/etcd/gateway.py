@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import itertools
 import json
-import threading
 import time
 
 from kestrel.cluster import web
@@ -22,8 +21,6 @@ ALARMS_PATH = "/alarms"
 _REFUSAL = "this credential can only read: use the cluster's full secrets"
 #: A reader compares only its fence, and perhaps a key or two.
 _COMPARISONS_MAX = 4
-#: Each request may read the whole catalog, so few are passed on at a time.
-_TURNS = threading.Semaphore(2)
 
 
 def answer(etcd: Etcd, body: bytes) -> str:
@@ -34,15 +31,10 @@ def answer(etcd: Etcd, body: bytes) -> str:
     is_scan = any(clause.prefix and clause.key != RESTORED for clause in when)
     if is_scan or len(when) > _COMPARISONS_MAX or _overlap(then) or _overlap(otherwise):
         raise AccessDeniedError("this credential may not go through the catalog more than once in a request")
-    if not _TURNS.acquire(timeout=web.TIMEOUT_SECONDS):
-        raise UnavailableError("too many requests")
-    try:
-        # Every member runs what goes through the log, and applies no write meanwhile. So only an empty
-        # transaction goes that way. The member that answers it is then current, and alone runs the reader's.
-        etcd.txn()
-        return json.dumps(etcd.txn(when, then, otherwise, fast=True))
-    finally:
-        _TURNS.release()
+    # Every member runs what goes through the log, and applies no write meanwhile. So only an empty
+    # transaction goes that way. The member that answers it is then current, and alone runs the reader's.
+    etcd.txn()
+    return json.dumps(etcd.txn(when, then, otherwise, fast=True))
 
 
 def _overlap(reads: list[Clause]) -> bool:
