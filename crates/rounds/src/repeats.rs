@@ -101,8 +101,9 @@ pub fn reply(context: Context, points: &Points, asked: &[(u32, u64)]) -> Result<
 /// Round 2: writes the rows of one shard's excess.
 pub fn answer(context: Context) -> Result<TaskOutput> {
     let k = context.spec.list_length();
-    let (mut dictionary, mut first_slots) = (Vec::new(), HashMap::new());
-    for (_, block) in LOWEST_IDS.read(context.files, context.index)? {
+    let (mut dictionary, mut first_slots, mut homes) = (Vec::new(), HashMap::new(), Vec::new());
+    for (home, block) in LOWEST_IDS.read(context.files, context.index)? {
+        homes.resize(homes.len() + block.representatives.len(), home);
         first_slots.extend(block.representatives.into_iter().zip((dictionary.len() as u32..).step_by(k)));
         dictionary.extend(block.lowest);
     }
@@ -112,14 +113,16 @@ pub fn answer(context: Context) -> Result<TaskOutput> {
         excess.extend(ids.into_iter().map(|id| (id, first)));
     }
     let groups: Vec<_> = excess.chunks(group_rows(k)).collect();
-    let mut output = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |excess| Group {
+    let output = write_groups(context, Kind::RepeatRows, &dictionary, &groups, |excess| Group {
         ids: excess.iter().map(|point| point.0).collect(),
         slots: excess.iter().flat_map(|&(_, first)| first..first + k as u32).collect(),
         distances: vec![0.0; excess.len() * k],
         metric: context.spec.metric,
     })?;
-    let copies =
-        excess.chunk_by(|a, b| a.1 == b.1).map(|group| (dictionary[group[0].1 as usize], group.len()));
-    output.duplicates = score_excess(context, groups.iter().map(|group| group.len()), copies)?;
+    let copies = excess.chunk_by(|a, b| a.1 == b.1).map(|group| {
+        let first = group[0].1 as usize;
+        (homes[first / k], dictionary[first], group.len() as u32)
+    });
+    score_excess(context, groups.iter().map(|group| group.len()), copies)?;
     Ok(output)
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use kestrel_task::{
-    Class, DuplicateGroup, DuplicatePart, Graph, JobSpec, Kind, Metric, PlanSummary, Revision, Scoring,
-    Stage, TaskError, TaskId, TaskOutput,
+    Class, DuplicateGroup, Graph, JobSpec, Kind, Metric, PlanSummary, Revision, Scoring, Stage, TaskError,
+    TaskId, TaskOutput,
 };
 use serde::{Deserialize, Serialize};
 
@@ -195,7 +195,7 @@ pub struct Metrics {
     first_successes: BTreeMap<TaskId, Cost>,
     /// The result files that are in `rows`, `digest` and `result_bytes`.
     counted: HashSet<(Kind, u32)>,
-    duplicates: Vec<DuplicatePart>,
+    duplicate_groups: Vec<DuplicateGroup>,
     rows: u64,
     digest: [u64; 2],
     result_bytes: u64,
@@ -220,7 +220,7 @@ impl Metrics {
             first_kinds: BTreeMap::new(),
             first_successes: BTreeMap::new(),
             counted: HashSet::new(),
-            duplicates: Vec::new(),
+            duplicate_groups: Vec::new(),
             rows: 0,
             digest: [0; 2],
             result_bytes: 0,
@@ -280,8 +280,8 @@ impl Metrics {
         if self.revision.is_none() {
             self.revision.clone_from(&output.revision);
         }
-        if !self.first_successes.contains_key(&task) {
-            self.duplicates.extend_from_slice(&output.duplicates);
+        if self.duplicate_groups.is_empty() {
+            self.duplicate_groups.clone_from(&output.duplicate_groups);
         }
         for &(kind, bytes) in written {
             if kind.class() != Class::Result || !self.counted.insert((kind, task.index)) {
@@ -537,7 +537,7 @@ impl Metrics {
             kinds,
             plan: self.plan.clone(),
             scores: self.spec.scores,
-            duplicate_groups: DuplicateGroup::largest(&self.duplicates, self.spec.list_length()),
+            duplicate_groups: self.duplicate_groups.clone(),
             timeline: self.timeline.clone(),
             faults: self.faults.clone(),
         }

@@ -32,12 +32,12 @@ pub struct DuplicateGroup {
     pub k_distance: f32,
 }
 
-/// One task's part of a [`DuplicateGroup`].
+/// One segment's part of a [`DuplicateGroup`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DuplicatePart {
-    /// The lowest id in the part. For excess copies, the lowest id of their vector in the whole job.
+    /// The lowest id in the part.
     pub id: u64,
-    /// How many points are in the part.
+    /// How many points are in the part, with the copies of them that stayed in their shards.
     pub points: u64,
     /// The largest k-distance of any of them.
     pub k_distance: f32,
@@ -68,7 +68,7 @@ impl DuplicatePart {
 }
 
 impl DuplicateGroup {
-    /// Joins all tasks' parts, and returns the largest groups of more than `k` points, largest first, and then by id.
+    /// Joins all segments' parts, and returns the largest groups of more than `k` points, largest first, and then by id.
     pub fn largest(parts: &[DuplicatePart], k: usize) -> Vec<Self> {
         let mut lower = BTreeMap::new();
         for part in parts {

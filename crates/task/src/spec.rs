@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DuplicatePart, Kind, Metric, Scoring};
+use crate::{DuplicateGroup, Kind, Metric, Scoring};
 
 /// Fixed when a job is first submitted, but for [`Self::pace`], so that every attempt at a task sees the same values.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,9 +152,9 @@ pub struct TaskOutput {
     /// From the task that chooses the borders' rules.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<Revision>,
-    /// With scores, the parts of duplicate groups that the task found.
+    /// From the task that joins the groups of near-duplicates: the largest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub duplicates: Vec<DuplicatePart>,
+    pub duplicate_groups: Vec<DuplicateGroup>,
 }
 
 /// What the regions have counted, once the borders' rules are chosen. It replaces part of the plan's forecast.

@@ -1,15 +1,18 @@
 //! Groups of near-duplicates: the connected components of the neighbour graph among very dense points.
 //!
 //! Each region finds its own parts of them. It tells owners which of their points each part holds, and the owners
-//! note the joins. The job's report then adds up the parts that are joined.
+//! note the joins. One task then adds up the parts that are joined. Equal vectors share a home, so they cost it nothing.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
-use kestrel_codec::write_sorted;
-use kestrel_task::DuplicatePart;
-use kestrel_task::messages::OwnKDistances;
+use kestrel_codec::{read_numbers, read_sorted, write_numbers, write_sorted};
+use kestrel_task::messages::{EXCESS_COUNTS, ExcessCounts, OwnKDistances};
+use kestrel_task::{DuplicatePart, Result};
+use rustc_hash::FxHashMap;
+
+use crate::Context;
 
 /// In place of a part: the point is in no group.
 pub const NO_PART: u32 = u32::MAX;
@@ -47,6 +50,29 @@ impl Components {
     }
 }
 
+/// Tells each home how many copies of its vectors stayed in this shard, given each one's home, lowest id and count.
+pub fn send_excess(context: Context, mut copies: Vec<(u32, u64, u32)>) -> Result<()> {
+    copies.sort_unstable();
+    let block = |copies: &[(u32, u64, u32)]| {
+        let (ids, counts): (Vec<_>, Vec<_>) = copies.iter().map(|&(_, id, count)| (id, count)).unzip();
+        (copies[0].0, ExcessCounts { ids: write_sorted(&ids), counts: write_numbers(&counts) })
+    };
+    EXCESS_COUNTS.write(context.files, copies.chunk_by(|a, b| a.0 == b.0).map(block))
+}
+
+/// How many copies of each of this segment's vectors stayed in all shards together, by its lowest id.
+pub fn receive_excess(context: Context) -> Result<FxHashMap<u64, u64>> {
+    let mut excess = FxHashMap::default();
+    for (_, block) in EXCESS_COUNTS.read(context.files, context.index)? {
+        let mut ids = Vec::new();
+        let counts = read_sorted(&block.ids, &mut ids).and_then(|()| read_numbers(&block.counts, ids.len()));
+        for (id, count) in ids.into_iter().zip(counts.ok_or_else(|| EXCESS_COUNTS.malformed())?) {
+            *excess.entry(id).or_default() += u64::from(count);
+        }
+    }
+    Ok(excess)
+}
+
 /// A region's parts of groups.
 pub struct Parts {
     pub parts: Vec<DuplicatePart>,
@@ -55,14 +81,13 @@ pub struct Parts {
 }
 
 impl Parts {
-    /// `representatives` are the points with the lowest id among more than k equal ones. The copies that stayed
-    /// in their shards are reported under those ids, so their parts may continue.
+    /// `excess` has how many copies of a point stayed in their shards, by its id. `None` if that is no member's.
     pub fn gather(
         components: &Components,
         own: &OwnKDistances,
         is_member: impl Fn(f32) -> bool,
-        representatives: &[u32],
-    ) -> Self {
+        mut excess: FxHashMap<u64, u64>,
+    ) -> Option<Self> {
         let (mut parts, mut part_of) = (Vec::<DuplicatePart>::new(), vec![NO_PART; own.ids.len()]);
         for (number, (&id, &k_distance)) in own.ids.iter().zip(&own.k_distances).enumerate() {
             if is_member(k_distance) {
@@ -74,14 +99,11 @@ impl Parts {
                 part_of[number] = part_of[root];
                 let part = &mut parts[part_of[root] as usize];
                 part.id = part.id.min(id);
-                part.points += 1;
+                part.points += 1 + excess.remove(&id).unwrap_or(0);
                 part.k_distance = part.k_distance.max(k_distance);
             }
         }
-        for &number in representatives {
-            parts[part_of[number as usize] as usize].joins.push(own.ids[number as usize]);
-        }
-        Self { parts, part_of }
+        excess.is_empty().then_some(Self { parts, part_of })
     }
 
     /// The parts that hold any of one owner's `candidates`, each with their places. They are marked as continuing.

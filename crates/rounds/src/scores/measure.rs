@@ -12,13 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kestrel_codec::{read_flags, read_sorted, write_flags};
 use kestrel_task::messages::{
-    CANDIDATES, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS, OWN_K_DISTANCES, OwnFindings,
-    OwnKDistances, SCALE, SIGHTINGS, Sightings,
+    CANDIDATES, EXCESS_COUNTS, GROUP_PARTS, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS,
+    OWN_K_DISTANCES, OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
 };
 use kestrel_task::{DuplicatePart, Metric, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
-use super::duplicates::{Components, Parts};
+use super::duplicates::{Components, Parts, receive_excess};
 use super::exchange::{Neighbours, rounded};
 use super::ranks::histogram;
 use super::{RowGroup, damaged, lof, open_rows, read_state, row_groups, scoring};
@@ -50,19 +50,17 @@ struct Reader<'a> {
     components: Components,
 }
 
-/// One row group's share of the measures, and the points in it that have the lowest id among many equal ones.
-type Measured = (Vec<f32>, (Vec<f32>, Vec<u32>));
-
 impl Reader<'_> {
     fn is_duplicate(&self, k_distance: f32) -> bool {
         rounded(k_distance) * self.duplicate_ratio <= self.scale
     }
 
-    fn read(&self, group: &RowGroup, numbers: &[u32]) -> Result<Measured> {
+    /// One row group's share of the far and of the local measure.
+    fn read(&self, group: &RowGroup, numbers: &[u32]) -> Result<(Vec<f32>, Vec<f32>)> {
         let (k, rows) = (self.k, group.rows.len());
-        let (mut far, mut local, mut lowest) = (vec![0.0; rows], vec![0.0; rows], Vec::new());
+        let (mut far, mut local) = (vec![0.0; rows], vec![0.0; rows]);
         if k == 0 {
-            return Ok((far, (local, lowest)));
+            return Ok((far, local));
         }
         let slots = group.file.slots(group.number).map_err(damaged)?;
         let distances = match self.scoring {
@@ -87,11 +85,6 @@ impl Reader<'_> {
                 for &slot in slots.iter().filter(|&&slot| self.is_duplicate(theirs[slot as usize])) {
                     self.components.join(number as u32, numbers[slot as usize]);
                 }
-                // Equal vectors share a region, so such a point's nearest neighbour is one of the region's own.
-                let nearest = self.own.ids.get(numbers[slots[0] as usize] as usize);
-                if k_distance == 0.0 && nearest > Some(&self.own.ids[number]) {
-                    lowest.push(number as u32);
-                }
             }
         }
         for ((&number, listed_at), k_distance) in numbers.iter().zip(farthest_listing).zip(theirs) {
@@ -99,7 +92,7 @@ impl Reader<'_> {
                 self.vouched[number as usize].store(true, Relaxed);
             }
         }
-        Ok((far, (local, lowest)))
+        Ok((far, local))
     }
 
     /// The far and the local measure of one list. It also raises `farthest_listing` for each neighbour.
@@ -141,7 +134,7 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
         components: Components::new(neighbours.k_distances.len()),
     };
     let read = |(group, Numbers(numbers)): (&RowGroup, &Numbers)| reader.read(group, numbers);
-    let (far, (local, representatives)): (Vec<_>, (Vec<_>, Vec<_>)) =
+    let (far, local): (Vec<_>, Vec<_>) =
         groups.par_iter().zip(&neighbours.dictionaries).map(read).collect::<Result<_>>()?;
     let (far, mut local) = (far.concat(), local.concat());
     local
@@ -151,7 +144,8 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
         .for_each(|(local, _)| *local = 0.0);
 
     let is_member = |k_distance| reader.is_duplicate(k_distance);
-    let mut parts = Parts::gather(&reader.components, &own, is_member, &representatives.concat());
+    let mut parts = Parts::gather(&reader.components, &own, is_member, receive_excess(context)?)
+        .ok_or_else(|| EXCESS_COUNTS.malformed())?;
     let sightings = neighbours.owners.iter().map(|(owner, candidates)| {
         let flags = reader.vouched[candidates.clone()].iter().map(|flag| flag.load(Relaxed));
         let vouched = write_flags(&Vec::from_iter(flags));
@@ -203,5 +197,7 @@ pub fn combine(context: Context) -> Result<TaskOutput> {
         }
     }
     MEASURES.write(context.files, [(0, measures)])?;
-    Ok(TaskOutput { duplicates: DuplicatePart::worth_passing_on(parts), ..TaskOutput::default() })
+    let parts = Some(DuplicatePart::worth_passing_on(parts)).filter(|parts| !parts.is_empty());
+    GROUP_PARTS.write(context.files, parts.map(|parts| (0, parts)))?;
+    Ok(TaskOutput::default())
 }

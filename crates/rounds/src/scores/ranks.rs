@@ -2,10 +2,13 @@
 //! neither depends on how the points were divided.
 
 use kestrel_tables::{Reason, Score};
-use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE};
-use kestrel_task::{DuplicatePart, Kind, Result, Scoring, TaskError, TaskOutput};
+use kestrel_task::messages::{
+    GROUP_PARTS, Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE,
+};
+use kestrel_task::{DuplicateGroup, Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 
+use super::duplicates::send_excess;
 use super::{ROWS, read_state, scoring};
 use crate::Context;
 
@@ -82,7 +85,9 @@ pub fn rank(context: Context) -> Result<TaskOutput> {
     let parts = MEASURE_COUNTS.read(context.files, 0)?;
     let totals = [0, 1].map(|measure| sum(parts.iter().map(|(_, part)| &part[measure])));
     MEASURE_TOTALS.write(context.files, [(0, totals)])?;
-    Ok(TaskOutput::default())
+    let parts = Vec::from_iter(GROUP_PARTS.read(context.files, 0)?.into_iter().flat_map(|(_, parts)| parts));
+    let duplicate_groups = DuplicateGroup::largest(&parts, context.spec.list_length());
+    Ok(TaskOutput { duplicate_groups, ..TaskOutput::default() })
 }
 
 /// The `Scores` stage.
@@ -113,23 +118,22 @@ pub fn scores(context: Context) -> Result<TaskOutput> {
 }
 
 /// If the job has scores, stores those of a shard's excess copies, whose row groups have these `lengths`, and
-/// returns their parts of duplicate groups. `copies` has the lowest id and the count of each repeated vector.
+/// tells their homes how many they are. `copies` has the home, the lowest id and the count of each repeated vector.
 pub fn score_excess(
     context: Context,
     lengths: impl Iterator<Item = usize>,
-    copies: impl Iterator<Item = (u64, usize)>,
-) -> Result<Vec<DuplicatePart>> {
+    copies: impl Iterator<Item = (u32, u64, u32)>,
+) -> Result<()> {
     // All of such a point's neighbours are its equals.
     let score = match context.spec.scores {
-        None => return Ok(Vec::new()),
+        None => return Ok(()),
         Some(Scoring::Combined) => Score { value: 1.0, reason: Reason::Far },
         Some(Scoring::KDistance) => Score { value: 0.0, reason: Reason::Far },
         Some(Scoring::Lof) => Score { value: 1.0, reason: Reason::Local },
     };
     let groups = Vec::from_iter(lengths.map(|length| vec![score; length]));
     write_scores(context, Kind::RepeatRows, &Vec::from_iter(groups.iter().map(Vec::as_slice)))?;
-    // None of them is a whole group, so even the smallest may belong to the largest.
-    Ok(copies.map(|(id, count)| DuplicatePart::new(id, count as u64)).collect())
+    send_excess(context, copies.collect())
 }
 
 /// Stores the scores of the result file `rows`, a list for each of its row groups.

@@ -12,7 +12,7 @@ mod ties;
 
 use kestrel_search::Points;
 use kestrel_task::messages::{Answers, Outgoing, RemotePoints};
-use kestrel_task::{Exchange, FileId, JobSpec, Kind, Stage};
+use kestrel_task::{Exchange, FileId, JobSpec, Kind, Scoring, Stage};
 
 use job::{Job, deal, spec};
 
@@ -168,6 +168,27 @@ fn a_group_of_duplicates_stays_where_it_lies() {
     let job = run(&cloud_with_bot(60_000, 0.0), 4);
     assert_eq!(job.total(Stage::Route, |output| output.copies), 3000 + u64::from(SHARDS) * 6);
     assert_eq!(job.total(Stage::Repeats, |output| output.rows), 60_000 - u64::from(SHARDS) * 6);
+}
+
+/// A coordinator holds every task's output, so that must not grow with the data.
+#[test]
+fn thousands_of_groups_reach_the_coordinator_only_as_the_largest() {
+    // Each vector has 7 copies in each shard. Every other one is spread just enough that a border may cut it.
+    let (distinct, mut points) = (cloud_with_bot(9000, 1.0), cloud_with_bot(0, 0.0));
+    for copy in 0..9000 * 21 {
+        let row = 3000 + copy / 21;
+        let spread = if row % 2 == 0 { 0.0 } else { 5e-5 * (copy % 21) as f32 };
+        points
+            .push(1 + copy as u64, &Vec::from_iter(distinct.vector(row).iter().map(|value| value + spread)));
+    }
+    let reports = [1, 8].map(|regions| {
+        let spec = JobSpec { scores: Some(Scoring::KDistance), ..spec(5, Some(regions)) };
+        let outputs = Job::run(deal(&points, SHARDS), spec).outcomes;
+        let bytes = outputs.values().map(|output| format!("{output:?}").len()).sum::<usize>();
+        assert!(bytes < 60_000, "{bytes} bytes from {regions} regions");
+        Vec::from_iter(outputs.into_values().flat_map(|output| output.duplicate_groups))
+    });
+    assert!(reports[0].len() == 200 && reports[0] == reports[1]);
 }
 
 #[test]

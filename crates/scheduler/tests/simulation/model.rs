@@ -210,7 +210,7 @@ impl Model {
 
     /// Whether the graph lists the kind, though this job has no scores and so never writes it.
     fn is_for_scores_only(&self, kind: Kind) -> bool {
-        self.spec.scores.is_none() && [Kind::Owners, Kind::RepeatScores].contains(&kind)
+        self.spec.scores.is_none() && [Kind::Owners, Kind::RepeatScores, Kind::ExcessCounts].contains(&kind)
     }
 
     /// Files that can leave a task idle are sometimes not written.

@@ -129,6 +129,8 @@ pub enum Kind {
     FinishRows,
     /// The home of each foreign point in a region's lists.
     Owners,
+    /// How many copies of each repeated vector stayed in a shard, for the vector's home.
+    ExcessCounts,
     /// Short names for those foreign points, with which to ask their homes about them.
     Fingerprints,
     /// The ids and k-distances of a region's own points.
@@ -153,6 +155,8 @@ pub enum Kind {
     Measures,
     /// A region's histograms of those two measures.
     MeasureCounts,
+    /// A region's largest groups of near-duplicates, and its parts of those that a border cuts.
+    GroupParts,
     /// The same over the whole job, from which a point's rank follows.
     MeasureTotals,
     /// The scores of [`Kind::HomeRows`], row for row.
@@ -229,6 +233,7 @@ impl Kind {
             K::QueryLists => Class::State,
             K::KDistanceCounts | K::Scale | K::MeasureCounts | K::MeasureTotals => Class::Control,
             K::Fingerprints | K::KDistances | K::Sightings | K::Reachabilities => Class::Exchange,
+            K::ExcessCounts | K::GroupParts => Class::Exchange,
             K::Owners | K::OwnKDistances | K::Numbering => Class::State,
             K::Candidates | K::OwnFindings | K::Measures => Class::State,
             K::Excess
@@ -263,7 +268,7 @@ impl Kind {
     pub const fn is_durable(self) -> bool {
         matches!(self.class(), Class::Input | Class::Result) || matches!(self, Kind::Plan | Kind::Rules)
             // These are small, and rebuilding one would mean repeating a search.
-            || matches!(self, Kind::Settled | Kind::Survivors | Kind::Owners)
+            || matches!(self, Kind::Settled | Kind::Survivors | Kind::Owners | Kind::ExcessCounts)
     }
 
     /// For result rows, the kind of file that holds their scores, row for row.

@@ -88,7 +88,7 @@ pub enum Stage {
     ScoreMeasure,
     /// Adds what other regions' lists say of those points.
     ScoreCombine,
-    /// Adds up the regions' counts of each measure, from which a point's rank follows.
+    /// Adds up the regions' counts of each measure, from which a point's rank follows, and their parts of groups.
     ScoreRank,
     /// Stores each row's score and reason.
     Scores,

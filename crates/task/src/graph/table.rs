@@ -74,7 +74,8 @@ pub(super) fn stages(spec: &JobSpec, layout: Option<Layout>) -> Vec<StageSpec> {
         );
     }
     stages.push(
-        StageSpec::new(S::Repeats, 2, Shards, &[Own(K::Excess), Shuffle(K::LowestIds)], &[K::RepeatRows, K::RepeatScores]).idle_without(K::Excess),
+        StageSpec::new(S::Repeats, 2, Shards, &[Own(K::Excess), Shuffle(K::LowestIds)],
+                       &[K::RepeatRows, K::RepeatScores, K::ExcessCounts]).idle_without(K::Excess),
     );
     let rules: &[Input] = if layout.is_divided() { &[Every(K::Rules)] } else { &[Own(K::OwnProfiles), Shuffle(K::Profiles)] };
     let send = |name| {
@@ -126,22 +127,20 @@ fn scoring_stages(scoring: Scoring) -> Vec<StageSpec> {
     use {Kind as K, Stage as S};
     let stage = |stage, width, inputs: &[&[Input]], outputs| StageSpec::new(stage, 4, width, &inputs.concat(), outputs);
     let rows = &[Own(K::HomeRows), Own(K::FinishRows)];
-    // Only the Local Outlier Factor reads the lists twice, and only the combined score needs ranks.
+    // Only the Local Outlier Factor reads the lists twice.
     let for_lof = |inputs| if scoring == Scoring::Lof { inputs } else { &[][..] };
-    let mut stages = vec![
+    vec![
         stage(S::ScoreAsk,     Segments, &[rows, &[Own(K::Owners)]],
               &[K::Fingerprints, K::OwnKDistances, K::Numbering, K::KDistanceCounts]),
         stage(S::ScoreScale,   Fixed(1), &[&[Every(K::KDistanceCounts)]], &[K::Scale]),
         stage(S::ScoreAnswer,  Segments, &[&[Own(K::OwnKDistances), Shuffle(K::Fingerprints)]],
               &[K::KDistances, K::Candidates]).idle_without(K::Fingerprints),
-        stage(S::ScoreMeasure, Segments, &[&[Own(K::OwnKDistances), Own(K::Numbering), Shuffle(K::KDistances), Every(K::Scale)], rows, for_lof(&[Own(K::Candidates)])],
+        stage(S::ScoreMeasure, Segments, &[&[Own(K::OwnKDistances), Own(K::Numbering), Shuffle(K::KDistances), Shuffle(K::ExcessCounts), Every(K::Scale)], rows, for_lof(&[Own(K::Candidates)])],
               &[K::Sightings, K::Reachabilities, K::OwnFindings]).idle_without(K::OwnKDistances),
         stage(S::ScoreCombine, Segments, &[&[Own(K::OwnFindings), Own(K::Candidates), Shuffle(K::Sightings), Shuffle(K::Reachabilities)], for_lof(rows)],
-              &[K::Measures, K::MeasureCounts]).idle_without(K::OwnFindings),
-        stage(S::ScoreRank,    Fixed(1), &[&[Every(K::MeasureCounts)]], &[K::MeasureTotals]),
+              &[K::Measures, K::MeasureCounts, K::GroupParts]).idle_without(K::OwnFindings),
+        stage(S::ScoreRank,    Fixed(1), &[&[Every(K::MeasureCounts), Every(K::GroupParts)]], &[K::MeasureTotals]),
         stage(S::Scores,       Segments, &[&[Own(K::Measures), Every(K::MeasureTotals)]],
               &[K::HomeScores, K::FinishScores]).idle_without(K::Measures),
-    ];
-    stages.retain(|spec| spec.stage != S::ScoreRank || scoring == Scoring::Combined);
-    stages
+    ]
 }

@@ -21,6 +21,20 @@ pub struct Owners {
     pub places: Vec<u8>,
 }
 
+/// From `repeats` to `score-measure`, under the vectors' home. It is stored on two hosts for the same reason as [`OWNERS`].
+pub const EXCESS_COUNTS: Channel<ExcessCounts> = Channel::new(Kind::ExcessCounts);
+
+/// The copies of one segment's vectors that stayed in one shard.
+#[derive(Serialize, Deserialize)]
+pub struct ExcessCounts {
+    /// The lowest id that each vector has in the whole job, ascending, as Rice-coded gaps.
+    #[serde(with = "raw")]
+    pub ids: Vec<u8>,
+    /// How many of its copies stayed, Rice coded.
+    #[serde(with = "raw")]
+    pub counts: Vec<u8>,
+}
+
 /// From `score-ask` to `score-answer`, under the region that owns the points.
 pub const FINGERPRINTS: Channel<Fingerprints> = Channel::new(Kind::Fingerprints);
 
@@ -159,5 +173,8 @@ pub struct Measures {
 /// From `score-combine` to `score-rank`, under key 0: the counts of the far and of the local measure.
 pub const MEASURE_COUNTS: Channel<[Histogram; 2]> = Channel::new(Kind::MeasureCounts);
 
-/// From `score-rank` to every `scores`, under key 0: the same counts over the whole job.
+/// From `score-combine` to `score-rank`, under key 0: see [`DuplicatePart::worth_passing_on`].
+pub const GROUP_PARTS: Channel<Vec<DuplicatePart>> = Channel::new(Kind::GroupParts);
+
+/// From `score-rank` to every `scores`, under key 0: the counts of both measures over the whole job.
 pub const MEASURE_TOTALS: Channel<[Histogram; 2]> = Channel::new(Kind::MeasureTotals);
