@@ -114,25 +114,12 @@ def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> fl
         (bot_across_a_border, 20, 2),
         (rounded_copies_in_a_cloud, 20, 2),
         (group_in_a_cloud, 500, 8),
+        (missing_values, 1000, 2),
         (huge_values, 20, 1),
     ],
 )
 def test_skewed_points_stay_within_memory_and_get_the_same_rows(tmp_path, make, k, regions):
     assert share_of_limit(tmp_path, make(), k, regions) < 1
-
-
-@pytest.fixture(scope="module")
-def share_with_missing_values(tmp_path_factory):
-    return share_of_limit(tmp_path_factory.mktemp("missing"), missing_values(), 1000, 2)
-
-
-def test_far_points_do_not_hold_all_their_candidates(share_with_missing_values):
-    assert share_with_missing_values < 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe sees past a group of nearly k points")
-def test_far_groups_of_nearly_k_points_stay_within_memory(share_with_missing_values):
-    assert share_with_missing_values < 1
 
 
 def test_queries_among_repeats_are_planned_for_all_the_copies_that_travel(tmp_path):

@@ -119,12 +119,14 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
     let survey = Survey::of(spec, vectors.concat());
     let probes = survey.local(0..survey.probes);
     let unlimited = vec![f32::INFINITY; survey.probes];
-    let found = nearest(spec.dim, &probes, &unlimited, &survey.local(survey.pool()), NEIGHBOURS);
+    // A limit that the probe sample will shorten can afford to be generous.
+    let rank = listed_points(spec) * if has_probe_sample(spec) { 3 } else { 1 };
+    let last = if has_scan(spec) { (rank as f64 / survey.pool_mass(spec)) as usize } else { 0 };
+    // With long lists that is beyond the usual neighbours, which may all lie in a group of fewer than k points.
+    let count = NEIGHBOURS.max(survey.pool().len().min(last + 1));
+    let found = nearest(spec.dim, &probes, &unlimited, &survey.local(survey.pool()), count);
 
     if has_scan(spec) && survey.probes > 0 {
-        // A limit that the probe sample will shorten can afford to be generous.
-        let rank = listed_points(spec) * if has_probe_sample(spec) { 3 } else { 1 };
-        let last = (rank as f64 / survey.pool_mass(spec)) as usize;
         let limits = found.iter().map(|found| found[last.min(found.len() - 1)].0);
         let Frame { centre, scale } = survey.frame;
         PROBES.write(
@@ -132,6 +134,7 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
             [(0, Probes { centre, scale, vectors: Vectors(probes), limits: limits.collect() })],
         )?;
     }
-    let neighbours = found.iter().flatten().map(|found| found.1 + survey.probes as u32).collect();
+    let neighbours = found.iter().flat_map(|found| found.iter().take(NEIGHBOURS));
+    let neighbours = neighbours.map(|found| found.1 + survey.probes as u32).collect();
     SURVEY.write(files, [(0, JoinedSample { sample: Vectors(survey.sample.coords), neighbours })])
 }
