@@ -82,6 +82,19 @@ fn a_host_that_is_lost_as_any_stage_fetches_costs_about_its_share() {
     });
 }
 
+/// A known issue: the plan keeps room for only one host.
+#[test]
+#[should_panic(expected = "the losses took the job over its limit")]
+fn several_lost_hosts_leave_a_job_under_its_limit() {
+    let model = connected(30, Some(2.0));
+    let run = |faults: &[Fault]| World::lifelike(&model, PER_HOST, 0).run(faults).unwrap();
+    let (_, start) =
+        stage_starts(&model, &run(&[])).into_iter().find(|(stage, _)| *stage == Stage::Complete).unwrap();
+    let loss = |node| Fault { start, end: start + 20.0, ..forever(Trouble::PowerLoss, node) };
+    let report = run(&[7, 12, 17, 22].map(loss));
+    assert!(report.replication < 2.0, "the losses took the job over its limit: {}", report.replication);
+}
+
 #[test]
 fn small_regions_keep_what_they_have_fetched_when_a_node_dies() {
     let model = Model::clustered(20, 60);
