@@ -8,4 +8,6 @@
 
 **Test.** `a_host_with_a_cut_link_fails_no_job`, `a_full_host_of_many_nodes_fails_no_job`, and the sweep `random_faults_on_hosts_of_five_nodes_break_no_promise`.
 
+**What the fix first broke.** Where all hosts but one had two full disks among sound ones, the sound ones were rested for ever longer, and the job failed for want of a second host. That suspicion is now dropped whenever only one host can store: `the_sound_disks_of_a_host_are_used_if_the_results_have_nowhere_else_to_go`.
+
 **Cost.** Two unrelated faults on one host rest its healthy nodes too, for two seconds at first.

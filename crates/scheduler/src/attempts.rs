@@ -73,15 +73,16 @@ pub struct Attempts {
     started: HashMap<NodeId, u32>,
     /// By stage, under this coordinator and all before it.
     pub begun: BTreeMap<Stage, u64>,
-    failures: BTreeMap<TaskId, u32>,
+    /// Likewise, how often each task's worker has died or hung.
+    crashes: BTreeMap<TaskId, u32>,
     failed_hosts: HashMap<TaskId, Vec<u32>>,
 }
 
 impl Attempts {
     /// Ids count up from `first_id`.
     pub fn new(first_id: AttemptId, history: &History) -> Attempts {
-        let (begun, failures) = (history.attempts.clone(), history.failures.iter().copied().collect());
-        Attempts { next_id: first_id, begun, failures, ..Attempts::default() }
+        let (begun, crashes) = (history.attempts.clone(), history.crashes.iter().copied().collect());
+        Attempts { next_id: first_id, begun, crashes, ..Attempts::default() }
     }
 
     /// Records a new attempt, and returns its id.
@@ -153,10 +154,15 @@ impl Attempts {
         self.running.values_mut().for_each(|attempt| attempt.borrowed_seconds += seconds(attempt.node));
     }
 
-    /// Counts a failure, and returns how many the task has had.
+    /// Counts a failure, and returns how many the task has had under this coordinator.
     pub fn count_failure(&mut self, task: TaskId, host: u32) -> u32 {
         self.failed_hosts.entry(task).or_default().push(host);
-        *self.failures.entry(task).and_modify(|count| *count += 1).or_insert(1)
+        self.failed_hosts(task).len() as u32
+    }
+
+    /// Counts a worker that died or hung, and returns how many the task has had under all coordinators.
+    pub fn count_crash(&mut self, task: TaskId) -> u32 {
+        *self.crashes.entry(task).and_modify(|count| *count += 1).or_insert(1)
     }
 
     /// The host of each of the task's failures.
@@ -164,11 +170,11 @@ impl Attempts {
         self.failed_hosts.get(&task).map_or(&[], Vec::as_slice)
     }
 
-    /// The tasks that have failed most, and how often.
-    pub fn most_failed(&self) -> Vec<(TaskId, u32)> {
-        let mut failures = Vec::from_iter(self.failures.iter().map(|(task, count)| (*task, *count)));
-        failures.sort_by_key(|(_, count)| Reverse(*count));
-        failures.truncate(FAILED_TASKS_TOLD_MAX);
-        failures
+    /// The tasks whose workers have died or hung most, and how often.
+    pub fn most_crashed(&self) -> Vec<(TaskId, u32)> {
+        let mut crashes = Vec::from_iter(self.crashes.iter().map(|(task, count)| (*task, *count)));
+        crashes.sort_by_key(|(_, count)| Reverse(*count));
+        crashes.truncate(FAILED_TASKS_TOLD_MAX);
+        crashes
     }
 }

@@ -26,6 +26,8 @@ pub struct Job {
     pub graph: Arc<Graph>,
     /// Seconds since the job was submitted.
     pub now: f64,
+    /// Time with nothing in flight, since anything last succeeded.
+    pub idle_seconds: f64,
     pub lineage: Lineage,
     /// What the latest step found to be needed.
     pub needs: Needs,
@@ -52,6 +54,7 @@ impl Job {
         let (threads, rows) = (setup.spec.worker_threads.max(1), setup.shards.iter().map(|shard| shard.rows));
         Job {
             now,
+            idle_seconds: setup.history.idle_seconds,
             pace,
             lineage: Lineage::new(Arc::clone(&graph), setup.shards.iter().map(shard).collect()),
             needs: Needs::default(),
@@ -90,6 +93,8 @@ impl Job {
         let patience = ABSENCE_PATIENCE_SECONDS.min(self.setup.stall_seconds / 2.0);
         !self.nodes.is_readable(node)
             || self.nodes.stays_absent(node, patience)
+            // Each coordinator times an absence from zero, but not the job's standstill, which would fail it.
+            || self.idle_seconds >= patience && !self.is_worth_waiting_for(node)
             || self.stragglers[node].lateness >= HOPELESS_LATENESS
                 && self.stragglers[node].service >= patience
     }

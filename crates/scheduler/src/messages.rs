@@ -36,7 +36,7 @@ pub struct Setup {
     /// The last that an earlier coordinator published.
     #[serde(default)]
     pub history: History,
-    /// How many coordinators in a row have been lost with no task done. Each counts as a failure of every task, since
+    /// How many coordinators in a row have been lost with no task done. Each counts as a crash of every task, since
     /// one that kills the coordinator's own worker leaves nobody to count it.
     #[serde(default)]
     pub barren_turns: u32,

@@ -51,6 +51,8 @@ pub struct Node {
     stores: bool,
     /// It could not store a file. What it has already can still be read.
     pub unhealthy: Penalty,
+    /// Other nodes of its host could not. That is a guess, and is dropped if the job cannot do without the host.
+    suspected: Penalty,
     /// Its worker died.
     pub crashed: Penalty,
     /// It gets only the tasks whose state it holds.
@@ -83,6 +85,8 @@ pub struct Nodes {
     last_cut_off: HashMap<(u32, u32), NodeId>,
     /// For each host, its last node that could not store a file.
     last_unhealthy: HashMap<u32, NodeId>,
+    /// For each host, its last node that was excluded.
+    last_excluded: HashMap<u32, NodeId>,
     now: f64,
 }
 
@@ -151,7 +155,7 @@ impl Nodes {
         }
         let (near, far) = (self[reader].host, self[holder].host);
         let last = self.last_cut_off.insert((near, far), reader).filter(|_| near != far);
-        for node in self.suspects(reader, last) {
+        for node in self.suspects(reader, last).into_iter().chain([reader]) {
             let penalty = self.fetch_failures.entry((node, holder)).or_default();
             penalty.strike(self.now, FETCH_FAILURE_SPELL_SECONDS);
         }
@@ -161,16 +165,17 @@ impl Nodes {
     pub fn note_storage_failure(&mut self, id: NodeId) {
         let last = self.last_unhealthy.insert(self[id].host, id);
         for node in self.suspects(id, last) {
-            self.all[node as usize].unhealthy.strike(self.now, UNHEALTHY_SPELL_SECONDS);
+            self.all[node as usize].suspected.strike(self.now, UNHEALTHY_SPELL_SECONDS);
         }
+        self.all[id as usize].unhealthy.strike(self.now, UNHEALTHY_SPELL_SECONDS);
     }
 
-    /// The nodes to distrust for a fault on `id`, which its host last had on the node `last`. They share their links
-    /// and often a disk, so a fault that has shown on two of them is taken to be the host's.
+    /// The other nodes to distrust for a fault on `id`, which its host last had on the node `last`. They share their
+    /// links and often a disk, so a fault that has shown on two of them is taken to be the host's.
     fn suspects(&self, id: NodeId, last: Option<NodeId>) -> Vec<NodeId> {
         let is_shared = last.is_some_and(|last| last != id);
         let mates = self.host_mates(id).iter().filter(|mate| is_shared && **mate != id && self[**mate].is_up);
-        mates.copied().chain([id]).collect()
+        mates.copied().collect()
     }
 
     /// Notes that a task has succeeded on the node.
@@ -209,17 +214,17 @@ impl Nodes {
         let mut excluded = Vec::new();
         for (holder, readers) in accusers {
             let hosts = readers.iter().map(|reader| self[*reader].host).collect::<BTreeSet<_>>().len();
-            let is_guilty = hosts >= 2 && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
+            // It was let back on trial. Waiting for a second host each time would use up the readers' attempts.
+            let is_on_trial = self[holder].excluded.held_since(self.now - AFTER_EXCLUSION_SECONDS);
+            let is_guilty = (hosts >= 2 || is_on_trial)
+                && readers.iter().any(|reader| accused_hosts[reader].len() <= hosts);
             let host = self[holder].host;
             if is_guilty
                 && (excluded_hosts.contains(&host)
                     || excluded_hosts.len() <= self.hosts.len() / HOSTS_PER_EXCLUDED_HOST)
             {
-                self.all[holder as usize].excluded.strike(self.now, EXCLUDED_SPELL_SECONDS);
-                // Outlasts the exclusion, so that its files are tried again before it is trusted with new ones.
-                self.all[holder as usize].slow.strike(self.now, AFTER_EXCLUSION_SECONDS);
                 excluded_hosts.insert(host);
-                excluded.push(holder);
+                excluded.extend(self.exclude(holder));
             }
         }
         self.all.iter_mut().for_each(|node| node.is_cut_off = false);
@@ -227,12 +232,29 @@ impl Nodes {
             self[reader].is_cut_off |=
                 self.is_readable(holder) && self.fetch_failures[&(reader, holder)].holds(self.now);
         }
+        if !self.span_hosts(self.ids().filter(|id| self.can_store(*id))) {
+            self.all.iter_mut().for_each(|node| node.suspected = Penalty::default());
+        }
         for id in self.ids() {
             let (is_absent, now, node) = (!self.can_work(id), self.now, &mut self.all[id as usize]);
             node.absences += u32::from(is_absent && node.absent_since.is_none());
             node.absent_since = node.absent_since.or(Some(now)).filter(|_| is_absent);
         }
         excluded
+    }
+
+    /// Does without a node, and without its whole host if it is not the first there. Returns the newly excluded.
+    fn exclude(&mut self, id: NodeId) -> Vec<NodeId> {
+        let last = self.last_excluded.insert(self[id].host, id);
+        let mut nodes = self.suspects(id, last);
+        nodes.push(id);
+        nodes.retain(|node| self.is_readable(*node));
+        for node in &nodes {
+            self.all[*node as usize].excluded.strike(self.now, EXCLUDED_SPELL_SECONDS);
+            // Outlasts the exclusion, so that its files are tried again before it is trusted with new ones.
+            self.all[*node as usize].slow.strike(self.now, AFTER_EXCLUSION_SECONDS);
+        }
+        nodes
     }
 
     /// Whether it has been unable to work for this long, or again and again.
@@ -258,7 +280,10 @@ impl Nodes {
 
     /// Whether it may be given files.
     pub fn can_store(&self, id: NodeId) -> bool {
-        self.is_readable(id) && self[id].stores && !self[id].is_cut_off && !self[id].unhealthy.holds(self.now)
+        let node = &self[id];
+        let is_distrusted =
+            node.is_cut_off || node.unhealthy.holds(self.now) || node.suspected.holds(self.now);
+        self.is_readable(id) && node.stores && !is_distrusted
     }
 
     /// Whether it may be given tasks.

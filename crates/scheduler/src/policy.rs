@@ -186,7 +186,7 @@ pub const HUNG_SECONDS: f64 = 600.0;
 pub const HUNG_LATENESS: f64 = 50.0;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
 pub const FAILURES_MAX: u32 = 16;
-/// How many tasks' failures the next coordinator is told of, those with most first. Chosen, to keep the message small.
+/// How many tasks' crashes the next coordinator is told of, those with most first. Chosen, to keep the message small.
 pub const FAILED_TASKS_TOLD_MAX: usize = 32;
 
 // Slow, unhealthy and unreachable nodes.

@@ -44,8 +44,6 @@ pub struct Schedule {
     has_asked_to_record: bool,
     /// When the budget, stealing and garbage collection were last seen to.
     planned_at: f64,
-    /// Time with nothing in flight, since anything last succeeded.
-    idle_seconds: f64,
     last_trouble: Option<String>,
     /// Inherited receipts that mean nothing until the plan is known again, and the files that were found with them.
     awaiting_plan: Option<(Vec<Receipt>, Listing)>,
@@ -57,7 +55,6 @@ impl Schedule {
     /// `now` is in seconds since the job was submitted, like every time here.
     pub fn new(setup: Setup, now: f64) -> Schedule {
         Schedule {
-            idle_seconds: setup.history.idle_seconds,
             last_trouble: setup.history.last_trouble.clone(),
             job: Job::new(setup, now),
             budget: Budget::default(),
@@ -87,7 +84,7 @@ impl Schedule {
             job.stragglers.excuse_silence(job.now);
         }
         if self.is_idle() {
-            self.idle_seconds += seconds;
+            self.job.idle_seconds += seconds;
         }
         events.into_iter().for_each(|event| self.take_in(event));
         self.is_over |= self.job.setup.plan_only && self.plan().is_some();
@@ -124,7 +121,7 @@ impl Schedule {
             is_limit_out_of_reach: self.budget.is_limit_out_of_reach(),
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
-            stalled: (self.idle_seconds > 1.0).then(|| self.stall_reason()),
+            stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()),
             history: self.history(),
         }
     }
@@ -140,9 +137,9 @@ impl Schedule {
         }
         History {
             tasks_done: job.lineage.tasks_done().max(job.setup.history.tasks_done),
-            idle_seconds: self.idle_seconds,
+            idle_seconds: job.idle_seconds,
             last_trouble: self.last_trouble.clone(),
-            failures: job.attempts.most_failed(),
+            crashes: job.attempts.most_crashed(),
             attempts: job.attempts.begun.clone(),
             copied_bytes,
             replicated_bytes,
@@ -216,9 +213,9 @@ impl Schedule {
         } else if is_planning {
             self.collect_garbage();
         }
-        if self.idle_seconds > self.job.setup.stall_seconds && self.is_idle() {
+        if self.job.idle_seconds > self.job.setup.stall_seconds && self.is_idle() {
             let stuck =
-                format!("nothing could be done for {:.0} s: {}", self.idle_seconds, self.stall_reason());
+                format!("nothing could be done for {:.0} s: {}", self.job.idle_seconds, self.stall_reason());
             self.fail(
                 self.job.needs.lost_shard.map_or(Failure::Stuck(stuck), |index| Failure::ShardLost { index }),
             );
@@ -492,6 +489,9 @@ impl Schedule {
             }
         }
         let job = &mut self.job;
+        if job.lineage.tasks_done() > job.setup.history.tasks_done {
+            job.idle_seconds = 0.0;
+        }
         for (stage, begun) in &job.attempts.begun {
             job.metrics.add_unheard(*stage, begun.saturating_sub(heard.get(stage).copied().unwrap_or(0)));
         }
@@ -665,7 +665,7 @@ impl Schedule {
         }
         job.attempts.note_success_on(attempt.node, job.now);
         job.nodes.note_success(attempt.node);
-        self.idle_seconds = 0.0;
+        job.idle_seconds = 0.0;
         suspects.into_iter().for_each(|suspect| self.mark_slow(suspect));
     }
 
@@ -704,15 +704,23 @@ impl Schedule {
             self.note_fault(attempt.node, "lost its worker".to_owned());
         }
         self.count_failure(attempt.need.task, attempt.node, reason);
+        // A coordinator that was lost may have been this task's victim too.
+        if self.job.attempts.count_crash(attempt.need.task) + self.job.setup.barren_turns >= FAILURES_MAX {
+            self.give_up_trying();
+        }
     }
 
     fn count_failure(&mut self, task: TaskId, node: NodeId, reason: &str) {
         let job = &mut self.job;
-        let trouble = format!("{task} failed on {}: {reason}", job.nodes[node].name);
-        if job.attempts.count_failure(task, job.nodes[node].host) + job.setup.barren_turns >= FAILURES_MAX {
-            self.fail(Failure::Stuck(format!("after {FAILURES_MAX} attempts, {trouble}")));
+        self.last_trouble = Some(format!("{task} failed on {}: {reason}", job.nodes[node].name));
+        if job.attempts.count_failure(task, job.nodes[node].host) >= FAILURES_MAX {
+            self.give_up_trying();
         }
-        self.last_trouble = Some(trouble);
+    }
+
+    fn give_up_trying(&mut self) {
+        let trouble = self.last_trouble.as_deref().unwrap_or_default();
+        self.fail(Failure::Stuck(format!("after {FAILURES_MAX} attempts, {trouble}")));
     }
 
     fn finish_operation(&mut self, id: OperationId, absent: &[String]) {
@@ -745,7 +753,7 @@ impl Schedule {
                 } else if is_copy && !job.nodes.is_slow(source) {
                     job.times.learn_copy(file.bytes, seconds);
                 }
-                self.idle_seconds = 0.0;
+                job.idle_seconds = 0.0;
             }
         }
         // Tasks do not wait for their files to be synced, so this is where they fail if no disk can do that.

@@ -49,6 +49,26 @@ fn a_host_with_a_cut_link_fails_no_job() {
 }
 
 #[test]
+fn a_host_that_no_other_can_reach_fails_no_job_of_long_tasks() {
+    (0..48).into_par_iter().for_each(|seed| {
+        let mut model = Model::with_parts(seed, 15, 15, 12, 1);
+        model.hardness = 150.0;
+        let mut world = World::lifelike(&model, PER_HOST, seed);
+        world.fault_round = 1 + (seed % 3) as u8;
+        assert_eq!(world.run(&[forever(Trouble::Mute, 0)]).err(), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn the_sound_disks_of_a_host_are_used_if_the_results_have_nowhere_else_to_go() {
+    (0..8).into_par_iter().for_each(|seed| {
+        let model = Model::with_parts(seed, 10, 10, 10, 1);
+        let faults = [5, 6, 7].map(|node| forever(Trouble::FullDisk, node));
+        assert_eq!(World::lifelike(&model, PER_HOST, seed).run(&faults).err(), None, "seed {seed}");
+    });
+}
+
+#[test]
 fn a_full_host_of_many_nodes_fails_no_job() {
     (0..4).into_par_iter().for_each(|round| {
         let mut model = Model::with_parts(1, 84, 168, 42, 2);

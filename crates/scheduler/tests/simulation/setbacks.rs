@@ -3,6 +3,7 @@
 use kestrel_scheduler::Failure;
 use kestrel_scheduler::metrics::Ending;
 use kestrel_task::Stage;
+use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
 use crate::forever;
@@ -52,6 +53,29 @@ fn a_job_that_stands_still_fails_though_no_coordinator_lasts_for_the_time_allowe
     world.machines.all.iter_mut().for_each(|machine| machine.disk.retain(|id, _| id.index != 6));
     let ending = world.run(&Vec::from_iter((1..300).map(takeover)));
     assert_eq!(ending.err(), Some(Failure::ShardLost { index: 6 }));
+}
+
+/// A job with no room under its limit meets one lasting fault, and then loses a coordinator every twelve seconds.
+fn outlives_its_coordinators(trouble: Trouble) {
+    (0..24).into_par_iter().for_each(|seed| {
+        let mut model = Model::with_parts(seed, 4, 4, 4, [1, 2][seed as usize % 2]);
+        (model.spec.max_replication, model.hardness) = (Some(1.5), 20.0);
+        let takeover = |turn| Fault { start: 12.0 * f64::from(turn), ..forever(Trouble::NewCoordinator, 0) };
+        let faults = Vec::from_iter((1..10).map(takeover).chain([forever(trouble, 1)]));
+        let mut world = World::lifelike(&model, 1, seed);
+        world.fault_round = 1 + (seed % 3) as u8;
+        assert_eq!(world.run(&faults).err(), None, "seed {seed}");
+    });
+}
+
+#[test]
+fn work_leaves_a_dead_worker_though_no_coordinator_lasts_as_long_as_the_wait_for_it() {
+    outlives_its_coordinators(Trouble::WorkerRestarts);
+}
+
+#[test]
+fn the_failures_by_which_each_coordinator_finds_a_cut_link_do_not_add_up() {
+    outlives_its_coordinators(Trouble::OneLink);
 }
 
 #[test]

@@ -45,6 +45,7 @@ pub struct World<'a> {
     /// What the catalog has recorded, which outlives a coordinator.
     pace: Option<Pace>,
     history: History,
+    barren_turns: u32,
     /// The attempts of earlier coordinators that this one waits for.
     adopted: BTreeSet<AttemptId>,
     /// How many steps have ordered optional copies under a limit.
@@ -88,6 +89,7 @@ impl<'a> World<'a> {
             account: Account::default(),
             pace: None,
             history: History::default(),
+            barren_turns: 0,
             adopted: BTreeSet::new(),
             optional_copies: 0,
             lost_unseen: Vec::new(),
@@ -376,7 +378,9 @@ impl<'a> World<'a> {
 
     pub fn lose_coordinator(&mut self) {
         if let Some(schedule) = self.schedule.as_ref().filter(|_| self.machines.is_lifelike) {
-            self.history = schedule.progress().history;
+            let earlier = std::mem::replace(&mut self.history, schedule.progress().history);
+            let has_got_on = self.history.tasks_done > earlier.tasks_done;
+            self.barren_turns = if has_got_on { 0 } else { self.barren_turns + 1 };
         }
         self.adopted.clear();
         (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
@@ -400,7 +404,7 @@ impl<'a> World<'a> {
             plan_only: false,
             is_external: false,
             history: self.history.clone(),
-            barren_turns: 0,
+            barren_turns: self.barren_turns,
             earlier_runs: BTreeMap::new(),
         };
         let (mut receipts, mut files, mut running) = (Vec::new(), Vec::new(), Vec::new());
