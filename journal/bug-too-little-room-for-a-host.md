@@ -6,7 +6,7 @@
 
 **Fix.** Both keep room for the bytes of the largest host's real share. Only the optional copies for helpers are still capped. If no plan has that room, the planner keeps room for a twentieth as before, and warns before any data moves.
 
-**Test.** `a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot`. Two older tests of the planner have higher limits, since theirs had no such room.
+**Test.** `a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot`. Two older tests of the planner have a higher limit where theirs had no such room: on four hosts, and for a plan of several regions. They keep the old limits elsewhere. Over 2,880 mixes of hosts, limits, memory and disk, the larger room refused no job that the smaller one took.
 
 **Cost.** Connected data on a small cluster may get fewer regions, and so take longer. A plan of few regions counts one whole region as lost, however many hosts there are. A higher `--max-replication` buys the time back.
 

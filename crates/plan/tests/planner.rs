@@ -317,7 +317,9 @@ fn the_limit_is_kept_by_using_fewer_regions() {
     assert!(limited.chosen.replication <= 1.0 && free.chosen.replication > 1.5, "{limited:?} {free:?}");
     assert!(1 < limited.chosen.layout.regions && limited.chosen.layout.regions < free.chosen.layout.regions);
     assert!(free.chosen.seconds < limited.chosen.seconds);
-    assert_eq!((limited.warning, free.warning), (None, None));
+    let tight = summary(Some(1.0));
+    assert!(tight.chosen.replication <= 1.0, "{tight:?}");
+    assert_eq!((tight.warning, limited.warning, free.warning), (None, None, None));
 }
 
 #[test]
@@ -329,7 +331,7 @@ fn a_cluster_keeps_room_for_a_lost_host_and_gives_its_hosts_equal_shares() {
         plan_job(&spec, &points).summary.chosen
     };
     let ample = chosen(4, 4.5);
-    assert_eq!((ample.layout.regions, chosen(40, 4.5).layout.regions), (40, 39));
+    assert_eq!((ample.layout.regions, chosen(40, 3.9).layout.regions), (40, 39));
     // The same plan would fit this limit, but not with a loss.
     let tight = chosen(4, 1.1 * ample.replication);
     assert!(
