@@ -334,7 +334,7 @@ class Nemesis:
 
         Everyone else is held short of the commit, so a job that commits now was committed by the old one.
         """
-        name, cluster = "commit.before", self.cluster
+        name, cluster = "commit.after_last_look", self.cluster
         with self._failpoint_locks[name], self.having(cluster.hosts), self.alone():
             job = self.workload.new_job(rng)
             with self.failpoints.gate(name):

@@ -238,6 +238,7 @@ class Execution:
         _native.failpoint("commit.before")
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
+        _native.failpoint("commit.after_last_look")
         is_committed = is_whole and self._etcd.txn(conditions, writes).succeeded
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
