@@ -20,5 +20,5 @@ to carry for as long as the hosts stayed away, and so through the next restore.
 `test_no_job_leaves_out_a_batch_that_is_an_orphan`, `test_a_repeated_run_does_not_vouch_for_a_result_that_is_gone` and
 `test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batch`.
 
-**Cost.** After a restore, jobs wait for the hosts and for a person, also for hosts named in `--without`. A restore by etcd's own tools
-marks no node as unheard, so there only the orphans that have been reported hold a job up.
+**Cost.** After a restore, jobs wait for the hosts and for a person, also for hosts named in `--without`. For a restore by etcd's own tools,
+see [bug-own-etcd-restored-unnoticed.md](bug-own-etcd-restored-unnoticed.md).

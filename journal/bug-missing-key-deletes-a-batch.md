@@ -17,8 +17,8 @@ folder is deleted in three cases, and is an orphan in any other:
 
 For the last case every holder keeps a *mark*, an empty file that it writes when it sees the manifest. A node could miss that moment, so an
 ingest also stores a mark on its holders after its record and before it answers. The label, which is stored before the record, cannot serve:
-every client that died just before its record would leave an orphan. A job needs no such step, since its folder has no lease, and it simply
-goes on in an etcd that was set back.
+every client that died just before its record would leave an orphan. A job needs no such step, since its folder has no lease, and stays
+open in an etcd that was set back, until the nodes find that out and make it an orphan.
 
 Deleting a job that has not committed writes no tombstone, because after a restore its folder may be a committed result.
 

@@ -6,13 +6,26 @@ A backup holds no points and no results, only the records of where they are.
 from __future__ import annotations
 
 import contextlib
+import logging
 import signal
 import time
 from collections.abc import Sequence
 from pathlib import Path
 
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Delete, Etcd, Get, connect, connect_to
+from kestrel.cluster.etcd import (
+    Clause,
+    Created,
+    Delete,
+    Entry,
+    Etcd,
+    Exists,
+    Get,
+    Modified,
+    Put,
+    connect,
+    connect_to,
+)
 from kestrel.cluster.etcd import generation as etcd_generation
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.ctl import etcdctl
@@ -22,9 +35,14 @@ from kestrel.cluster.etcd.quorum import is_superseded, latest_generation, succes
 from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import keys
+from kestrel.cluster.storage.witness import Witness
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
 
+log = logging.getLogger(__name__)
+
+#: Of a transaction's 128.
+_WRITES_AT_ONCE = 100
 _INTERRUPTED = (
     "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
 )
@@ -83,8 +101,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
-        for node in config.nodes.values():
-            catalog.put(keys.unheard(node.name), node.host)
+        _mark_unheard(config, catalog)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
         return False
     deadline = time.monotonic() + 60
@@ -97,16 +114,48 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     return True
 
 
-def _end_what_was_running(catalog: Etcd) -> None:
+def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | None:
+    """If the user's own etcd was restored, does to it what `restore` would have. Returns the entry of `keys.SET_BACK`.
+
+    Several nodes may be at it at once, and one finishes what another began.
+    """
+    while True:
+        is_news, set_back = witness.confront(etcd)
+        guard = [Modified(keys.SET_BACK, set_back.modified if set_back else 0)]
+        if is_news:
+            log.warning("etcd has been set back, so jobs wait for the nodes: see `kestrel orphans`")
+            era = max(witness.recall()[0] + 1, int(time.time()))
+            etcd.txn(guard, [Put(keys.SET_BACK, {"era": era, "is_settled": False})], idempotent=True)
+        elif set_back and not set_back.value["is_settled"]:
+            _mark_unheard(config, etcd, guard)
+            # Some may have been submitted since the restore, and so lack a batch that is an orphan.
+            _end_what_was_running(etcd, guard, unpins=True)
+            etcd.txn(guard, [Put(keys.SET_BACK, set_back.value | {"is_settled": True})], idempotent=True)
+        else:
+            return set_back
+
+
+def _mark_unheard(config: Config, catalog: Etcd, guard: Sequence[Clause] = ()) -> None:
+    marks = [Put(keys.unheard(node.name), node.host) for node in config.nodes.values()]
+    for start in range(0, len(marks), _WRITES_AT_ONCE):
+        catalog.txn(guard, marks[start : start + _WRITES_AT_ONCE], idempotent=True)
+
+
+def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: bool = False) -> None:
     """What was under way at the backup may have finished since, so its folders become orphans, not garbage."""
     for entry in catalog.list(keys.WRITING):
-        catalog.delete(keys.known(entry.key.removeprefix(keys.WRITING)))
-    for job in map(records.Job.decode, catalog.list(keys.JOBS)):
-        if job.is_active:
-            catalog.txn(then=[job.put(state=records.FAILED, error=_INTERRUPTED)], idempotent=True)
-    everything = catalog.txn(
-        then=[Delete(keys.WRITING, True), Get("", True, keys_only=True)], idempotent=True
-    )
+        forget = Delete(keys.known(entry.key.removeprefix(keys.WRITING)))
+        catalog.txn([*guard, Exists(entry.key)], [forget], idempotent=True)
+    reads = [Get(keys.JOBS, True), Get("", True, keys_only=True)]
+    closed = catalog.txn(guard, [Delete(keys.WRITING, True), *reads], idempotent=True)
+    if not closed.succeeded:
+        return
+    jobs, everything = closed.reads
+    for entry in jobs:
+        if (job := records.Job.decode(entry)).is_active:
+            writes = [job.put(state=records.FAILED, error=_INTERRUPTED)]
+            writes += [Delete(keys.pin(job.dataset, job.id))] if unpins else []
+            catalog.txn([*guard, Created(entry.key, entry.created)], writes, idempotent=True)
     # Every node, worker, coordinator and head of Ray then starts afresh, whether or not its host was restarted.
-    for lease in {entry.lease for entry in everything.reads[0]} - {0}:
+    for lease in {entry.lease for entry in everything} - {0}:
         catalog.revoke(lease)

@@ -8,17 +8,17 @@ import signal
 import threading
 
 from kestrel import _native
-from kestrel.cluster import monitoring, web
+from kestrel.cluster import backup, monitoring, web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import Absent, Delete, Get, Put, Session, connect
+from kestrel.cluster.etcd import Absent, Delete, Get, Modified, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.storage import keys, maintenance
+from kestrel.cluster.storage import keys, maintenance, witness
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
@@ -113,6 +113,8 @@ class NodeProcess:
             return
         self._check_voters()
         self._check_catalog()
+        is_users_etcd = bool(config.settings.etcd_endpoints)
+        set_back = backup.settle_set_back(config, etcd, witness.Witness(node)) if is_users_etcd else None
         if former := etcd.get(NODES + node.name):
             etcd.revoke(former.lease)
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
@@ -125,12 +127,18 @@ class NodeProcess:
             record |= {"cores": node.cores, "memory": node.memory, "config": str(config.path)}
             # The lease shows that this is still the catalog to which the node has reported its orphans.
             joins = [Put(NODES + node.name, record, context.session.id), Delete(keys.unheard(node.name))]
-            etcd.txn(then=[*joins, Delete(FAILING + node.name)], idempotent=True)
+            same_era = (
+                [Modified(keys.SET_BACK, set_back.modified if set_back else 0)] if is_users_etcd else []
+            )
+            if not etcd.txn(same_era, [*joins, Delete(FAILING + node.name)], idempotent=True).succeeded:
+                return
             self._withdraw_notice()
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
-            while not context.session.lost and not etcd.is_outlived:
+            if is_users_etcd:
+                keep_running("witness", lambda: witness.keep_watch(context, set_back), context.stop)
+            while not (context.session.lost or etcd.is_outlived or context.stop.is_set()):
                 if self._stop.wait(0.25):
                     return
                 if (fault := proof.fault()) or proof.doubts != doubts:

@@ -214,7 +214,7 @@ class Execution:
         is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
         wait_for_most_hosts(self._context)
-        if reason := completeness.against_commit(self._etcd, job.id, job.dataset, job.folder):
+        if reason := completeness.against_commit(self._context, job.id, job.dataset, job.folder):
             # Its snapshot may lack a batch, so a retry takes a new one.
             return self.fail(job, reason, Delete(keys.pin(job.dataset, job.id)))
         files = [

@@ -6,11 +6,12 @@ orphans. A job that ran before then could leave out a batch, or give an id other
 
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
+from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.quorum import latest_generation
-from kestrel.cluster.storage import catalog, keys, orphans
+from kestrel.cluster.storage import catalog, keys, orphans, witness
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
 #: A restored catalog acknowledges nothing until it has this many voters, each on a control host.
@@ -63,8 +64,13 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
         )
 
 
-def against_commit(etcd: Etcd, job: str, dataset: str, folder: str) -> str | None:
+def against_commit(context: Context, job: str, dataset: str, folder: str) -> str | None:
     """Why the job that writes to `folder` must not commit, if it must not. A node may have reported while it ran."""
+    etcd = context.etcd
+    if witness.is_unsettled(context):
+        return (
+            "etcd has been set back, and may have forgotten a batch: see `kestrel orphans`, and run it again"
+        )
     try:
         check_job_id(etcd, job)
         check_dataset(etcd, dataset)

@@ -29,6 +29,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     adopted/DATASET             written whenever a batch of the dataset is adopted
     unheard/NODE                the node has not reported its orphans since the catalog was restored;
                                 its host, or nothing once a person has written it off
+    set-back                    when a node last found the user's own etcd restored; see `witness`
 """
 
 KNOWN = "known/"
@@ -49,6 +50,7 @@ ORPHANS = "orphans/"
 LABELS = "labels/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
+SET_BACK = "set-back"
 #: `kestrel.cluster.jobs.records` describes these.
 JOBS = "jobs/"
 
