@@ -13,10 +13,14 @@ that has been heard.
 The commit checks again, and also that no batch was adopted meanwhile. A job that fails there gives up its pin, or its retry would leave out
 the same batch.
 
+At first one silent host was never waited for, since a label is on two. But a restore most often follows the loss of disks, and a batch whose other holder
+came back empty was left out without a word. A node that comes back from a restore with an empty disk now says so, and then every host is waited for.
+
 A person overrules the wait with `kestrel orphans write-off HOST`. We chose that over an option of `run`, which a nightly script would have
-to carry for as long as the hosts stayed away, and so through the next restore.
+to carry for as long as the hosts stayed away, and so through the next restore. It also takes a host that has since left `cluster.toml`.
 
 **Test.** `tests/data/test_across_a_restore.py`: `test_no_job_is_taken_while_the_nodes_are_unheard`,
+`test_one_silent_host_is_waited_for_if_another_came_back_with_an_empty_disk`, `test_hosts_that_have_been_taken_out_of_the_configuration_can_be_written_off`,
 `test_no_job_leaves_out_a_batch_that_is_an_orphan`, `test_a_repeated_run_does_not_vouch_for_a_result_that_is_gone` and
 `test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batch`.
 

@@ -231,3 +231,28 @@ def test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batc
     assert rig.client.jobs()[0]["state"] == "failed"
     rig.kestrel("orphans", "adopt", "--all")
     assert len(rig.client.run("cards", "night", k=2)) == 200
+
+
+def test_one_silent_host_is_waited_for_if_another_came_back_with_an_empty_disk(start_rig):
+    rig = start_rig(4, repair_after_seconds=1000)
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.client.ingest("cards", rig.points(100), batch="hidden")
+    ((emptied, silent),) = rig.listed().values()
+    rig.kill(emptied), rig.kill(silent)
+    rig.cluster.wipe(emptied)
+    restore(rig, nodes=2)
+    rig.cluster.up(emptied)
+    rig.client.ingest("cards", rig.points(100, 100), batch="seen")
+    assert run(rig, "cards", "night").returncode == TRY_AGAIN
+    rig.cluster.up()
+    rig.kestrel("orphans", "adopt", "--all")
+    assert len(rig.client.run("cards", "night", k=2)) == 200
+
+
+def test_hosts_that_have_been_taken_out_of_the_configuration_can_be_written_off(rig):
+    for number in (8, 9):  # As a restore left them, while they were still in it.
+        rig.etcd.put(keys.unheard(f"node{number}"), f"host{number}")
+    assert run(rig, "none", "none").returncode == TRY_AGAIN
+    assert rig.kestrel("orphans", "write-off", "host7", check=False).returncode
+    rig.kestrel("orphans", "write-off", "host8", "host9")
+    assert run(rig, "none", "none").returncode == errors.NotFoundError.exit_code

@@ -179,12 +179,13 @@ def draining(etcd: Etcd) -> set[str]:
     return {entry.key.removeprefix(keys.DRAINING) for entry in etcd.list(keys.DRAINING, fast=True)}
 
 
-def unheard(entries: list[Entry]) -> list[str]:
-    """The nodes that may have orphans of which nothing is known, from the entries under `keys.UNHEARD`.
+def unheard(entries: list[Entry], emptied: list[Entry]) -> list[str]:
+    """The nodes that may have orphans of which nothing is known, from `keys.UNHEARD` and `keys.EMPTIED`.
 
-    A label is on two hosts, so one silent host hides nothing. Those that are written off are not waited for.
+    A label is on two hosts, so one silent host hides nothing, unless another has lost its disk.
+    Those that are written off are not waited for.
     """
-    if len({entry.value for entry in entries}) < 2:
+    if len({entry.value for entry in entries}) < 2 and not emptied:
         return []
     return [entry.key.removeprefix(keys.UNHEARD) for entry in entries if entry.value]
 

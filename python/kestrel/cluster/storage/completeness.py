@@ -25,7 +25,7 @@ class _Unheard(UnavailableError):
 def check_job_id(etcd: Etcd, job: str) -> None:
     """Raises if the id belongs to a committed result that the catalog has forgotten, or if that cannot be known."""
     gets = [Get(keys.UNHEARD, True), Get(keys.label("job-"), True), Get(keys.ORPHANS + "job-", True)]
-    unheard, labels, shares = catalog.read(etcd, gets).reads
+    unheard, labels, shares, emptied = catalog.read(etcd, [*gets, Get(keys.EMPTIED)]).reads
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
     for folder, label in labelled.items():
         if keys.result(job) in label["records"]:
@@ -33,7 +33,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
                 f"job {job} committed before the catalog was restored, and might now have other rows: "
                 f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
             )
-    if catalog.unheard(unheard):
+    if catalog.unheard(unheard, emptied):
         hosts = sorted({entry.value for entry in unheard} - {""})
         raise _Unheard(
             f"not every node of {_few(hosts)} has been up since the catalog was restored, and they may hold "

@@ -204,8 +204,10 @@ def discard(etcd: Etcd, orphan: Orphan) -> None:
 
 def write_off(config: Config, etcd: Etcd, host: str) -> None:
     """Lets jobs run without the orphans of a host that has not been up since the restore."""
-    for node in config.nodes_on(config.host(host).name):
-        key = keys.unheard(node.name)
+    silent = [entry.key for entry in etcd.list(keys.UNHEARD) if entry.value == host]
+    if not silent:  # A silent one may have been taken out of the configuration since.
+        config.host(host)
+    for key in silent:
         etcd.txn([Exists(key)], [Put(key, "")], idempotent=True)
 
 
