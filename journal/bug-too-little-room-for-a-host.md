@@ -24,3 +24,29 @@ On 1M points of `ledger` with scores, all on five shared cores, the first node t
 
 On 6 hosts the plan is as at 6ea3dbd, and two calm runs took 12.8 and 7.4 s, against 6.9 and 7.1 s. On 24 it has 12 regions for 13, and they took 14.1 and 12.0 s, against 17.6 and 15.0 s.
 Other work shared those cores, so the times show no more than that the cost is small there. In the simulation, 400 nodes on 80 hosts ended between 1.74 and 1.93, whichever stage was beginning when a host was lost.
+
+With default options on 6 hosts of two nodes, the same points have 12 regions and end at 1.44. Both nodes of the first host to begin each stage were then killed in turn,
+and stayed down until the job had committed. These are all the runs, and each had the same digest.
+
+| Stage | Replication |
+|---|---|
+| `sample` | 1.45 |
+| `survey` | 1.45 |
+| `limit` | 1.45 |
+| `scan` | 1.45 |
+| `plan` | 1.51 |
+| `route` | 1.57 |
+| `home` | 1.57 |
+| `check-ids` | 1.57 |
+| `resend-ids` | 1.58 |
+| `recheck-ids` | 1.58 |
+| `sketch` | 1.60 |
+| `match` | 1.62 |
+| `refine` | 1.63 |
+| `measure` | 1.63 |
+| `shrink` | 1.65 |
+| `complete` | 1.69 |
+| `answer` | 1.78 |
+| `merge` | 1.68 |
+| `resolve` | 1.71 |
+| `finish` | 1.78 |

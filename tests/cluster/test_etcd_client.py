@@ -2,6 +2,7 @@
 
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from kestrel.cluster import etcd as store
@@ -61,6 +62,26 @@ def test_a_deposed_leader_cannot_write(etcd):
         assert etcd.txn([leader.guard], [Put("t/by", "new")]).succeeded
         with pytest.raises(Rejected):
             etcd.put("t/late", 1, old.id)
+
+
+def test_a_candidate_that_holds_back_leaves_the_seat_to_another(etcd):
+    has_seen, stop = threading.Event(), threading.Event()
+
+    def hold_back(former: str) -> float:
+        has_seen.set()
+        return 3600 if former == "first" else 0
+
+    with Session(etcd, 60) as first, Session(etcd, 60) as mate, ThreadPoolExecutor() as pool:
+        leader = campaign(first, "t/seat", "first", stop)
+        waiting = pool.submit(campaign, mate, "t/seat", "mate", stop, hold_back)
+        try:
+            assert has_seen.wait(120)
+            leader.resign()
+            wait([waiting], timeout=1)
+            assert etcd.txn([Absent("t/seat")], [Put("t/seat", "another")]).succeeded
+        finally:
+            stop.set()
+        assert waiting.result() is None
 
 
 def test_counting_stays_exact_while_each_member_is_paused_in_turn(cluster, etcd):

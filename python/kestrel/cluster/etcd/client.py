@@ -418,8 +418,17 @@ class Leadership(NamedTuple):
         self.session.etcd.txn([self.guard], [Delete(self.key)], idempotent=True)
 
 
-def campaign(session: Session, key: str, value: Any, stop: threading.Event) -> Leadership | None:
-    """Waits to become the one holder of `key`. None if `stop` is set or the session is lost first."""
+def campaign(
+    session: Session,
+    key: str,
+    value: Any,
+    stop: threading.Event,
+    hold_back: Callable[[Any], float] = lambda _: 0.0,
+) -> Leadership | None:
+    """Waits to become the one holder of `key`. None if `stop` is set or the session is lost first.
+
+    When a holder goes, others get a start of as many seconds as `hold_back` gives for that holder's value.
+    """
     etcd = session.etcd
     while not stop.is_set() and not session.lost:
         try:
@@ -433,7 +442,9 @@ def campaign(session: Session, key: str, value: Any, stop: threading.Event) -> L
         (holder,) = seen.reads[0]
         if holder.lease == session.id:
             return Leadership(session, key, holder.created)
+        seconds = hold_back(holder.value)
         for changes in etcd.changes(key, seen.revision):
             if stop.is_set() or session.lost or any(gone and entry.key == key for gone, entry in changes):
                 break
+        stop.wait(seconds)
     return None

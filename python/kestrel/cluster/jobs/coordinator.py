@@ -28,6 +28,8 @@ log = logging.getLogger(__name__)
 
 #: A coordinator that etcd can hear, but that most nodes cannot, makes way after this long.
 _CUT_OFF_SECONDS = 8.0
+#: The nodes of a coordinator's host share its faults, so other hosts get this long to succeed it.
+_HOLD_BACK_SECONDS = 1.0
 
 
 def serve(context: Context) -> None:
@@ -37,11 +39,16 @@ def serve(context: Context) -> None:
         return
     candidate = {"node": context.node.name, "pid": os.getpid()}
     elected = threading.Event()
+    mates = {node.name for node in context.config.nodes_on(context.node.host)}
+
+    def hold_back(former: dict) -> float:
+        return _HOLD_BACK_SECONDS if former["node"] in mates else 0.0
+
     # One for each control host is enough.
     if context.node == context.config.nodes_on(context.node.host)[0]:
         threading.Thread(target=stand_by, args=(context, elected), name="standby", daemon=True).start()
     try:
-        leadership = campaign(context.session, COORDINATOR, candidate, context.stop)
+        leadership = campaign(context.session, COORDINATOR, candidate, context.stop, hold_back)
     finally:
         elected.set()
     if leadership:
@@ -51,7 +58,7 @@ def serve(context: Context) -> None:
         finally:
             with contextlib.suppress(UnavailableError):  # Then its next campaign finds the key its own.
                 leadership.resign()
-        context.stop.wait(1.0)  # Lets another node win.
+        context.stop.wait(_HOLD_BACK_SECONDS)
 
 
 class _Coordinator:
