@@ -29,7 +29,7 @@ these faults reach relays: it was caught in 3 of 4 runs on one commit, once as w
 **Segments, and a job that must fail.** Seeds from two billion on give every region segments, and aim at the stages that choose the rules, at `shrink`, and at `verify`'s join.
 The id check became three stages that no result depends on, so a scheduler that forgot one would commit right rows for a wrong input. Only a
 job with a repeated id can show that, so these runs have one. At 24ca090, 30 runs with 269 faults and 631 jobs gave no wrong answer and lost
-nothing; four did not pass for the check's own reasons, which [docs/promises.md](../docs/promises.md#results) gives with the counts.
+nothing; four did not pass for the check's own reasons, which [the earlier results](earlier-promise-checks.md) give with the counts.
 
 **Faults that kill nothing.** Every fault of a disk used to come with a reboot, and the clients waited during a restore. So the check could not see
 [a dead disk that still counted](bug-dead-disk-counted.md), nor [a job that ran before the orphans were adopted](bug-jobs-before-the-catalog-is-whole.md).
