@@ -256,3 +256,21 @@ def test_hosts_that_have_been_taken_out_of_the_configuration_can_be_written_off(
     assert rig.kestrel("orphans", "write-off", "host7", check=False).returncode
     rig.kestrel("orphans", "write-off", "host8", "host9")
     assert run(rig, "none", "none").returncode == errors.NotFoundError.exit_code
+
+
+def test_an_acknowledged_batch_is_adopted_before_a_namesake_that_was_cut_short(start_rig):
+    rig, names = start_rig(3), ("a", "b", "c", "d")  # Several, since the names of folders are random.
+    rig.kestrel("backup", rig.folder / "backup")
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            rig.arm("ingest.before_record")
+            ingest = stack.enter_context(rig.cluster.popen("ingest", name, rig.parquet(50), "--batch", "b"))
+            stack.callback(ingest.kill)
+            rig.until(lambda pid=ingest.pid: list(rig.folder.glob(f"failpoints/*.{pid}")))
+        acknowledged = [rig.client.ingest(name, rig.points(100), batch="b").folder for name in names]
+        restore(rig)
+
+    rig.kestrel("orphans", "adopt", "--all", check=False)  # It refuses the namesakes.
+    assert [rig.client.batches(name)[0].folder for name in names] == acknowledged
+    rig.kestrel("orphans", "discard", "--all", "--last-copy")
+    assert len(rig.client.run("a", "night", k=2)) == 100

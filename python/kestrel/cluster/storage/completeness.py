@@ -7,7 +7,7 @@ orphans. A job that ran before then could leave out a batch, or give an id other
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Entry, Etcd, Get
+from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.quorum import latest_generation
@@ -39,7 +39,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
             f"not every node of {_few(hosts)} has been up since the catalog was restored, and they may hold "
             "newer batches or results: start them, or if they are gone for good, `kestrel orphans write-off HOST...`"
         )
-    if nameless := sorted(_once_sealed(shares) - labelled.keys()):
+    if nameless := sorted(orphans.once_sealed(shares) - labelled.keys()):
         raise ConflictError(
             f"the orphan {nameless[0]} has lost its label, and may be a result of job {job}: "
             "start every host, or `kestrel orphans discard` it"
@@ -53,7 +53,7 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
     left_out = [
         folder
-        for folder in sorted(labelled.keys() | _once_sealed(shares))
+        for folder in sorted(labelled.keys() | orphans.once_sealed(shares))
         if catalog.dataset_of(folder) == dataset
         and not (folder in labelled and orphans.is_second_copy(etcd, labelled[folder]))
     ]
@@ -127,11 +127,6 @@ def why_cut_off(config: Config, etcd: Etcd) -> str | None:
             "start those, or `kestrel drain` the nodes that are gone for good"
         )
     return None
-
-
-def _once_sealed(shares: list[Entry]) -> set[str]:
-    """The folders that a holder knows to have been sealed, from entries under `keys.ORPHANS`."""
-    return {share.key.split("/")[1] for share in shares if share.value.get("sealed")}
 
 
 def _few(names: list[str]) -> str:

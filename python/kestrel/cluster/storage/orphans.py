@@ -16,7 +16,7 @@ from pathlib import Path
 from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
 from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.cluster.storage.failures import explain, is_loss
 from kestrel.cluster.storage.labels import batch_in, job_in
@@ -43,10 +43,20 @@ class Orphan:
 
 
 def folders(etcd: Etcd) -> list[str]:
-    """The names alone, in order, which puts batches before the jobs that read them."""
-    gets = [Get(prefix, prefix=True, keys_only=True) for prefix in (keys.ORPHANS, keys.LABELS)]
+    """The names alone, in the order in which to adopt them.
+
+    Batches come before the jobs that read them, and what is known to have been sealed before a namesake that
+    may have been cut short at its last step.
+    """
+    gets = [Get(keys.ORPHANS, prefix=True), Get(keys.LABELS, prefix=True, keys_only=True)]
     reports, labels = etcd.txn(then=gets, fast=True).reads
-    return sorted({entry.key.split("/")[1] for entry in reports + labels})
+    names, sealed = {entry.key.split("/")[1] for entry in reports + labels}, once_sealed(reports)
+    return sorted(names, key=lambda name: (catalog.dataset_of(name) is None, name not in sealed, name))
+
+
+def once_sealed(shares: list[Entry]) -> set[str]:
+    """The folders that a holder knows to have been sealed, from entries under `keys.ORPHANS`."""
+    return {share.key.split("/")[1] for share in shares if share.value.get("sealed")}
 
 
 def describe(etcd: Etcd, folder: str) -> Orphan:
