@@ -6,6 +6,7 @@ import json
 import multiprocessing
 import os
 import shutil
+import socket
 import subprocess
 import time
 
@@ -16,9 +17,9 @@ from kestrel import errors
 from kestrel.cluster import web
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Host
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Session, connect, connect_to, disk
+from kestrel.cluster.etcd import Session, connect, connect_to, disk, generation
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.host.layout import reserve_ports
+from kestrel.cluster.host import layout
 from kestrel.cluster.processes import ProcessRegistry
 from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters, wait_until_waiting
 
@@ -91,7 +92,7 @@ def test_the_folder_of_another_cluster_is_not_taken_for_a_restore(
 
 def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cluster, tmp_path):
     cluster = start_cluster(3)
-    config, port = cluster.config, reserve_ports(HOST_PORTS + NODE_PORTS, tmp_path)
+    config, port = cluster.config, layout.reserve_ports(HOST_PORTS + NODE_PORTS, tmp_path)
     config.hosts["host3"] = Host("host3", "127.0.0.1", port, cluster.dir / "host3")
     place = {"name": "node3", "host": "host3", "port": port + HOST_PORTS, "dir": cluster.dir / "node3"}
     config.nodes["node3"] = dataclasses.replace(config.nodes["node0"], **place)
@@ -183,3 +184,21 @@ def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_clus
     start_hosts(cluster, "host0", "host1", "host2")
     wait_until_waiting(cluster, ["host0", "host1", "host2"], "waits for host3")
     connect(cluster.config).get("test")
+
+
+def test_no_other_socket_can_take_the_port_on_which_etcd_is_founded(tmp_path, monkeypatch):
+    config = layout.for_this_machine(tmp_path, 1, 1, layout.NodeSize(1, 1 << 30), {})
+    command, refusals = generation.server_command, []
+
+    def after_a_rival(registry, options):
+        with socket.socket() as rival, pytest.raises(OSError) as refusal:
+            rival.bind(("127.0.0.1", int(options["listen-client-urls"].rpartition(":")[2])))
+        refusals.append(refusal)
+        return command(registry, options)
+
+    monkeypatch.setattr(generation, "server_command", after_a_rival)
+    try:
+        assert generation.found(config, "host0") == ["host0"] and refusals
+    finally:
+        for folder in (ProcessRegistry(config, "host0").folder, tmp_path / "host0", config.secrets.folder):
+            shutil.rmtree(folder, ignore_errors=True)

@@ -103,11 +103,15 @@ def new_generation(
 
 @contextlib.contextmanager
 def _private_etcd(registry: ProcessRegistry, options: dict) -> Iterator[Etcd]:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        url = f"https://127.0.0.1:{probe.getsockname()[1]}"
+    # Bound but not listening, it keeps outgoing connections off the port, and lets etcd bind that too.
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    url = f"https://127.0.0.1:{reservation.getsockname()[1]}"
     alone = {"listen-client-urls": url, "listen-peer-urls": "https://127.0.0.1:0"}
     command = server_command(registry, options | alone | {"heartbeat-interval": 10, "election-timeout": 100})
     with (
+        reservation,
         registry.open_log("etcd") as log,
         subprocess.Popen(command, env={**os.environ, **SERVER_ENV}, stdout=log, stderr=log) as server,
     ):
