@@ -136,9 +136,136 @@ These five are one story, in this order. All ran `cards`, with the earlier excha
 | [figures](figures.md) | How do hard data, a huge bot and other libraries compare? | Connected data kept to the limit only on fewer regions. | For the commits that it names. |
 | [promise-check](promise-check.md) | How are the promises tested? | With real disks, small jobs, failpoints and scripted faults. | Yes. |
 | [bugs](bugs.md) | What did the fault tests find? | Each bug, its cause, and the test that holds it. | Yes. |
-| [bug-lost-neighbour](bug-lost-neighbour.md) | Why did two runs differ in one row of 390 million? | An argument about exact distances was applied to sketches. | Yes; it is mended. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes after `6ea3dbd` cost? | `ingest` takes twice as long, and a job no longer. | For the commits that it names. |
 | [changing-inputs](changing-inputs.md) | What if an input changes between two reads? | Each file's version is pinned, and checked after every read. | Yes. |
 | [silent-wrong-answers](silent-wrong-answers.md) | Can exact lists still mislead? | Yes: by hashes, by the type of ids, and by a lenient `verify`. All are mended. | Yes. |
+
+## Bugs
+
+One entry for each bug that was found at or after `6ea3dbd`: how it showed, its cause, its fix, its test and its cost. [The README](../README.md#known-issues) lists those that are still open,
+and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
+
+### Wrong answers
+
+- [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
+- [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
+- [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
+- [A doubled slash in a URL changed the input](bug-doubled-slash.md)
+- [A kept time of 9999-12-31 became one of 1816](bug-far-int96-times.md)
+- [Files of a folder were left out without a word](bug-files-left-out.md)
+- [A link in a folder had its files read twice](bug-files-read-twice.md)
+- [A kept value could add a row to the CSV of outliers](bug-forged-csv-row.md)
+- [A dropped column of an Iceberg table was searched](bug-iceberg-name-mapping.md)
+- [After a restore, jobs ran before the catalog was whole](bug-jobs-before-the-catalog-is-whole.md)
+- [A point beside two dense groups lost a true neighbour](bug-lost-neighbour.md)
+- [A write through a memory map changed the input unseen](bug-mapped-write.md)
+- [Groups of near-duplicates were miscounted](bug-miscounted-groups.md)
+- [An old export answered for the job of its name](bug-old-export-answers.md)
+- [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
+- [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
+- [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
+- [Kept values came from folders' names, not from the table](bug-partition-values.md)
+- [Repeated keys were accepted](bug-repeated-keys.md)
+- [Large integers were rounded twice](bug-rounded-twice.md)
+- [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
+- [Two runs shared one stage, and committed a part or a mixture](bug-shared-stage.md)
+- [On Ray, new input got the old result](bug-stale-result-on-ray.md)
+- [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
+
+### Lost data
+
+- [`adopt --all` could prefer a batch that was never acknowledged](bug-cut-short-batch-adopted-first.md)
+- [A dead disk under a running node counted as a copy for ever](bug-dead-disk-counted.md)
+- [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)
+- [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
+- [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
+- [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
+- [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
+- [Two nodes could be given one folder](bug-shared-node-folder.md)
+- [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
+- [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
+- [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
+- [A job committed files that had vanished since they were confirmed](bug-vanished-before-commit.md)
+
+### Security
+
+- [An empty token admitted anyone](bug-empty-token.md)
+- [Idle strangers could lock everyone out of a store](bug-idle-strangers.md)
+- [A link planted at the stage's name had its target emptied](bug-planted-stage-link.md)
+- [A stranger could make a Ray worker empty a private folder](bug-ray-scratch-link.md)
+- [A reader could stall etcd](bug-reader-stalls-etcd.md)
+- [A reader's unread downloads stopped every job](bug-unread-downloads.md)
+
+### `verify`
+
+- [`verify` failed once a host was appended](bug-verify-appended-host.md)
+- [`verify` named whichever fault a worker found first](bug-verify-first-error.md)
+- [One full disk ended `verify` with exit 1](bug-verify-full-disk.md)
+- [`verify` passed kept values of another type](bug-verify-kept-types.md)
+- [`verify` killed the workers of small nodes](bug-verify-memory.md)
+- [`verify` crashed while loading arrays on threads](bug-verify-np-load.md)
+- [An outage during `verify` hung every later `drain`](bug-verify-open-folder.md)
+- [`verify` passed a result in which one id had two rows](bug-verify-repeated-id.md)
+- [One stuck read hung every `verify`](bug-verify-stuck-node.md)
+
+### Replication and memory
+
+- [A bot across a border took four times `--memory`](bug-bot-across-a-border.md)
+- [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
+- [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
+- [Long kept text overran `--memory`, and beyond 2 GiB failed the job](bug-long-kept-text.md)
+- [One lost node made every region fetch its points twice](bug-one-loss-doubled-the-shuffle.md)
+- [Spare copies took an undisturbed job over its limit, and an overrun had no bound](bug-optional-bytes-broke-the-limit.md)
+- [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
+- [Queries among repeated vectors took seven times `--memory`](bug-queries-among-repeats.md)
+- [The reported replication left out what earlier coordinators and runs had spent](bug-report-forgot-earlier-turns.md)
+- [Several faults in one job can take it over its limit on replication](bug-several-faults-pass-the-limit.md)
+- [A job ended over its limit on replication without a word](bug-silent-overrun.md)
+- [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
+- [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)
+- [Points that tied on a cut all went to one segment](bug-uneven-segments.md)
+
+### Hangs, outages, crashes and false refusals
+
+- [A member of etcd could move to a host that the others did not know](bug-appended-hosts-and-etcd.md)
+- [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
+- [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
+- [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
+- [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
+- [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)
+- [A job ran again and again if no disk could sync](bug-failed-fsync-repeated-the-job.md)
+- [The marker of a folder in a bucket was taken for a Parquet file](bug-folder-markers.md)
+- [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
+- [A forked process hung on its first call to a cluster](bug-forked-client.md)
+- [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
+- [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
+- [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
+- [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)
+- [A job began again from round 0 if the plan's receipt was lost](bug-lost-plan-receipt.md)
+- [The nightly script never recovered from full disks](bug-nightly-script-never-frees-disks.md)
+- [NumPy's numbers and unaligned ids raised bare errors](bug-numbers-of-other-types.md)
+- [One cut link or full disk failed a job, if its host had several nodes](bug-one-sick-host-failed-the-job.md)
+- [A nearly full disk under the coordinator got every job refused](bug-one-small-disk-refused-every-job.md)
+- [`outliers()` crashed when each list held only the point itself](bug-outliers-of-self-alone.md)
+- [A panic in a job's progress left the cluster with no coordinator](bug-panic-ended-all-coordinators.md)
+- [Planning ignored Ctrl-C and SIGTERM](bug-planning-ignored-interrupts.md)
+- [An absent Ray head outlasted `--wait`](bug-ray-absent-head.md)
+- [A lost Ray head ended the driver with exit 1, and left its rows](bug-ray-lost-head.md)
+- [Ray refused input that one process takes](bug-ray-refuses-input.md)
+- [A Ray worker's scratch outlived its node's reboot](bug-ray-scratch-left.md)
+- [SIGTERM gave a Ray driver exit 15 and a native stack](bug-ray-sigterm.md)
+- [A stuck task on Ray outlasted `--wait`](bug-ray-stuck-task.md)
+- [An export took minutes to say that the cluster was down](bug-readers-waited-in-turn.md)
+- [Two drains that were both refused stopped every ingest](bug-refused-drains.md)
+- [A cold start waits for a retired host (open)](bug-retired-control-host.md)
+- [A small job waited for ever on one stuck `fsync`](bug-small-job-waited-on-one-fsync.md)
+- [The first call to a replaced host failed on the old connection](bug-stale-connection.md)
+- [`status` did not say that only a restore could help](bug-status-omits-restore.md)
+- [One stuck disk hung ingest, export, verify and repair](bug-stuck-disk-hangs.md)
+- [One stuck disk under etcd stopped the whole cluster](bug-stuck-etcd-disk.md)
+- [Two tests copied a node's folder while the node changed it](bug-test-copied-a-live-disk.md)
+- [A host that no other could reach failed jobs of long tasks](bug-unreachable-host-failed-long-jobs.md)
+- [A server outlived its supervisor with no record](bug-unrecorded-server.md)
 
 ## Earlier names
 
