@@ -95,6 +95,17 @@ def test_keyed_rows_in_another_order_are_the_same_batch(rig):
     assert len(rig.client.batches("reordered")) == 1
 
 
+def test_the_order_of_a_dictionary_inside_a_kept_column_is_no_difference(rig):
+    def ingest(table: pa.Table, names: list[str]):
+        tags = pa.ListArray.from_arrays(range(601), pa.array(names).dictionary_encode())
+        return rig.client.ingest("tagged", table.append_column("tags", tags), id_column="card", keep="tags")
+
+    names = [f"tag-{row % 7}" for row in range(600)]
+    assert ingest(cards(rig), names).folder == ingest(cards(rig)[::-1], names[::-1]).folder
+    with pytest.raises(errors.ConflictError, match="has other values of tags"):
+        ingest(cards(rig)[::-1], names)
+
+
 def test_a_key_is_refused_twice_in_a_batch_and_fails_a_job_if_two_batches_have_it(rig):
     with pytest.raises(errors.InputError, match="the key 'card-00599' appears twice"):
         rig.client.ingest("repeats", pa.concat_tables([cards(rig), cards(rig, 599)]), id_column="card")

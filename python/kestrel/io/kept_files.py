@@ -121,9 +121,9 @@ def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
         return np.lexsort([column(files, "id").to_numpy(), *by_key])
 
     def encoded(files: list, rows: np.ndarray, name: str) -> pa.Buffer:
-        """Equal values give equal bytes, even where they are NaN."""
+        """Equal values give equal bytes, even where they are NaN, or lie in dictionaries of another order."""
         table = pa.table({name: column(files, name).take(rows)})
-        pq.write_table(table.combine_chunks(), sink := pa.BufferOutputStream())
+        pq.write_table(table.combine_chunks(), sink := pa.BufferOutputStream(), use_dictionary=False)
         return sink.getvalue()
 
     sides = list(map(pa.BufferReader, stored)), [path for path, _ in kept.files]
