@@ -1,5 +1,6 @@
 """Every row in a folder is read once, or the input is refused with a file's name: in one process and on Ray alike."""
 
+import json
 import os
 import re
 
@@ -134,3 +135,57 @@ def test_the_markers_of_folders_in_a_bucket_are_not_files(tmp_path, s3):
     assert_reads(f"{url}/*.parquet", range(200))
     s3.bucket().put_object(Key="in/cut.parquet", Body=b"")
     assert_refused([url], "cut.parquet")
+
+
+def part(write_id: int, task: int = 0) -> str:
+    return f"part-{task:05}-tid-{write_id}-5f1c-7-1-c000.snappy.parquet"
+
+
+def commit(folder, write_id: int, added: list[str], removed: tuple[str, ...] = ()) -> None:
+    (folder / f"_started_{write_id}").touch()
+    (folder / f"_committed_{write_id}").write_text(json.dumps({"added": added, "removed": removed}))
+
+
+@pytest.fixture
+def databricks(tmp_path):
+    """Write 1 has had its markers cleared away, 3 has replaced 2, and 4 failed before it wrote a file."""
+    write((day := tmp_path / "in/day=1") / part(1), 0)
+    write(day / part(3), 100)
+    commit(day, 2, [part(2)])
+    commit(day, 3, [part(3)], (part(2),))
+    (day / "_started_4").touch()
+    return day
+
+
+@pytest.fixture
+def sink(tmp_path):
+    """Spark wrote it somewhere else, and has compacted its first two batches."""
+    (log := tmp_path / "in/_spark_metadata").mkdir(parents=True)
+    for number, name in enumerate(["day=1/a.parquet", "day=2 b/a.parquet"]):
+        write(log.parent / name, 100 * number)
+    for batch, day in {"0": "0", "1.compact": "1", "2": "2%20b"}.items():
+        entry = {"path": f"s3a://old/cards/day={day}/a.parquet", "action": "add"}
+        (log / batch).write_text(f"v1\n{json.dumps(entry)}")
+    return log.parent / "day=1"
+
+
+@pytest.mark.parametrize("writer", ["databricks", "sink"])
+def test_a_folder_of_just_the_committed_files_is_read(request, publish, writer):  # noqa: F811
+    assert_reads(publish(request.getfixturevalue(writer).parent), range(200))
+
+
+@pytest.mark.parametrize(
+    ("writer", "name"),
+    [("databricks", part(2)), ("databricks", part(3, 1)), ("databricks", part(4)), ("sink", "b.parquet")],
+)
+def test_an_uncommitted_or_replaced_file_is_refused(request, publish, writer, name):  # noqa: F811
+    write((day := request.getfixturevalue(writer)) / name, 200)
+    url = publish(day.parent)
+    for path in (url, f"{url}/day=1", f"{url}/*/*.parquet"):
+        assert_refused([path], f"{name} is uncommitted or replaced")
+
+
+@pytest.mark.parametrize(("added", "words"), [([part(5)], "is gone"), (None, "does not say which files")])
+def test_a_commit_that_cannot_be_honoured_is_refused(databricks, publish, added, words):  # noqa: F811
+    commit(databricks, 5, added)
+    assert_refused([publish(databricks.parent)], words)

@@ -14,7 +14,7 @@ from urllib.parse import unquote
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
-from kestrel.io.lake import logs, store
+from kestrel.io.lake import logs, spark, store
 
 #: The type of the numbers in each format that only its extension tells.
 RAW_TYPES = {
@@ -77,11 +77,13 @@ def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
 
 def search(url: str) -> list[store.Object]:
     """The input files that a folder or a glob selects, in the order of their paths."""
-    found = _in_bucket(url) if store.is_url(url) else _on_disk(url)
+    found, listed = _in_bucket(url) if store.is_url(url) else (_on_disk(url), None)
     others = [each for each in found if not each.url.lower().endswith(SUFFIXES)]
     verdicts = zip(others, in_parallel(_is_input, others, REQUESTS_AT_ONCE), strict=True)
     rowless = {each for each, is_input in verdicts if not is_input}
-    return [each for each in found if each not in rowless]
+    files = [each for each in found if each not in rowless]
+    spark.refuse_uncommitted(files, listed)
+    return files
 
 
 def refuse_repeats(urls: Iterable[str]) -> None:
@@ -139,7 +141,8 @@ def _step(glob: _Glob, name: str) -> _Glob:
     return _EVERYTHING if () in rests else frozenset(rests)
 
 
-def _in_bucket(url: str) -> list[store.Object]:
+def _in_bucket(url: str) -> tuple[list[store.Object], list[store.Object]]:
+    """The objects that `url` selects, and all that were listed to find them."""
     root, glob = url, _EVERYTHING
     if not (objects := store.below(url)) and _WILDCARD.search(url):
         root, glob = _split(url)
@@ -160,7 +163,7 @@ def _in_bucket(url: str) -> list[store.Object]:
     empty = [each for each in chosen.values() if not each.size and each.url.lower().endswith(SUFFIXES)]
     heads = zip(empty, in_parallel(store.head, [each.url for each in empty], REQUESTS_AT_ONCE), strict=True)
     markers = {each for each, found in heads if not found}
-    return [each for each in chosen.values() if each not in markers]
+    return [each for each in chosen.values() if each not in markers], objects
 
 
 def _on_disk(path: str) -> list[store.Object]:
