@@ -92,7 +92,7 @@ def test_an_export_opens_in_pandas_polars_and_duckdb(rig, result, expected, tmp_
     rig.kestrel("export", "nightly", out)
     report = json.loads((out / "_report.json").read_text())
     assert report.pop("checksums").keys() == {file.name for file in out.glob("*.parquet")}
-    assert report == result.report
+    assert report.pop("report_checksum") and report == result.report
     point, want = int(expected.ids[7]), expected.neighbors[7].tolist()
     assert pd.read_parquet(out).set_index("id").loc[point, "neighbors"].tolist() == want
     assert pl.read_parquet(out / "*.parquet").filter(pl.col("id") == point)["neighbors"].to_list() == [want]

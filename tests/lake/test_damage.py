@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -56,6 +57,12 @@ def unlist_a_file(out: Path) -> None:
     first(out).unlink()
 
 
+def flip_a_digit_of_the_report(out: Path) -> None:
+    data = bytearray((out / "_report.json").read_bytes())
+    data[re.search(rb'"tasks_run": \d+', data).end() - 1] ^= 1
+    (out / "_report.json").write_bytes(data)
+
+
 DAMAGE = {
     "a file lost": lambda out: first(out).unlink(),
     "all files lost": lambda out: [file.unlink() for file in out.glob("*.parquet")],
@@ -66,11 +73,10 @@ DAMAGE = {
     "a report cut short": lambda out: os.truncate(out / "_report.json", 100),
     "an empty report": lambda out: os.truncate(out / "_report.json", 0),
     "a flipped bit": flip_a_bit,
+    "a flipped digit in the report": flip_a_digit_of_the_report,
 }
 #: Without checksums, a flipped bit shows only to `verify`.
-CASES = [
-    (name, is_old) for name in DAMAGE for is_old in (False, True) if (name, is_old) != ("a flipped bit", True)
-]
+CASES = [(name, is_old) for name in DAMAGE for is_old in (False, True) if not (is_old and "flipped" in name)]
 
 
 def copy_of(result: Path, folder: Path, is_old: bool) -> Path:

@@ -107,7 +107,7 @@ def _has_all_rows(stage: Path) -> bool:
 def _list_checksums(stage: Path) -> None:
     report, files = json.loads((stage / REPORT_NAME).read_bytes()), sorted(stage.glob("*.parquet"))
     checksums = dict(zip((file.name for file in files), in_parallel(integrity.checksum, files), strict=True))
-    (stage / REPORT_NAME).write_text(json.dumps(report | {"checksums": checksums}) + "\n")
+    (stage / REPORT_NAME).write_bytes(integrity.encode_report(report | {"checksums": checksums}))
 
 
 def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:

@@ -1,13 +1,15 @@
 """Whether the files of a result are those that its report describes. Any damage raises `WrongResultError`.
 
 A report's `checksums` has the XXH3-128 of each file, by its name. One from an earlier release has none, and then
-only the files' footers and the count of their rows are checked.
+only the files' footers and the count of their rows are checked. The report ends in a line with the XXH3-128 of its own
+bytes before that line. An earlier release's lacks that line, as does one that another program has laid out anew.
 """
 
 from __future__ import annotations
 
 import contextlib
 import json
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -22,6 +24,8 @@ if TYPE_CHECKING:
     import pyarrow.parquet as pq
 
 REMEDY = "copy the result again, or run the job again"
+_OWN_CHECKSUM = "report_checksum"
+_LAST_LINE = re.compile(rb',\n"%s": "(\w{32})"}\n?\Z' % _OWN_CHECKSUM.encode())
 _CHUNK_BYTES = 8 << 20
 #: A job in one process hashes its files on many threads, while it still counts against `--memory`.
 _LOCAL_CHUNK_BYTES = 128 << 10
@@ -43,15 +47,23 @@ def rows_owed(report: dict) -> int | None:
     return report.get("queries", report.get("points"))
 
 
+def encode_report(report: dict) -> bytes:
+    """A report as it is stored, with its own checksum last."""
+    body = json.dumps({name: report[name] for name in report if name != _OWN_CHECKSUM}).removesuffix("}")
+    return f'{body},\n"{_OWN_CHECKSUM}": "{checksum(body.encode())}"}}\n'.encode()
+
+
 def parse_report(url: str, data: bytes) -> dict:
     """The report that was read from `url`."""
     with contextlib.suppress(ValueError):
-        report = json.loads(data)
+        report, last = json.loads(data), _LAST_LINE.search(data)
         if (
             isinstance(report, dict)
+            and (not last or last[1].decode() == checksum(data[: last.start()]))
             and all(isinstance(report.get(name, {}), dict) for name in ("files", "checksums"))
             and isinstance(rows_owed(report), int | None)
         ):
+            report.pop(_OWN_CHECKSUM, None)
             return report
     raise WrongResultError(f"{url} is damaged; {REMEDY}")
 

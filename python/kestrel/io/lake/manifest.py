@@ -196,7 +196,7 @@ class Output:
     def _contend(self, report: dict, sizes: dict[str, int]) -> dict | None:
         # The key comes first, so that a report that is cut short still says whose it is.
         manifest = {"job_key": report["job_key"], "run": self.run} | report
-        data = json.dumps(manifest | {"files": dict(sorted(sizes.items()))}).encode() + b"\n"
+        data = integrity.encode_report(manifest | {"files": dict(sorted(sizes.items()))})
         has_written = False
         for tries_left in reversed(range(_COMMIT_TRIES_MAX + 1)):
             # Asked first: if a winner has swept this run, its manifest is then sure to be seen.
