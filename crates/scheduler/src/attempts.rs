@@ -73,7 +73,7 @@ pub struct Attempts {
     started: HashMap<NodeId, u32>,
     /// By stage, under this coordinator and all before it.
     pub begun: BTreeMap<Stage, u64>,
-    /// Likewise, how often each task's worker has died or hung.
+    /// Likewise, how often each task's worker or node has been lost.
     crashes: BTreeMap<TaskId, u32>,
     failed_hosts: HashMap<TaskId, Vec<u32>>,
 }
@@ -160,7 +160,7 @@ impl Attempts {
         self.failed_hosts(task).len() as u32
     }
 
-    /// Counts a worker that died or hung, and returns how many the task has had under all coordinators.
+    /// Counts a lost worker or node, and returns how many the task has had under all coordinators.
     pub fn count_crash(&mut self, task: TaskId) -> u32 {
         *self.crashes.entry(task).and_modify(|count| *count += 1).or_insert(1)
     }
@@ -170,7 +170,7 @@ impl Attempts {
         self.failed_hosts.get(&task).map_or(&[], Vec::as_slice)
     }
 
-    /// The tasks whose workers have died or hung most, and how often.
+    /// The tasks whose workers or nodes have been lost most, and how often.
     pub fn most_crashed(&self) -> Vec<(TaskId, u32)> {
         let mut crashes = Vec::from_iter(self.crashes.iter().map(|(task, count)| (*task, *count)));
         crashes.sort_by_key(|(_, count)| Reverse(*count));

@@ -18,8 +18,8 @@ pub struct History {
     pub idle_seconds: f64,
     /// The latest failure, in words for the user.
     pub last_trouble: Option<String>,
-    /// The tasks whose workers have died or hung most, and how often. Other failures are not handed on: each coordinator
-    /// needs a few of them to find the sick disks and links anew.
+    /// The tasks whose workers or nodes have been lost most, and how often. Other failures are not handed on: each
+    /// coordinator needs a few of them to find the sick disks and links anew.
     pub crashes: Vec<(TaskId, u32)>,
     /// How many attempts each stage has begun.
     pub attempts: BTreeMap<Stage, u64>,

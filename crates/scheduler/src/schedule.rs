@@ -442,7 +442,7 @@ impl Schedule {
         for id in Vec::from_iter(running.map(|(id, _)| id)) {
             let attempt = self.job.attempts.give_up(id, self.job.now).expect("it was just listed");
             self.actions.push(Action::Cancel { node: self.job.nodes[node].name.clone(), attempt: id });
-            self.count_failure(attempt.need.task, node, "the node was lost");
+            self.count_crash(attempt.need.task, node, "the node was lost");
         }
         self.operations.abandon(node);
         self.durability.distrust(node, None);
@@ -703,9 +703,14 @@ impl Schedule {
             job.nodes[attempt.node].crashed.strike(job.now, CRASH_SPELL_SECONDS);
             self.note_fault(attempt.node, "lost its worker".to_owned());
         }
-        self.count_failure(attempt.need.task, attempt.node, reason);
+        self.count_crash(attempt.need.task, attempt.node, reason);
+    }
+
+    /// Counts an attempt that was lost with its worker or its node.
+    fn count_crash(&mut self, task: TaskId, node: NodeId, reason: &str) {
+        self.count_failure(task, node, reason);
         // A coordinator that was lost may have been this task's victim too.
-        if self.job.attempts.count_crash(attempt.need.task) + self.job.setup.barren_turns >= FAILURES_MAX {
+        if self.job.attempts.count_crash(task) + self.job.setup.barren_turns >= FAILURES_MAX {
             self.give_up_trying();
         }
     }

@@ -79,6 +79,19 @@ fn the_failures_by_which_each_coordinator_finds_a_cut_link_do_not_add_up() {
 }
 
 #[test]
+fn a_job_fails_if_each_coordinator_loses_every_node_before_a_task_can_end() {
+    let mut model = Model::with_parts(0, 4, 4, 4, 1);
+    model.hardness = 300.0;
+    let turn = |turn| {
+        let start = 10.0 * f64::from(turn);
+        let unheard = move |node| Fault { trouble: Trouble::Unheard, node, start, end: start + 2.5 };
+        (0..4).map(unheard).chain([Fault { start: start + 2.5, ..forever(Trouble::NewCoordinator, 0) }])
+    };
+    let ending = World::lifelike(&model, 1, 0).run(&Vec::from_iter((1..30).flat_map(turn)));
+    assert!(matches!(&ending, Err(Failure::Stuck(why)) if why.contains("was lost")), "{:?}", ending.err());
+}
+
+#[test]
 fn a_contradiction_that_a_coordinator_inherits_fails_the_job_in_its_first_step() {
     let model = Model::with_parts(0, 3, 3, 3, 2);
     let mut calm = World::new(&model, 1, 0);
