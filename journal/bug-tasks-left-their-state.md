@@ -9,3 +9,5 @@
 **Test.** `a_task_leaves_its_state_only_if_the_limit_has_room_or_its_node_is_past_waiting_for`.
 
 **Cost.** Where the limit has no room, a worker that hangs or does not come back costs about 20 s, where it cost a few, and a late task may get no second attempt.
+
+**No false alarm.** Three calm jobs on 1M points of `ledger`, on 100 nodes of 20 hosts, each redid none of their 611 tasks, as at 6ea3dbd.
