@@ -60,6 +60,11 @@ def test_the_start_needs_no_extra(without_extras):
         assert done.returncode == 0, done.stderr
 
 
+def test_a_client_of_a_cluster_needs_no_extra(without_extras):
+    done = without_extras("kestrel.Client, kestrel.JobResult, kestrel.connect")
+    assert done.returncode == 0, done.stderr
+
+
 @pytest.mark.parametrize(
     ("code", "extra"),
     [

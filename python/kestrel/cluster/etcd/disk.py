@@ -14,7 +14,6 @@ from pathlib import Path
 from kestrel.cluster import web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.log import last_position
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.core.files import sync, write_durably
 from kestrel.errors import KestrelError
@@ -51,7 +50,7 @@ class EtcdDisk:
             if (wal := data / "member" / "wal").is_dir():
                 note, position = (
                     json.loads((data / NOTE).read_text()),
-                    last_position(wal) if exact else (0, 0),
+                    _last_position(wal) if exact else (0, 0),
                 )
                 owners = note[4:5] or _clusters_in(data / "member/snap/db", (data / NOTE).stat().st_mtime_ns)
                 if not owners or self._cluster_id in owners:
@@ -88,6 +87,13 @@ class EtcdDisk:
             shutil.rmtree(self.data, ignore_errors=True)  # At most a note is left.
             self.incoming.rename(self.data)
             sync(self.folder)
+
+
+def _last_position(wal: Path) -> tuple[int, int]:
+    """Imported here, since a client asks hosts for their reports too, and needs no protobuf."""
+    from kestrel.cluster.etcd.log import last_position
+
+    return last_position(wal)
 
 
 @functools.lru_cache(maxsize=8)
