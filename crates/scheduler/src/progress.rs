@@ -31,6 +31,7 @@ pub struct Progress {
     /// Where replication is expected to end. Unknown until the plan is.
     pub expected_replication: Option<f64>,
     /// Whether the job must end above its limit on replication, and so spends only a little more on saving time.
+    /// A job that is mostly headers does not say so.
     pub is_limit_out_of_reach: bool,
     /// `None` once every task has run.
     pub waiting_for: Option<Bottleneck>,

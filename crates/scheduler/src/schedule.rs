@@ -19,7 +19,7 @@ use crate::nodes::Node;
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
     CRASH_SPELL_SECONDS, FAILURES_MAX, HUNG_LATENESS, HUNG_SECONDS, LOST_FILE_SPELL_SECONDS,
-    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS,
+    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, WARNED_BYTES_MIN,
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{AttemptId, NodeId, Receipt, Unfinished};
@@ -118,7 +118,8 @@ impl Schedule {
             seconds_left: progress::seconds_left(job, &self.regions, &self.budget),
             replication: job.metrics.replication(),
             expected_replication: job.plan().map(|_| expected),
-            is_limit_out_of_reach: self.budget.is_limit_out_of_reach(),
+            is_limit_out_of_reach: self.budget.is_limit_out_of_reach()
+                && self.budget.expected > WARNED_BYTES_MIN,
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
             stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()),

@@ -119,3 +119,12 @@ fn an_overrun_that_shows_only_at_the_end_is_in_the_report() {
     let report = World::new(&model, 1, 0).run(&[]).unwrap();
     assert!(report.limit_out_of_reach_at.is_some() && report.warning.is_some());
 }
+
+#[test]
+fn a_job_that_is_mostly_headers_is_never_warned_of_its_limit() {
+    let model = connected(6, Some(PARTED_REPLICATION - 0.5)).with_points(4000);
+    let mut world = World::new(&model, 1, 0);
+    let report = world.run(&[]).unwrap();
+    assert!(report.limit_out_of_reach_at.is_some() && report.warning.is_none());
+    assert!(world.progress.iter().all(|(_, progress)| !progress.is_limit_out_of_reach));
+}

@@ -137,6 +137,13 @@ impl Model {
         model
     }
 
+    /// The same job, with files of the sizes that so many points give.
+    pub fn with_points(mut self, points: u64) -> Model {
+        (self.spec.points, self.truth) = (points, BTreeMap::new());
+        self.run();
+        self
+    }
+
     fn run(&mut self) {
         (0..self.spec.shards).for_each(|index| self.add(FileId { kind: Kind::Shard, index }, 0));
         self.graph.clone().stages().iter().for_each(|spec| self.run_stage(spec.stage));
