@@ -233,15 +233,23 @@ def test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batc
     assert len(rig.client.run("cards", "night", k=2)) == 200
 
 
-def test_one_silent_host_is_waited_for_if_another_came_back_with_an_empty_disk(start_rig):
+@pytest.mark.parametrize("loss", ["emptied", "emptied-earlier", "rolled-back"])
+def test_one_silent_host_is_waited_for_since_the_other_holder_may_have_lost_its_copy(start_rig, loss):
     rig = start_rig(4, repair_after_seconds=1000)
     rig.kestrel("backup", rig.folder / "backup")
+    for node in rig.config.nodes:
+        rig.copy_disk(node, rig.folder / node)
     rig.client.ingest("cards", rig.points(100), batch="hidden")
-    ((emptied, silent),) = rig.listed().values()
-    rig.kill(emptied), rig.kill(silent)
-    rig.cluster.wipe(emptied)
+    ((forgetful, silent),) = rig.listed().values()
+    rig.kill(forgetful), rig.kill(silent)
+    rig.cluster.wipe(forgetful)
+    if loss == "rolled-back":
+        shutil.copytree(rig.folder / forgetful, rig.config.nodes[forgetful].dir)
+    if loss == "emptied-earlier":
+        rig.cluster.up(forgetful)
     restore(rig, nodes=2)
-    rig.cluster.up(emptied)
+    rig.cluster.up(forgetful)
+    wait_for_workers(rig, 3)
     rig.client.ingest("cards", rig.points(100, 100), batch="seen")
     assert run(rig, "cards", "night").returncode == TRY_AGAIN
     rig.cluster.up()

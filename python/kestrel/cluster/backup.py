@@ -101,7 +101,6 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
         if not catalog.get("identity"):
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
-        catalog.delete(keys.EMPTIED)
         _mark_unheard(config, catalog)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
         return False

@@ -12,7 +12,7 @@ from kestrel.cluster import backup, monitoring, web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
-from kestrel.cluster.etcd import Absent, Delete, Exists, Get, Modified, Put, Session, connect
+from kestrel.cluster.etcd import Absent, Delete, Get, Modified, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host.liveness import LivenessProbe
@@ -200,10 +200,6 @@ class NodeProcess:
         # Written twice, so that a damaged file is not mistaken for another catalog's.
         own = path.read_text(errors="replace").split() if path.exists() else []
         if len(own) != 2 or own[0] != own[1]:
-            # The disk may have held orphans, whose other holders must then all be heard.
-            self._etcd.txn(
-                [Exists(keys.unheard(self._node.name))], [Put(keys.EMPTIED, True)], idempotent=True
-            )
             write_durably(path, f"{identity}\n{identity}\n")
         elif own[0] != identity:
             remedy = "`kestrel restore` a backup, or empty the folder to give its files up"

@@ -179,15 +179,12 @@ def draining(etcd: Etcd) -> set[str]:
     return {entry.key.removeprefix(keys.DRAINING) for entry in etcd.list(keys.DRAINING, fast=True)}
 
 
-def unheard(entries: list[Entry], emptied: list[Entry]) -> list[str]:
-    """The nodes that may have orphans of which nothing is known, from `keys.UNHEARD` and `keys.EMPTIED`.
+def unheard_hosts(entries: list[Entry]) -> list[str]:
+    """The hosts that may have orphans of which nothing is known, from `keys.UNHEARD`, but for those written off.
 
-    A label is on two hosts, so one silent host hides nothing, unless another has lost its disk.
-    Those that are written off are not waited for.
+    Even one counts: the other holder's disk may have been emptied or set back, which nothing need show.
     """
-    if len({entry.value for entry in entries}) < 2 and not emptied:
-        return []
-    return [entry.key.removeprefix(keys.UNHEARD) for entry in entries if entry.value]
+    return sorted({entry.value for entry in entries} - {""})
 
 
 def moved_copies(entries: Iterable[Entry]) -> dict[str, dict[str, Copies]]:

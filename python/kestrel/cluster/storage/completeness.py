@@ -19,13 +19,13 @@ _HOSTS_FOR_A_RESTORE = 2
 
 
 class _Unheard(UnavailableError):
-    """Enough hosts are silent to hide an orphan."""
+    """A silent host may hide an orphan."""
 
 
 def check_job_id(etcd: Etcd, job: str) -> None:
     """Raises if the id belongs to a committed result that the catalog has forgotten, or if that cannot be known."""
     gets = [Get(keys.UNHEARD, True), Get(keys.label("job-"), True), Get(keys.ORPHANS + "job-", True)]
-    unheard, labels, shares, emptied = catalog.read(etcd, [*gets, Get(keys.EMPTIED)]).reads
+    unheard, labels, shares = catalog.read(etcd, gets).reads
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
     for folder, label in labelled.items():
         if keys.result(job) in label["records"]:
@@ -33,8 +33,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
                 f"job {job} committed before the catalog was restored, and might now have other rows: "
                 f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
             )
-    if catalog.unheard(unheard, emptied):
-        hosts = sorted({entry.value for entry in unheard} - {""})
+    if hosts := catalog.unheard_hosts(unheard):
         raise _Unheard(
             f"not every node of {_few(hosts)} has been up since the catalog was restored, and they may hold "
             "newer batches or results: start them, or if they are gone for good, `kestrel orphans write-off HOST...`"

@@ -198,11 +198,11 @@ def purge_dropped(etcd: Etcd) -> None:
     if not etcd.list(keys.DROPPED, fast=True):
         return
     gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.UNHEARD)]
-    outcome = catalog.read(etcd, [*gets, Get(keys.EMPTIED)])
-    dropped, pins, unheard, emptied = outcome.reads
+    outcome = catalog.read(etcd, gets)
+    dropped, pins, unheard = outcome.reads
     for entry in dropped:
         batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
-        if batch.kept and catalog.unheard(unheard, emptied):
+        if batch.kept and catalog.unheard_hosts(unheard):
             continue
         if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]

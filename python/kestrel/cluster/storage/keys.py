@@ -29,7 +29,6 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     adopted/DATASET             written whenever a batch of the dataset is adopted
     unheard/NODE                the node has not reported its orphans since the catalog was restored;
                                 its host, or nothing once a person has written it off
-    emptied                     some node has come back from the restore with an empty disk
     set-back                    when a node last found the user's own etcd restored; see `witness`
 """
 
@@ -51,7 +50,6 @@ ORPHANS = "orphans/"
 LABELS = "labels/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
-EMPTIED = "emptied"
 SET_BACK = "set-back"
 #: `kestrel.cluster.jobs.records` describes these.
 JOBS = "jobs/"
