@@ -66,6 +66,36 @@ def test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks(rig):
     rig.until(lambda: not list(rig.cluster.dir.glob("node*/labels/batch-gone-*")))
 
 
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="that is how an earlier release deletes")
+def test_a_batch_of_an_earlier_release_outlasts_the_loss_of_all_its_keys(rig):
+    batch, files = ingest(rig, "forgotten")
+    as_an_earlier_release_wrote_it(rig, batch.folder)
+    assert outlasts_collection(rig, files)
+    damage = (
+        keys.manifest(batch.folder),
+        keys.batch("forgotten", "b"),
+        keys.content("forgotten", batch.digest),
+    )
+    rig.etcd.txn(then=[Delete(key) for key in damage])
+
+    if not outlasts_collection(rig, files):
+        raise FileNotFoundError(batch.folder)
+
+
+@pytest.mark.xfail(strict=True, raises=errors.ConflictError, reason="an earlier release leaves no tombstone")
+def test_a_batch_that_an_earlier_release_purges_holds_up_no_job(rig):
+    batch, files = ingest(rig, "purged")
+    rig.client.ingest("purged", rig.points(100, 100), batch="stays")
+    purge = keys.manifest(batch.folder), keys.batch("purged", "b"), keys.content("purged", batch.digest)
+    rig.etcd.txn(then=[Delete(key) for key in purge])
+    is_orphan = outlasts_collection(rig, files)
+    try:
+        assert len(rig.client.run("purged", "purged", k=2)) == 100
+    finally:
+        if is_orphan:  # Or no later test could drain a node.
+            rig.kestrel("orphans", "discard", batch.folder, "--last-copy")
+
+
 def test_a_damaged_or_missing_label_is_written_again(rig):
     batch, _ = ingest(rig, "scratched")
     damaged, missing = labels_of(rig, batch.folder)
