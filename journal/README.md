@@ -168,10 +168,12 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
+- [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
 - [Two runs shared one stage, and committed a part or a mixture](bug-shared-stage.md)
 - [On Ray, new input got the old result](bug-stale-result-on-ray.md)
+- [Files that Spark had never committed were read as input](bug-uncommitted-spark-files.md)
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
 
 ### Lost data
@@ -233,6 +235,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A member of etcd could move to a host that the others did not know](bug-appended-hosts-and-etcd.md)
 - [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
+- [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)
@@ -267,6 +270,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One stuck disk hung ingest, export, verify and repair](bug-stuck-disk-hangs.md)
 - [One stuck disk under etcd stopped the whole cluster](bug-stuck-etcd-disk.md)
 - [Two tests copied a node's folder while the node changed it](bug-test-copied-a-live-disk.md)
+- [A job of four points was warned of its replication](bug-tiny-job-warned.md)
 - [A host that no other could reach failed jobs of long tasks](bug-unreachable-host-failed-long-jobs.md)
 - [A server outlived its supervisor with no record](bug-unrecorded-server.md)
 
