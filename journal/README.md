@@ -236,6 +236,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
+- [After a restore, a dropped batch stays short of copies (open)](bug-dropped-batch-short-after-restore.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)

@@ -282,3 +282,26 @@ def test_an_acknowledged_batch_is_adopted_before_a_namesake_that_was_cut_short(s
     assert [rig.client.batches(name)[0].folder for name in names] == acknowledged
     rig.kestrel("orphans", "discard", "--all", "--last-copy")
     assert len(rig.client.run("a", "night", k=2)) == 100
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the stopped job holds the batch again")
+def test_a_restore_leaves_no_dropped_batch_short_of_copies(start_rig):
+    rig = start_rig(3)
+    dropped = rig.client.ingest("cards", rig.points(100), batch="dropped")
+    rig.client.ingest("cards", rig.points(100, 100), batch="live")
+    rig.arm("task.route.start")
+    rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--detach")
+    held = rig.caught("task.route.start")
+    rig.client.drop("cards", "dropped")
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.client.cancel("night")
+    held.unlink()
+    rig.client.delete("night")
+    rig.until(lambda: dropped.folder not in rig.folders_on_disks())
+    restore(rig)
+    short = rig.cluster.status()["short_of_copies"]
+
+    rig.kestrel("delete", "night")
+    rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+    if short:
+        pytest.fail(f"{short} files of a dropped batch were short of copies until the job was deleted")
