@@ -2,12 +2,16 @@
 
 **How it showed.** `ingest` stored other points than it had hashed, and later said that it had the first ones. On tmpfs, `knn` gave an outlier another card's key.
 
-**Cause.** A change was known by a file's times, and a write to a mapped page that is already dirty changes none.
+**Cause.** A change was known by a file's times, and a write to a mapped page that is already dirty changes none. A flush makes a disk set them again, but tmpfs, ramfs and
+an overlay on either never do, and on NFS the writer may be another machine. Hashing the file at the start and at the end still missed a write that was undone in between.
 
-**Fix.** Each file's bytes are hashed when it is opened, and again before anything is committed. `ingest` also decodes the shards that it sends, and requires the digest that it will record, which covers an array in memory and a change that is undone. Every input file is first flushed, so that on a disk the next mapped write sets its times.
+**Fix.** When an input is opened, each file is flushed and hashed, whole and in blocks of 64 KiB. Every later read is widened to whole blocks and checked against those hashes:
+the engine's (`crates/tables/src/read/blocks.rs`), those of keys and kept columns, the copy of a table, and a worker's on Ray. So all that is decoded is the bytes of one version,
+whatever the file system. The whole is hashed again before anything is committed. `ingest` also decodes the shards that it sends, and requires the digest that it will record, which covers an array in memory.
 
-**Still open.** On tmpfs, `knn` misses a mapped write that is exactly undone before it ends, as does `ingest` one to keys or kept columns alone. Only a check of every read against a hash of its block would see that.
+A private copy would have needed room for the whole input, often on the same tmpfs. Looking for open writers cannot see another user's or another machine's, and would refuse idle ones.
 
-**Test.** `test_a_write_through_an_open_memory_map_never_names_the_wrong_card`, `test_a_write_through_a_memory_map_is_noticed_even_if_it_is_undone` (expected to fail on tmpfs), `test_points_that_are_other_only_while_they_are_stored_add_nothing`.
+**Test.** In `tests/local/test_changing_input.py`, all that take `anywhere`; `test_points_that_are_other_only_while_they_are_stored_add_nothing` and `test_keys_that_are_other_only_while_they_are_read_add_nothing`.
 
-**Cost.** `knn` reads its files two more times, and `ingest` three. Input that was just written is flushed to its disk.
+**Cost.** `knn` reads its files two more times, and `ingest` three; a table on a disk is read once more before it is copied. Each read is hashed. The hashes take 128 KiB for each GiB of input,
+in the driver and in every worker. Input that was just written is flushed to its disk.

@@ -192,6 +192,7 @@ class Input:
         first_id: int = 0,
         metric: str = "euclidean",
         check_more: Callable[[], object] | None = None,
+        hashes: dict[str, bytes] | None = None,
     ) -> Input: ...
     @staticmethod
     def from_memory(
@@ -205,6 +206,10 @@ class Input:
     def shard(self, start: int, stop: int, id_offset: int = 0) -> bytes: ...
 
 def shard_digest(shard: Blob, id_offset: int) -> int: ...
+
+HASHED_BLOCK_BYTES: int
+
+def hash_blocks(bytes: bytes) -> bytes: ...
 def hash_keys(bytes: Any, offsets: Any) -> bytearray: ...
 
 class Index:

@@ -1,5 +1,9 @@
 """A batch holds one version of its files, and an export's keys can be checked against them."""
 
+import contextlib
+import mmap
+import tempfile
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -142,3 +146,28 @@ def test_a_column_may_repeat_in_a_batch_of_which_it_is_not_the_key(rig):
     rig.client.ingest("mixed", cards(rig), id_column="card")
     rig.client.ingest("mixed", rig.points(50, 7000).append_column("card", [["one"] * 50]), keep="card")
     assert len(rig.client.run("mixed", "mixed")) == 650
+
+
+def test_keys_that_are_other_only_while_they_are_read_add_nothing(rig, monkeypatch):
+    """tmpfs sets no times for a write through a memory map."""
+    table, spooled = cards(rig), kept_files.spooled
+
+    def encoded(rows: pa.Table) -> bytes:
+        pq.write_table(rows, sink := pa.BufferOutputStream(), compression="none", use_dictionary=False)
+        return sink.getvalue().to_pybytes()
+
+    @contextlib.contextmanager
+    def spool_other_keys(*arguments):
+        mapped[:] = encoded(table[::-1])
+        with spooled(*arguments) as files:
+            mapped[:] = encoded(table)
+            yield files
+
+    monkeypatch.setattr(kept_files, "spooled", spool_other_keys)
+    with (
+        tempfile.NamedTemporaryFile(dir="/dev/shm", suffix=".parquet", buffering=0) as file,
+        mmap.mmap(file.fileno(), file.write(encoded(table))) as mapped,
+        pytest.raises(errors.InputError, match="was changed or removed"),
+    ):
+        rig.client.ingest("mapped-keys", file.name, id_column="card")
+    assert "mapped-keys" not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]

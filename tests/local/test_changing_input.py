@@ -1,9 +1,10 @@
 """An input that changes under a job fails it. No result mixes two versions of a file."""
 
+import contextlib
 import mmap
 import os
+import pickle
 import shutil
-import subprocess
 import tempfile
 from pathlib import Path
 
@@ -12,7 +13,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from deltalake import convert_to_deltalake
 from kestrel import _native, cli, errors
+from kestrel.io.lake.pinning import ParquetRows
+from kestrel.io.shards import PinnedInput
+from kestrel.io.source import Reading
 
 VECTORS = np.random.default_rng(0).normal(size=(500, 4)).astype(np.float32)
 CARDS = pa.table({"card": [f"card-{row:03}" for row in range(500)], "vector": list(VECTORS)})
@@ -137,12 +142,68 @@ def test_a_write_through_an_open_memory_map_never_names_the_wrong_card(anywhere,
             kestrel.knn(path, id_column="card")
 
 
-def test_a_write_through_a_memory_map_is_noticed_even_if_it_is_undone(anywhere, around_search, request):
-    if subprocess.check_output(["stat", "-f", "-c%T", anywhere]).strip() == b"tmpfs":
-        reason = "tmpfs stamps no such write, and the bytes are compared only at the start and at the end"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason))
-    mapped = np.lib.format.open_memmap(anywhere / "a.npy", "w+", np.float32, VECTORS.shape)
-    mapped[:] = VECTORS
-    around_search(lambda: np.copyto(mapped, -VECTORS), lambda: np.copyto(mapped, VECTORS))
+@contextlib.contextmanager
+def mapped_writer(path):
+    """Yields a function that writes the rows forwards or backwards, through a map whose pages are already dirty."""
+    versions = {step: write(path, step).read_bytes() for step in (-1, 1)}
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+
+        def rewrite(step):
+            mapped[:] = versions[step]
+
+        rewrite(1)
+        yield rewrite
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "npy", "fbin", "fvecs"])
+def test_a_write_through_a_memory_map_is_noticed_even_if_it_is_undone(anywhere, around_search, suffix):
+    with mapped_writer(anywhere / f"cards.{suffix}") as rewrite:
+        kestrel.knn(anywhere, id_column="card")  # An open map alone is no reason to refuse.
+        rewrite(1)
+        around_search(lambda: rewrite(-1), lambda: rewrite(1))
+        with pytest.raises(errors.InputError, match=REFUSAL):
+            kestrel.knn(anywhere, id_column="card")
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+@pytest.mark.parametrize("row", [0, 17_000, 39_999])
+def test_one_value_that_is_other_only_during_the_search_is_noticed(anywhere, around_search, order, row):
+    mapped = np.lib.format.open_memmap(anywhere / "a.npy", "w+", np.float32, (40_000, 3), order == "F")
+    mapped[:] = np.random.default_rng(0).normal(size=mapped.shape)
+
+    def negate():
+        mapped[row, 2] *= -1
+
+    assert kestrel.knn(anywhere, 1).report["digest"] == kestrel.knn(mapped, 1).report["digest"]
+    around_search(negate, negate)
     with pytest.raises(errors.InputError, match=REFUSAL):
-        kestrel.knn(anywhere)
+        kestrel.knn(anywhere, 1)
+
+
+@pytest.mark.parametrize("is_table", [False, True])
+def test_keys_that_are_other_only_while_they_are_read_are_noticed(anywhere, monkeypatch, is_table):
+    batches = ParquetRows.batches
+
+    def read_backwards(*given):
+        rewrite(-1)
+        try:
+            yield from batches(*given)
+        finally:
+            rewrite(1)
+
+    with mapped_writer(anywhere / "cards.parquet") as rewrite:
+        if is_table:
+            convert_to_deltalake(anywhere)
+        monkeypatch.setattr(ParquetRows, "batches", read_backwards)
+        with pytest.raises(errors.InputError, match=REFUSAL):
+            kestrel.knn(anywhere, id_column="card")
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "npy"])
+def test_a_worker_on_ray_reads_only_the_bytes_that_the_driver_saw(anywhere, suffix):
+    with mapped_writer(anywhere / f"cards.{suffix}") as rewrite:
+        sent = pickle.loads(pickle.dumps(PinnedInput([anywhere], Reading(id_column="card"))))
+        sent.load(0)
+        rewrite(-1)
+        with pytest.raises(errors.InputError, match=REFUSAL):
+            sent.load(0)

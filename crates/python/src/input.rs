@@ -1,15 +1,17 @@
 //! Input files and arrays: opened, validated, and cut into shards.
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use kestrel_search::Points;
-use kestrel_tables::{Element, IdSource, InputOptions, Problem, TableError};
+use kestrel_tables::{Element, IdSource, InputFile, InputOptions, Problem, TableError};
 use kestrel_task::{Metric, TaskError};
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyIndexError;
 use pyo3::prelude::*;
-use pyo3::types::PyByteArray;
+use pyo3::pybacked::PyBackedBytes;
+use pyo3::types::{PyByteArray, PyBytes};
 
 use crate::buffers::borrowed;
 use crate::call::{Failure, interruptible};
@@ -39,9 +41,10 @@ pub struct Input(pub kestrel_tables::Input, Option<Py<PyAny>>);
 #[pymethods]
 impl Input {
     /// `check_more` raises if the input has changed in a way that the files' sizes and times do not show.
+    /// `hashes` has the `hash_blocks` of some files, by path. Every read of those is checked against them.
     #[staticmethod]
     #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
-    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0, metric="euclidean", check_more=None))]
+    #[pyo3(signature = (paths, id_column="id".into(), vector_column="vector".into(), round_float64=false, first_id=0, metric="euclidean", check_more=None, hashes=None))]
     fn open(
         py: Python<'_>,
         paths: Vec<PathBuf>,
@@ -51,7 +54,14 @@ impl Input {
         first_id: u64,
         metric: &str,
         check_more: Option<Py<PyAny>>,
+        hashes: Option<HashMap<PathBuf, PyBackedBytes>>,
     ) -> PyResult<Self> {
+        let numbers =
+            |bytes: &PyBackedBytes| bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
+        let file = |path: &PathBuf| {
+            InputFile::new(path.clone(), hashes.as_ref().and_then(|all| all.get(path)).map(numbers))
+        };
+        let files = paths.iter().map(file).collect();
         let options = InputOptions {
             id_column,
             vector_column,
@@ -61,7 +71,7 @@ impl Input {
             metric: parse_metric(metric)?,
             ..InputOptions::default()
         };
-        Ok(Self(interruptible(py, |_| Ok(kestrel_tables::Input::open(&paths, &options)?))?, check_more))
+        Ok(Self(interruptible(py, |_| Ok(kestrel_tables::Input::open_hashed(files, &options)?))?, check_more))
     }
 
     /// Borrows `values`, the bytes of a row-major matrix, and copies `ids`, which come with the name of their first type.
@@ -191,6 +201,13 @@ pub fn shard_digest(py: Python<'_>, shard: &Blob, id_offset: u64) -> PyResult<u1
     };
     let digest = py.detach(|| kestrel_tables::decode_shard_head(shard.0.clone(), u64::MAX).map(digest));
     Ok(digest.map_err(Failure::from)?)
+}
+
+/// A little-endian uint64 for each block of `HASHED_BLOCK_BYTES`.
+#[pyfunction]
+pub fn hash_blocks(py: Python<'_>, bytes: PyBackedBytes) -> Bound<'_, PyBytes> {
+    let hashes: Vec<u64> = py.detach(|| kestrel_tables::hash_blocks(&bytes).collect());
+    PyBytes::new(py, bytemuck::cast_slice(&hashes))
 }
 
 /// A little-endian uint64 for each value of an Arrow array of large binaries, given its two buffers.

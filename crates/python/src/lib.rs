@@ -32,7 +32,9 @@ mod _native {
     #[pymodule_export]
     use crate::index::{Index, kernels};
     #[pymodule_export]
-    use crate::input::{Input, hash_keys, shard_digest};
+    use crate::input::{Input, hash_blocks, hash_keys, shard_digest};
+    #[pymodule_export]
+    const HASHED_BLOCK_BYTES: usize = kestrel_tables::HASHED_BLOCK_BYTES;
     #[pymodule_export]
     use crate::local::{run_local, usable_cores};
     #[pymodule_export]

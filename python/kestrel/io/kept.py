@@ -22,6 +22,7 @@ from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
 from kestrel.io import keys
 from kestrel.io.lake import store
+from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
 
@@ -58,11 +59,14 @@ class KeptColumns:
         self._read = read
 
     @classmethod
-    def of_files(cls, points: _native.Input, id_column: str, keep: Sequence[str]) -> "KeptColumns":
+    def of_files(
+        cls, points: _native.Input, contents: Contents, id_column: str, keep: Sequence[str]
+    ) -> "KeptColumns":
         """Of the local files that the engine has opened."""
         paths, first_ids = zip(*points.files(), strict=True)
         try:
-            files = [PinnedFile(store.head(path) or store.Object(path, 0, "")) for path in paths]
+            found = (store.head(path) or store.Object(path, 0, "") for path in paths)
+            files = [PinnedFile(each).checked_by(contents) for each in found]
             ids = id_column, points.is_numbered, points.has_key
             columns = cls.of_pinned(files, first_ids, *ids, keep, points.check_unchanged)
             if points.has_key:

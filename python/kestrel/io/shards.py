@@ -34,9 +34,9 @@ class _MatrixRows:
     """The rows of a pinned .npy, .fvecs or .fbin file, or one of their kin. Opening reads the header."""
 
     def __init__(self, pinned: PinnedFile, suffix: str):
-        self._object, self._is_fortran = pinned.object, False
+        self._object, self._blocks, self._is_fortran = pinned.object, pinned.blocks, False
         try:
-            self._read_header(store.Reader(pinned.object), suffix)
+            self._read_header(pinned.reader(), suffix)
             if self._offset + self.rows * self._row.itemsize != self._object.size:
                 raise ValueError(f"{self._object.size} bytes are not {self.rows} rows of {self._dim} values")
         except (ValueError, struct.error) as error:
@@ -70,7 +70,7 @@ class _MatrixRows:
 
     def _items(self, kind: np.dtype, *bounds: int) -> np.ndarray:
         start, stop = (self._offset + bound * kind.itemsize for bound in bounds)
-        return np.frombuffer(store.read(self._object, start, stop), kind)
+        return np.frombuffer(store.read(self._object, start, stop, self._blocks), kind)
 
 
 def _open(file: PinnedFile) -> _MatrixRows | pinning.ParquetRows:
@@ -128,6 +128,7 @@ class PinnedInput:
         files = [file for each in pinned for file in each.files]
         listing.refuse_repeats(file.object.url for file in files)
         self._contents = Contents(file.object for file in files)
+        files = [file.checked_by(self._contents) for file in files]
         measured = in_parallel(measure, files, REQUESTS_AT_ONCE)
         if not (with_rows := [each for each in measured if each[1]]):
             raise InputError(f"{', '.join(self.names)} has no rows; give at least one point")
@@ -163,7 +164,7 @@ class PinnedInput:
     def fingerprint(self) -> str:
         """Equal for two inputs only if they are the same rows of the same versions of the same files, read alike."""
         digest = hashlib.sha256(repr(self._options).encode())
-        for found, stored, deleted, partition in self.files:
+        for found, stored, deleted, partition, _ in self.files:
             deleted = None if deleted is None else deleted.tolist()
             digest.update(repr((found, self._columns, stored, deleted, partition)).encode())
         digest.update(repr(self._contents.digests).encode())

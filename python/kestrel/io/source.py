@@ -63,22 +63,27 @@ def open_files(
     # The engine words what is wrong with a file that cannot be read.
     contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
     id_column, vector_column, round_float64, metric = reading
-    points = Input.open(files, id_column, vector_column, round_float64, first_id, metric, check_more)
+    points = Input.open(
+        files, id_column, vector_column, round_float64, first_id, metric, check_more, contents.blocks
+    )
     kept, is_numbered = None, points.is_numbered and not first_id
     if points.has_key or keeps_any(keep, id_column):
         from kestrel.io.kept import KeptColumns
 
-        kept = KeptColumns.of_files(points, id_column, keep)
-    if is_numbered and not points.has_key and _numbers_are_ids(points):
+        kept = KeptColumns.of_files(points, contents, id_column, keep)
+    if is_numbered and not points.has_key and _numbers_are_ids(points, contents):
         is_numbered = False
     return Source(points, kept, is_numbered)
 
 
-def _numbers_are_ids(points: Input) -> bool:
+def _numbers_are_ids(points: Input, contents: Contents) -> bool:
     """See `ParquetRows.has_index_of_ids`."""
     from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
 
     files = [(store.head(path), first_id) for path, first_id in points.files()]
     tables = [(file, first_id) for file, first_id in files if file and not matrix_suffix(file)]
-    indexed = [ParquetRows(PinnedFile(file)).has_index_of_ids(first_id) for file, first_id in tables]
+    indexed = [
+        ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(first_id)
+        for file, first_id in tables
+    ]
     return all(indexed)

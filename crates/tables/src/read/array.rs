@@ -1,22 +1,24 @@
 //! A matrix with a row for each point: an array that the caller holds, a .npy file, or a file in one of the formats of
 //! the benchmarks of approximate search.
 
-use std::fs::File;
-use std::io::{BufReader, Read, Seek};
+use std::io::Read;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_search::Points;
 use npyz::{DType, NpyFile, Order};
+use parquet::file::reader::Length;
 
-use super::DIM_MAX;
+use super::blocks::Reader;
 use super::values::{Coordinates, Element};
+use super::{DIM_MAX, InputFile};
 use crate::{IdType, Problem};
 
 /// Small enough to be checked while it is still in the cache.
 const BLOCK_BYTES: usize = 256 << 10;
+/// The same for a column-major file. Each column is a read of its own, which costs at least one hashed block.
+const COLUMNS_BYTES: usize = 4 << 20;
 
 pub(super) struct Array {
     pub rows: u64,
@@ -28,13 +30,13 @@ pub(super) struct Array {
 
 enum Storage {
     Dense {
-        path: PathBuf,
+        source: Arc<InputFile>,
         offset: u64,
         is_big_endian: bool,
         order: Order,
     },
     /// Each row begins with its length, in [`LENGTH_BYTES`].
-    Prefixed(PathBuf),
+    Prefixed(Arc<InputFile>),
     Memory {
         values: Bytes,
         ids: Option<Vec<u64>>,
@@ -83,8 +85,8 @@ impl Array {
         Ok(Self { rows: rows as u64, dim, id_type, element, storage: Storage::Memory { values, ids } })
     }
 
-    pub fn open_npy(path: &Path) -> Result<Self, Problem> {
-        let mut reader = BufReader::new(File::open(path)?);
+    pub fn open_npy(source: &Arc<InputFile>) -> Result<Self, Problem> {
+        let mut reader = source.open()?;
         let header =
             NpyFile::new(&mut reader).map_err(|_| Problem::damaged("its header cannot be parsed"))?;
         let name = match header.dtype() {
@@ -108,28 +110,32 @@ impl Array {
         let (&[rows, dim], order) = (header.shape(), header.order()) else {
             return Err(Problem::ArrayType(format!("an array of shape {:?}", header.shape())));
         };
-        let (dim, offset) = (checked_dim(dim)?, reader.stream_position()?);
-        check_rows(rows, reader.get_ref().metadata()?.len() - offset, dim * element.bytes())?;
+        let (dim, offset) = (checked_dim(dim)?, reader.position);
+        check_rows(rows, reader.len() - offset, dim * element.bytes())?;
         let storage =
-            Storage::Dense { path: path.into(), offset, is_big_endian: name.starts_with('>'), order };
+            Storage::Dense { source: source.clone(), offset, is_big_endian: name.starts_with('>'), order };
         Ok(Self { rows, dim, id_type: IdType::UINT64, element, storage })
     }
 
     /// Opens a file of one of the [`RAW_FORMATS`].
-    pub fn open_raw(path: &Path, element: Element, is_prefixed: bool) -> Result<Self, Problem> {
-        let mut file = File::open(path)?;
-        let (size, mut word) = (file.metadata()?.len(), [0; LENGTH_BYTES]);
+    pub fn open_raw(source: &Arc<InputFile>, element: Element, is_prefixed: bool) -> Result<Self, Problem> {
+        let mut file = source.open()?;
+        let (size, mut word) = (file.len(), [0; LENGTH_BYTES]);
         let mut next = || file.read_exact(&mut word).map(|()| u64::from(u32::from_le_bytes(word)));
         let (rows, dim, storage) = if is_prefixed {
             let dim = checked_dim(next()?)?;
             let row_bytes = LENGTH_BYTES + dim * element.bytes();
             let rows = size.div_ceil(row_bytes as u64);
             check_rows(rows, size, row_bytes)?;
-            (rows, dim, Storage::Prefixed(path.into()))
+            (rows, dim, Storage::Prefixed(source.clone()))
         } else {
             let (rows, dim, offset) = (next()?, checked_dim(next()?)?, 2 * LENGTH_BYTES as u64);
             check_rows(rows, size - offset, dim * element.bytes())?;
-            (rows, dim, Storage::Dense { path: path.into(), offset, is_big_endian: false, order: Order::C })
+            (
+                rows,
+                dim,
+                Storage::Dense { source: source.clone(), offset, is_big_endian: false, order: Order::C },
+            )
         };
         Ok(Self { rows, dim, id_type: IdType::UINT64, element, storage })
     }
@@ -161,8 +167,8 @@ impl Array {
             Storage::Memory { values, .. } => values[places.start * row_bytes..places.end * row_bytes]
                 .chunks(BLOCK_BYTES)
                 .try_for_each(|block| coordinates.append(block)),
-            Storage::Prefixed(path) => {
-                let (file, mut block, stride) = (File::open(path)?, Vec::new(), LENGTH_BYTES + row_bytes);
+            Storage::Prefixed(source) => {
+                let (file, mut block, stride) = (source.open()?, Vec::new(), LENGTH_BYTES + row_bytes);
                 for start in places.clone().step_by(BLOCK_BYTES / stride) {
                     block.resize((BLOCK_BYTES / stride).min(places.end - start) * stride, 0);
                     file.read_exact_at(&mut block, (start * stride) as u64)?;
@@ -176,10 +182,11 @@ impl Array {
                 }
                 Ok(())
             }
-            Storage::Dense { path, offset, is_big_endian, order } => {
-                let (file, mut block) = (File::open(path)?, Vec::new());
-                for start in places.clone().step_by(BLOCK_BYTES / row_bytes) {
-                    block.resize((BLOCK_BYTES / row_bytes).min(places.end - start) * row_bytes, 0);
+            Storage::Dense { source, offset, is_big_endian, order } => {
+                let (file, mut block) = (source.open()?, Vec::new());
+                let step = if *order == Order::C { BLOCK_BYTES } else { COLUMNS_BYTES } / row_bytes;
+                for start in places.clone().step_by(step) {
+                    block.resize(step.min(places.end - start) * row_bytes, 0);
                     match order {
                         Order::C => file.read_exact_at(&mut block, offset + (start * row_bytes) as u64)?,
                         Order::Fortran => {
@@ -197,7 +204,7 @@ impl Array {
     }
 
     /// Fills `block` with rows of a column-major file, the first of which begins at `offset`.
-    fn read_columns(&self, file: &File, offset: u64, block: &mut [u8]) -> std::io::Result<()> {
+    fn read_columns(&self, file: &Reader, offset: u64, block: &mut [u8]) -> std::io::Result<()> {
         let width = self.element.bytes();
         let mut values = vec![0; block.len() / self.dim];
         for column in 0..self.dim {

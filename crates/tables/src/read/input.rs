@@ -1,10 +1,9 @@
 //! All the files of an input, as one sequence of rows.
 
-use std::fs::File;
 use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use kestrel_search::Points;
@@ -17,7 +16,7 @@ use super::id_set::{IDS_IN_MEMORY_MAX, IdSet};
 use super::pin::Pin;
 use super::table::{IdSource, Origin, Table};
 use super::values::normalise;
-use super::{Element, InputOptions, overlapping};
+use super::{Element, InputFile, InputOptions, overlapping};
 use crate::error::distrusting;
 use crate::{IdType, Problem, TableError};
 
@@ -51,17 +50,17 @@ enum Source {
 }
 
 impl Source {
-    fn open(path: &Path, options: &InputOptions) -> Result<Self, Problem> {
+    fn open(file: &Arc<InputFile>, options: &InputOptions) -> Result<Self, Problem> {
         let mut magic = Vec::new();
-        File::open(path)?.take(6).read_to_end(&mut magic)?;
-        let extension = extension(path);
+        file.open()?.take(6).read_to_end(&mut magic)?;
+        let extension = extension(&file.path);
         if let Some(element) = raw_element(&extension) {
-            return Ok(Self::Array(Array::open_raw(path, element, extension.ends_with("vecs"))?));
+            return Ok(Self::Array(Array::open_raw(file, element, extension.ends_with("vecs"))?));
         }
         Ok(match (&magic[..], &extension[..]) {
-            (b"\x93NUMPY", _) => Self::Array(Array::open_npy(path)?),
+            (b"\x93NUMPY", _) => Self::Array(Array::open_npy(file)?),
             ([b'P', b'A', b'R', b'1', ..], _) => {
-                Self::Table(Table::open(Origin::File(path.into()), options)?)
+                Self::Table(Table::open(Origin::File(file.clone()), options)?)
             }
             ([0x89, b'H', b'D', b'F', ..], _) => return Err(Problem::Format("an HDF5 file")),
             ([b'P', b'K', 3, 4, ..], _) => return Err(Problem::Format("a zip archive, such as .npz or .pt")),
@@ -70,7 +69,7 @@ impl Source {
             (_, "csv" | "tsv" | "txt" | "json" | "jsonl") => return Err(Problem::Format("a text file")),
             (_, "ivecs" | "ibin") => return Err(Problem::Format("a file of neighbours' numbers")),
             (_, "safetensors") => return Err(Problem::Format("a safetensors file")),
-            _ => Self::Table(Table::open(Origin::File(path.into()), options)?),
+            _ => Self::Table(Table::open(Origin::File(file.clone()), options)?),
         })
     }
 
@@ -107,17 +106,22 @@ impl Source {
 impl Input {
     /// Opens these files, in this order. The Python package decides which files a folder or a glob stands for.
     pub fn open(paths: &[PathBuf], options: &InputOptions) -> Result<Self, TableError> {
-        let pins = Pin::all(paths.into())?;
+        Self::open_hashed(paths.iter().map(|path| InputFile::new(path.clone(), None)).collect(), options)
+    }
+
+    /// The same for files that may come with the hashes of their blocks.
+    pub fn open_hashed(files: Vec<InputFile>, options: &InputOptions) -> Result<Self, TableError> {
+        let pins = Pin::all(files)?;
         if options.wait_for_clock_tick {
             Pin::wait_for_clock_tick(&pins);
         }
         let open = |pin: &Pin| {
-            let (name, source) = (pin.path.display(), distrusting(|| Source::open(&pin.path, options)));
+            let (name, source) = (pin.file.path.display(), distrusting(|| Source::open(&pin.file, options)));
             pin.check()?;
             Ok((name.to_string(), source.map_err(|problem| problem.in_file(name))?, Some(pin.clone())))
         };
         let sources = pins.iter().map(open).collect::<Result<_, TableError>>()?;
-        let name = paths.first().map_or("the input".into(), |path| path.display().to_string());
+        let name = pins.first().map_or("the input".into(), |pin| pin.file.path.display().to_string());
         Ok(Self { pins, ..Self::new(&name, sources, options)? })
     }
 

@@ -1,6 +1,7 @@
 //! Validated points, from any range of rows of any number of files.
 
 mod array;
+mod blocks;
 mod column;
 mod digest;
 mod id_set;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use kestrel_search::Points;
 use kestrel_task::Metric;
 
+pub use blocks::{HASHED_BLOCK_BYTES, InputFile, hash_blocks};
 pub use digest::{digest_of, hash_keys};
 pub use input::Input;
 pub use table::IdSource;

@@ -1,12 +1,12 @@
 //! The version of an input file, so that all reads of it see the same bytes or fail.
-//!
-//! A file is opened anew for each read, since an input may have more files than a process may hold open.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use super::InputFile;
 use crate::{Problem, TableError};
 
 /// Two ticks of the slowest clock with which Linux stamps files.
@@ -14,10 +14,10 @@ const FINE_TICK: Duration = Duration::from_millis(20);
 /// The same for a file system that keeps only whole seconds.
 const COARSE_TICK: Duration = Duration::from_secs(2);
 
-/// A path, and what it named when the input was opened.
+/// A file, and what its path named when the input was opened.
 #[derive(Clone)]
 pub struct Pin {
-    pub path: PathBuf,
+    pub file: Arc<InputFile>,
     version: Version,
 }
 
@@ -55,12 +55,12 @@ impl Version {
 
 impl Pin {
     /// Pins each path to what it names now.
-    pub fn all(paths: Vec<PathBuf>) -> Result<Vec<Self>, TableError> {
-        let pin = |path: PathBuf| match Version::of(&path) {
-            Ok(version) => Ok(Self { path, version }),
-            Err(error) => Err(Problem::from(error).in_file(path.display())),
+    pub fn all(files: Vec<InputFile>) -> Result<Vec<Self>, TableError> {
+        let pin = |file: InputFile| match Version::of(&file.path) {
+            Ok(version) => Ok(Self { file: Arc::new(file), version }),
+            Err(error) => Err(Problem::from(error).in_file(file.path.display())),
         };
-        paths.into_iter().map(pin).collect()
+        files.into_iter().map(pin).collect()
     }
 
     /// If a file was written just now, waits until a further write would show.
@@ -70,11 +70,11 @@ impl Pin {
 
     /// Call this after a read, even one that failed: a change is the likelier cause, and the one to report.
     pub fn check(&self) -> Result<(), TableError> {
-        let problem = match Version::of(&self.path).map_err(Problem::from) {
-            Ok(version) if version == self.version => return Ok(()),
+        let problem = match Version::of(&self.file.path).map_err(Problem::from) {
+            Ok(version) if version == self.version && !self.file.has_differed() => return Ok(()),
             Ok(_) | Err(Problem::Missing) => Problem::Changed,
             Err(problem) => problem,
         };
-        Err(problem.in_file(self.path.display()))
+        Err(problem.in_file(self.file.path.display()))
     }
 }

@@ -1,8 +1,6 @@
 //! A Parquet file with a column of ids, and either a column of vectors or a column for each coordinate.
 
-use std::fs::File;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,21 +15,18 @@ use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::column::{Column, LaterPages};
 use super::values::{Coordinates, Element};
-use super::{DIM_MAX, InputOptions, overlapping};
+use super::{DIM_MAX, InputFile, InputOptions, overlapping};
 use crate::{IdType, Problem};
 
-/// A file is opened anew for each read, since an input may have more files than a process may hold.
 pub(super) enum Origin {
-    File(PathBuf),
+    File(Arc<InputFile>),
     Memory(Bytes),
 }
 
 impl Origin {
     pub fn pages(&self, chunk: &ColumnChunkMetaData) -> Result<Box<dyn PageReader>, Problem> {
         Ok(match self {
-            Self::File(path) => {
-                Box::new(SerializedPageReader::new(Arc::new(File::open(path)?), chunk, 0, None)?)
-            }
+            Self::File(file) => Box::new(SerializedPageReader::new(Arc::new(file.open()?), chunk, 0, None)?),
             Self::Memory(bytes) => {
                 Box::new(SerializedPageReader::new(Arc::new(bytes.clone()), chunk, 0, None)?)
             }
@@ -71,7 +66,7 @@ struct Group {
 impl Table {
     pub fn open(origin: Origin, options: &InputOptions) -> Result<Self, Problem> {
         let metadata = match &origin {
-            Origin::File(path) => ParquetMetaDataReader::new().parse_and_finish(&File::open(path)?)?,
+            Origin::File(file) => ParquetMetaDataReader::new().parse_and_finish(&file.open()?)?,
             Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
         };
         let schema = metadata.file_metadata().schema_descr();

@@ -1,6 +1,7 @@
 """Knows files by their bytes, where their versions cannot be trusted.
 
 A disk file's time can be set back, and a write through a memory map need not change it. Some stores give no ETag.
+A change may also be undone before the end, so each read in between is checked against the hashes of its blocks.
 """
 
 import contextlib
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import xxhash
 
+from kestrel import _native
 from kestrel.core.files import sync
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError
@@ -30,32 +32,38 @@ class Contents:
             if not store.is_url(file.url):
                 with contextlib.suppress(OSError):
                     sync(Path(file.url))
-        self.digests = _digests(self._files)
+        self.digests, blocks = _hashed(self._files)
+        #: By URL, the hashes of each file's blocks, for `store.read` and for the engine.
+        self.blocks = {file.url: hashes for file, hashes in zip(self._files, blocks, strict=True)}
 
     def require_unchanged(self) -> None:
         """Raises `InputError` if any file has other bytes now."""
-        for file, before, now in zip(self._files, self.digests, _digests(self._files), strict=True):
+        for file, before, now in zip(self._files, self.digests, _hashed(self._files)[0], strict=True):
             if before != now:
                 raise InputError(
                     f"{file.url} was changed or removed while it was in use; start again once nothing writes to it"
                 )
 
 
-def _digests(files: list[store.Object]) -> list[int]:
-    def of_span(span: tuple[int, int]) -> int:
-        file, start = files[span[0]], span[1]
+def _hashed(files: list[store.Object]) -> tuple[list[int], list[bytes]]:
+    """Each file's digest, and the hashes of its blocks, from one reading."""
+
+    def of_span(span: tuple[int, int]) -> tuple[int, list[bytes]]:
+        file, start, hashes = files[span[0]], span[1], []
         digest, step = (
             xxhash.xxh3_128(seed=start),
             _BUCKET_READ_BYTES if store.is_url(file.url) else _DISK_READ_BYTES,
         )
         for at in range(start, min(start + _SPAN_BYTES, file.size), step):
-            digest.update(store.read(file, at, at + step))
-        return digest.intdigest()
+            digest.update(data := store.read(file, at, at + step))
+            hashes.append(_native.hash_blocks(data))
+        return digest.intdigest(), hashes
 
     spans = [
         (number, start) for number, file in enumerate(files) for start in range(0, file.size, _SPAN_BYTES)
     ]
-    digests = [0] * len(files)
-    for (number, _), digest in zip(spans, in_parallel(of_span, spans), strict=True):
+    digests, blocks = [0] * len(files), [[] for _ in files]
+    for (number, _), (digest, hashes) in zip(spans, in_parallel(of_span, spans), strict=True):
         digests[number] ^= digest
-    return digests
+        blocks[number] += hashes
+    return digests, list(map(b"".join, blocks))

@@ -16,6 +16,7 @@ from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io.lake import integrity, listing, manifest, store
+from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
     from kestrel.io.lake.pinning import PinnedPath
@@ -104,13 +105,11 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
 
     def copy(file: pinning.PinnedFile) -> Path | None:
         url = file.object.url
-        if not pinned.is_table and not store.is_url(url):
-            return Path(url)
         if ".." in url.split("/"):
             raise InputError(f"{url} has '..' in its name; rename it")
         target = spool / url.lstrip("/")
         if not pinned.is_table:
-            return _copy(file.object, target)
+            return _copy(file.object, target, file.blocks)
         if not (live := pinning.ParquetRows(file)).rows:
             return None
         # Without the column `id`, rows are numbered.
@@ -134,17 +133,21 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
                 writer.write_batch(batch)
         return target
 
+    if not pinned.is_table and not store.is_url(pinned.name):
+        return [Path(file.object.url) for file in pinned.files]
     id_column, *vector_columns = pinning.column_names(columns)
-    if not (copies := list(filter(None, in_parallel(copy, pinned.files)))):
+    contents = Contents(file.object for file in pinned.files)
+    files = [file.checked_by(contents) for file in pinned.files]
+    if not (copies := list(filter(None, in_parallel(copy, files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
     return copies
 
 
-def _copy(found: store.Object, target: Path) -> Path:
+def _copy(found: store.Object, target: Path, blocks: bytes | None = None) -> Path:
     target.parent.mkdir(parents=True, exist_ok=True)
     if not store.is_url(found.url):
         target.symlink_to(found.url)
         return target
     with open(target, "wb") as file:
-        shutil.copyfileobj(store.Reader(found), file, _COPY_BYTES)
+        shutil.copyfileobj(store.Reader(found, blocks), file, _COPY_BYTES)
     return target

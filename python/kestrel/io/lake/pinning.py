@@ -19,6 +19,7 @@ import pyarrow.parquet as pq
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError, NotFoundError
 from kestrel.io.lake import listing, logs, store, tables
+from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 from kestrel.io.lake.tables import Column
 
@@ -40,6 +41,16 @@ class PinnedFile(NamedTuple):
     deleted: np.ndarray | None = None
     #: The columns whose one value its table records for it.
     partition: dict[str, pa.Scalar] | None = None
+    #: The hashes of its blocks, if it is among some `Contents`.
+    blocks: bytes | None = None
+
+    def checked_by(self, contents: Contents) -> PinnedFile:
+        """The same file, of which only the bytes that `contents` saw can be read."""
+        return self._replace(blocks=contents.blocks.get(self.object.url))
+
+    def reader(self) -> store.Reader:
+        """Its bytes, as a seekable file."""
+        return store.Reader(self.object, self.blocks)
 
 
 class PinnedPath(NamedTuple):
@@ -96,10 +107,10 @@ class ParquetRows:
     """
 
     def __init__(self, pinned: PinnedFile):
-        self._object, self._url = pinned.object, pinned.object.url
+        self._pinned, self._url = pinned, pinned.object.url
         with self._blaming_the_file():
             self._file = pq.ParquetFile(
-                store.Reader(pinned.object),
+                pinned.reader(),
                 buffer_size=_BUFFER_BYTES,
                 pre_buffer=False,
                 page_checksum_verification=True,
@@ -151,7 +162,7 @@ class ParquetRows:
         for path in (path for path in paths if f"{path}.".startswith(f"{stored}.")):
             with self._blaming_the_file():
                 options = {"metadata": self._file.metadata, "buffer_size": _BUFFER_BYTES, "pre_buffer": False}
-                file = pq.ParquetFile(store.Reader(self._object), coerce_int96_timestamp_unit="ms", **options)
+                file = pq.ParquetFile(self._pinned.reader(), coerce_int96_timestamp_unit="ms", **options)
                 for batch in file.iter_batches(columns=[path], use_threads=False):
                     times = batch[0]
                     while pa.types.is_nested(times.type):

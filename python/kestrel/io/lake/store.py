@@ -18,6 +18,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import NamedTuple
 
+from kestrel import _native
 from kestrel.core import extras
 from kestrel.core.files import sync
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
@@ -90,9 +91,16 @@ def below(url: str) -> list[Object]:
     return sorted(_backend(url).below(url), key=lambda found: found.url.split("/"))
 
 
-def read(found: Object, start: int = 0, stop: int | None = None) -> bytes:
-    """Some bytes of that very version. Raises `InputError` if it has changed."""
+def read(found: Object, start: int = 0, stop: int | None = None, blocks: bytes | None = None) -> bytes:
+    """Some bytes of that very version. Raises `InputError` if it has changed, or its `blocks` have other hashes."""
     stop, backend = found.size if stop is None else min(stop, found.size), _backend(found.url)
+    if blocks is not None and start < stop:
+        size = _native.HASHED_BLOCK_BYTES
+        first, last = start // size, -(-stop // size)
+        data = read(found, first * size, last * size)
+        if _native.hash_blocks(data) != blocks[8 * first : 8 * last]:
+            raise found.changed()
+        return data[start - first * size : stop - first * size]
     starts = range(start, stop, _REQUEST_BYTES_MAX)
     return b"".join(backend.read(found, at, min(stop, at + _REQUEST_BYTES_MAX)) for at in starts)
 
@@ -135,8 +143,8 @@ def _persistently(request: Callable):
 class Reader(io.RawIOBase):
     """A seekable file over one version of an object. Each read is a request."""
 
-    def __init__(self, found: Object):
-        self._object, self._at = found, 0
+    def __init__(self, found: Object, blocks: bytes | None = None):
+        self._object, self._blocks, self._at = found, blocks, 0
 
     def readable(self) -> bool:
         """True, as the file protocol asks."""
@@ -153,7 +161,7 @@ class Reader(io.RawIOBase):
 
     def read(self, size: int = -1) -> bytes:
         """Reads `size` bytes of the pinned version, or all that are left."""
-        data = read(self._object, self._at, None if size < 0 else self._at + size)
+        data = read(self._object, self._at, None if size < 0 else self._at + size, self._blocks)
         self._at += len(data)
         return data
 
