@@ -284,24 +284,36 @@ def test_an_acknowledged_batch_is_adopted_before_a_namesake_that_was_cut_short(s
     assert len(rig.client.run("a", "night", k=2)) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the stopped job holds the batch again")
 def test_a_restore_leaves_no_dropped_batch_short_of_copies(start_rig):
+    """One batch is dropped before the backup and one after it, and a result is deleted with its kept columns."""
     rig = start_rig(3)
-    dropped = rig.client.ingest("cards", rig.points(100), batch="dropped")
-    rig.client.ingest("cards", rig.points(100, 100), batch="live")
+    table = rig.points(100)
+    kept = rig.client.ingest("kept", table.append_column("card", table["id"]), batch="b", keep=["card"])
+    result = rig.client.run("kept", "done", k=2).record
+    rig.client.drop("kept", "b")
+    early, late, live = (
+        rig.client.ingest("cards", rig.points(100, 100 * number), batch=name)
+        for number, name in enumerate(("early", "late", "live"))
+    )
     rig.arm("task.route.start")
     rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--detach")
     held = rig.caught("task.route.start")
-    rig.client.drop("cards", "dropped")
+    rig.client.drop("cards", "early")
     rig.kestrel("backup", rig.folder / "backup")
     rig.client.cancel("night")
     held.unlink()
-    rig.client.delete("night")
-    rig.until(lambda: dropped.folder not in rig.folders_on_disks())
+    rig.client.drop("cards", "late")
+    rig.client.delete("night"), rig.client.delete("done")
+    rig.until(lambda: not rig.folders_on_disks() & {each.folder for each in (kept, result, early, late)})
     restore(rig)
-    short = rig.cluster.status()["short_of_copies"]
 
-    rig.kestrel("delete", "night")
+    # What can still be asked for is missed, until it is dropped or deleted again.
+    missed = ["batch b of dataset kept", "batch late of dataset cards", "the result of job done"]
+    assert rig.cluster.status()["without_a_live_copy"] == missed
+    rig.client.drop("cards", "late"), rig.client.delete("done")
     rig.cluster.wait_for(lambda status: not status["short_of_copies"])
-    if short:
-        pytest.fail(f"{short} files of a dropped batch were short of copies until the job was deleted")
+
+    retry = run(rig, "cards", "night")
+    assert retry.returncode == errors.DataLostError.exit_code and "`kestrel delete night`" in retry.stderr
+    rig.client.delete("night")
+    assert len(rig.client.run("cards", "night", k=2)) == live.points

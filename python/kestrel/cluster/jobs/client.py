@@ -41,6 +41,8 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
             completeness.check_result(etcd, job_id, old.folder)
             return old
         completeness.check_dataset(etcd, dataset)
+        if pin:
+            datasets.check_retry(etcd, dataset, job_id)
         if not pin and not batches:
             raise _empty(dataset)
         # No request is sent twice: the first may have landed, and its folder have died since.

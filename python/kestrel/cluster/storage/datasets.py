@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.cluster.storage import catalog, keys
 from kestrel.cluster.storage.manifest import Batch, Manifest
-from kestrel.errors import ConflictError, InputError, NotFoundError
+from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 #: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
@@ -204,10 +204,45 @@ def purge_dropped(etcd: Etcd) -> None:
         batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
         if batch.kept and catalog.unheard_hosts(unheard):
             continue
-        if not any(pin.key.startswith(of_dataset) and _holds(pin, batch, entry.created) for pin in pins):
+        if not _is_held(entry, pins):
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
             unchanged = [Modified(entry.key, entry.modified), Unchanged(of_dataset, outcome.revision)]
             etcd.txn(unchanged, writes, idempotent=True)
+
+
+def check_retry(etcd: Etcd, dataset: str, job: str) -> None:
+    """Raises if a job that has stopped holds a dropped batch that has lost a file."""
+    pins, dropped = catalog.read(etcd, [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True)]).reads
+    for batch in (Batch.decode(entry.value) for entry in dropped if _is_held(entry, pins)):
+        if not all(file.nodes for file in catalog.locate(etcd, batch.folder)):
+            raise DataLostError(
+                f"job {job} was given batch {batch.name}, which has since been dropped, and its files are gone: "
+                f"`kestrel delete {job}`, and run it again on the batches that there are now"
+            )
+
+
+def dropped_and_unread(etcd: Etcd) -> set[str]:
+    """The folders of dropped batches that no result reads, nor any job that is queued or running.
+
+    They stay only in case a job that has stopped is run again. A restore can bring that job back without them.
+    """
+    gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.JOBS)]
+    dropped, pins, jobs, opened = etcd.txn(
+        then=[*gets, Get(keys.WRITING, prefix=True, keys_only=True)], fast=True
+    ).reads
+    writing = {entry.key for entry in opened}
+    stopped = {
+        keys.pin(job.value["dataset"], job.key.removeprefix(keys.JOBS))
+        for job in jobs
+        if keys.writing(job.value["folder"]) not in writing
+    }
+    readers = [pin for pin in pins if "folders" in pin.value or pin.key not in stopped]
+    return {entry.value["folder"] for entry in dropped if not _is_held(entry, readers)}
+
+
+def _is_held(dropped: Entry, pins: Iterable[Entry]) -> bool:
+    batch, of_dataset = Batch.decode(dropped.value), keys.pin(dropped.key.split("/")[1])
+    return any(pin.key.startswith(of_dataset) and _holds(pin, batch, dropped.created) for pin in pins)
 
 
 def _holds(pin: Entry, batch: Batch, dropped_at: int) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from kestrel.cluster.etcd import Entry, Etcd, Get
-from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
 from kestrel.runtime.member import Member
 
@@ -21,11 +21,14 @@ class ShortFile(NamedTuple):
 
 
 def short_of_copies(etcd: Etcd, members: Mapping[str, Member]) -> list[ShortFile]:
-    """The durable files that too few of the hosts of `members` hold."""
+    """The durable files that too few of the hosts of `members` hold, but for those that nobody can miss."""
+    files = list(all_files(etcd))
+    broken = {folder for folder, _, file in files if not file.nodes}
+    spent = broken and broken & datasets.dropped_and_unread(etcd)
     return [
         ShortFile(folder, file.name, owner, live)
-        for folder, owner, file in all_files(etcd)
-        if (live := len(hosts_of(file.nodes, members))) < COPY_COUNT
+        for folder, owner, file in files
+        if (live := len(hosts_of(file.nodes, members))) < COPY_COUNT and (live or folder not in spent)
     ]
 
 
