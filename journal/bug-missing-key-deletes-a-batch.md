@@ -28,5 +28,5 @@ Deleting a job that has not committed writes no tombstone, because after a resto
 `test_deleting_the_record_of_an_interrupted_job_spares_its_orphan` guards the last rule.
 
 **Cost.** One more key for each folder, kept for ever, and one more small fsync on each holder before an ingest answers. If both holders of
-a file stop answering just after the record, `ingest` exits with 7. A job that a newer host committed and an older client deletes stays as
-an orphan. A folder sealed by an earlier release is lost if its manifest and all its records vanish together.
+a file stop answering just after the record, `ingest` exits with 7. What an earlier release seals or deletes needed more, which
+has since taken the place of the table's second row: see [bug-deletions-without-tombstones.md](bug-deletions-without-tombstones.md).

@@ -31,19 +31,47 @@ def outlasts_collection(rig, files: dict) -> bool:
 
 
 def as_an_earlier_release_wrote_it(rig, folder: str) -> None:
-    rig.etcd.delete(f"sealed/{folder}")
+    rig.etcd.txn(then=unsealing(folder))
 
 
-@pytest.mark.parametrize("case", ["manifest", "earlier", "records", "set-back"])
+def unsealing(folder: str) -> list:
+    """Takes away all that an earlier release did not write at sealing."""
+    return [Delete(f"sealed/{folder}"), Delete(f"copies/{folder}/!")]
+
+
+def earlier_discarding(folder: str) -> list:
+    """What an earlier release wrote to give a folder up."""
+    return [Delete(f"writing/{folder}"), Delete(f"manifests/{folder}"), Delete(f"copies/{folder}/", True)]
+
+
+def drop_as_an_earlier_release(rig, dataset: str, batch, also=()) -> None:
+    """Its drop and its purge in one step, so that no node sees what lies between them."""
+    record = rig.etcd.get(keys.dataset(dataset))
+    slots = {"slots_dropped": record.value["slots_dropped"] + batch.shards}
+    is_last = len(rig.client.batches(dataset)) == 1
+    writes = [Delete(record.key) if is_last else Put(record.key, record.value | slots)]
+    writes += [Delete(keys.batch(dataset, batch.name)), Delete(keys.content(dataset, batch.digest))]
+    rig.etcd.txn(then=[*writes, *earlier_discarding(batch.folder), *also])
+
+
+def delete_as_an_earlier_release(rig, result, also=()) -> None:
+    records = [f"{kind}/{result.job}" for kind in ("jobs", "progress", "results", "reports")]
+    records.append(keys.pin(result.dataset, result.job))
+    rig.etcd.txn(then=[*map(Delete, records), *earlier_discarding(result.folder), *also])
+
+
+@pytest.mark.parametrize("case", ["manifest", "earlier", "records", "copies", "set-back"])
 def test_a_batch_whose_keys_go_missing_becomes_an_orphan(rig, case):
     batch, files = ingest(rig, case)
     damage = [Delete(keys.manifest(batch.folder))]
     if case == "earlier":
-        as_an_earlier_release_wrote_it(rig, batch.folder)
-    if case in ("records", "set-back"):
+        damage += unsealing(batch.folder)
+    if case == "copies":  # Just what an earlier release purges, but its dataset shows no drop.
+        damage += [Delete(keys.copies(batch.folder), prefix=True)]
+    if case in ("records", "copies", "set-back"):
         damage += [Delete(keys.batch(case, "b")), Delete(keys.content(case, batch.digest))]
     if case == "set-back":  # To the middle of its ingest, whose lease has since ended.
-        damage += [Put(keys.known(batch.folder), []), Delete(f"sealed/{batch.folder}")]
+        damage += [Put(keys.known(batch.folder), []), *unsealing(batch.folder)]
     rig.etcd.txn(then=damage)
 
     assert outlasts_collection(rig, files)
@@ -54,46 +82,62 @@ def test_a_batch_whose_keys_go_missing_becomes_an_orphan(rig, case):
     rig.until(lambda: batch.folder not in rig.folders_on_disks())
 
 
-def test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks(rig):
-    batch, _ = ingest(rig, "gone")
-    result = rig.client.run("gone", "gone", k=2).record.folder
-    rig.until(lambda: labels_of(rig, result))
-    for folder in (batch.folder, result):
-        as_an_earlier_release_wrote_it(rig, folder)
-        records = rig.etcd.get(keys.known(folder)).value
-        rig.etcd.txn(then=[Delete(key) for key in (keys.manifest(folder), *records)])
-    rig.until(lambda: not rig.folders_on_disks() & {batch.folder, result})
-    rig.until(lambda: not list(rig.cluster.dir.glob("node*/labels/batch-gone-*")))
+@pytest.mark.parametrize("sealer", ["earlier", "this"])
+def test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks(rig, sealer):
+    name = f"gone-{sealer}"
+    batch, _ = ingest(rig, name)
+    result = rig.client.run(name, name, k=2).record
+    rig.until(lambda: labels_of(rig, result.folder))
+    is_from_before_the_upgrade = sealer == "earlier"
+    delete_as_an_earlier_release(rig, result, unsealing(result.folder) * is_from_before_the_upgrade)
+    drop_as_an_earlier_release(rig, name, batch, unsealing(batch.folder) * is_from_before_the_upgrade)
+
+    rig.until(lambda: not rig.folders_on_disks() & {batch.folder, result.folder})
+    rig.until(lambda: not list(rig.cluster.dir.glob(f"node*/labels/batch-{name}-*")))
 
 
-@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="that is how an earlier release deletes")
-def test_a_batch_of_an_earlier_release_outlasts_the_loss_of_all_its_keys(rig):
+def test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_records(rig):
     batch, files = ingest(rig, "forgotten")
-    as_an_earlier_release_wrote_it(rig, batch.folder)
+    result = rig.client.run("forgotten", "forgotten", k=2).record
+    files |= rig.listed(result.folder)
+    rig.until(lambda: labels_of(rig, result.folder))
+    rig.client.ingest("forgotten", rig.points(100, 100), batch="other")
+    rig.client.drop("forgotten", "other")  # So the dataset's record cannot tell.
+    damage = [keys.content("forgotten", batch.digest)]
+    for folder in (batch.folder, result.folder):
+        as_an_earlier_release_wrote_it(rig, folder)
+        damage += [keys.manifest(folder), *rig.etcd.get(keys.known(folder)).value]
     assert outlasts_collection(rig, files)
-    damage = (
-        keys.manifest(batch.folder),
-        keys.batch("forgotten", "b"),
-        keys.content("forgotten", batch.digest),
-    )
+    rig.until(lambda: all(rig.etcd.get(keys.sealed(each.folder)) for each in (batch, result)))
     rig.etcd.txn(then=[Delete(key) for key in damage])
 
-    if not outlasts_collection(rig, files):
-        raise FileNotFoundError(batch.folder)
+    assert outlasts_collection(rig, files)
+    for folder in (batch.folder, result.folder):
+        rig.until(lambda folder=folder: rig.etcd.get(keys.label(folder)))
+        rig.kestrel("orphans", "adopt", folder)
+    rig.kestrel("verify", "forgotten")
 
 
-@pytest.mark.xfail(strict=True, raises=errors.ConflictError, reason="an earlier release leaves no tombstone")
 def test_a_batch_that_an_earlier_release_purges_holds_up_no_job(rig):
     batch, files = ingest(rig, "purged")
     rig.client.ingest("purged", rig.points(100, 100), batch="stays")
-    purge = keys.manifest(batch.folder), keys.batch("purged", "b"), keys.content("purged", batch.digest)
-    rig.etcd.txn(then=[Delete(key) for key in purge])
-    is_orphan = outlasts_collection(rig, files)
-    try:
-        assert len(rig.client.run("purged", "purged", k=2)) == 100
-    finally:
-        if is_orphan:  # Or no later test could drain a node.
-            rig.kestrel("orphans", "discard", batch.folder, "--last-copy")
+    drop_as_an_earlier_release(rig, "purged", batch)
+    outlasts_collection(rig, files)
+    assert len(rig.client.run("purged", "purged", k=2)) == 100
+
+
+def test_an_orphan_that_an_earlier_release_discards_leaves_the_disks(rig):
+    batch, files = ingest(rig, "unwanted")
+    folder = batch.folder
+    records = keys.known(folder), keys.manifest(folder), keys.batch("unwanted", "b")
+    rig.etcd.txn(then=[*map(Delete, records), *unsealing(folder)])  # As a restore does.
+    rig.until(lambda: len(rig.etcd.list(keys.orphan(folder))) == 2)
+    assert outlasts_collection(rig, files)
+
+    forget = Delete(f"orphans/{folder}/", True), Delete(f"labels/{folder}")
+    rig.etcd.txn(then=[Put(f"known/{folder}", []), *forget])
+    outlasts_collection(rig, files)
+    assert folder not in rig.folders_on_disks()
 
 
 def test_a_damaged_or_missing_label_is_written_again(rig):

@@ -35,7 +35,7 @@ def test_unknown_fields_are_passed_over_and_kept(start_rig):
     held = rig.caught("commit.before")
     name, (holder, _) = rig.listed("batch").popitem()
     rig.path(holder, name).unlink()
-    rig.until(lambda: rig.etcd.list(keys.COPIES) and len(rig.listed()[name]) == 2)
+    rig.until(lambda: rig.etcd.get(keys.COPIES + name) and len(rig.listed()[name]) == 2)
 
     add_a_field(rig, membership.PREFIX, JOBS, keys.DATASETS, keys.BATCHES)
     add_a_field(rig, keys.MANIFESTS, keys.COPIES, keys.RESULTS)

@@ -57,8 +57,15 @@ def seal_folder(folder: str, manifest: Manifest, records: list[str]) -> list[Cla
 
     `records` are the keys that say what the folder is. Its holders save them, in case the catalog is lost.
     """
-    notes = [Put(keys.known(folder), records), Put(keys.sealed(folder), True)]
+    # etcd's file has them in this order, so damage that reaches from the manifest to the tripwire takes `known` too.
+    notes = [Put(keys.known(folder), records), *protect_folder(folder)]
     return [Put(keys.manifest(folder), manifest.encode()), *notes, Delete(keys.writing(folder))]
+
+
+def protect_folder(folder: str) -> list[Clause]:
+    """Keeps the collector from a sealed folder until it is given up, by this release or by an earlier one."""
+    # Every release reads the tripwire as the copies of a file that the manifest lacks, and so passes over it.
+    return [Put(keys.sealed(folder), keys.TRIPWIRE), Put(keys.tripwire(folder), Copies(()).encode())]
 
 
 def abandon_folder(folder: str) -> list[Clause]:

@@ -11,9 +11,11 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
     writing/FOLDER              who may still add files; put before the first byte is stored
     manifests/FOLDER            the durable files and where they were first put; never changes
-    sealed/FOLDER               only `discarded/FOLDER` lets the nodes delete it; earlier releases wrote neither
+    sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
     discarded/FOLDER            kept for ever: it is to be deleted
     copies/FOLDER/FILE          where one file is now, if repair has moved it
+    copies/FOLDER/!             its *tripwire*, written with `sealed/FOLDER`; earlier releases know neither
+                                of those nor the tombstone, but delete all under this prefix with a folder
     datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points
@@ -25,6 +27,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     reports/JOB                 its _report.json
     draining/NODE               the node is to hand over its files
     orphans/FOLDER/NODE         how much of an orphan that node holds
+    strays/FOLDER               kept for ever: a node had the folder while `known/FOLDER` did not exist
     labels/FOLDER               the records that an orphan had, as a node saved them
     adopted/DATASET             written whenever a batch of the dataset is adopted
     unheard/NODE                the node has not reported its orphans since the catalog was restored;
@@ -47,10 +50,13 @@ RESULTS = "results/"
 REPORTS = "reports/"
 DRAINING = "draining/"
 ORPHANS = "orphans/"
+STRAYS = "strays/"
 LABELS = "labels/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
 SET_BACK = "set-back"
+#: No file's name starts with this.
+TRIPWIRE = "!"
 #: `kestrel.cluster.jobs.records` describes these.
 JOBS = "jobs/"
 
@@ -63,6 +69,11 @@ def known(folder: str) -> str:
 def orphan(folder: str, node: str = "") -> str:
     """The key of a node's share of an orphan; without `node`, the prefix of all shares."""
     return f"{ORPHANS}{folder}/{node}"
+
+
+def stray(folder: str) -> str:
+    """The key that shows that a folder was on a disk before the catalog had heard of it."""
+    return STRAYS + folder
 
 
 def label(folder: str) -> str:
@@ -103,6 +114,11 @@ def discarded(folder: str) -> str:
 def copies(folder: str, file: str = "") -> str:
     """The key of where repair has moved a file; without `file`, the prefix for the folder."""
     return f"{COPIES}{folder}/{file}"
+
+
+def tripwire(folder: str) -> str:
+    """The key that an earlier release removes, unawares, when it gives up a folder, and at no other time."""
+    return copies(folder, TRIPWIRE)
 
 
 def dataset(name: str) -> str:

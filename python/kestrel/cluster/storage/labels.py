@@ -23,7 +23,7 @@ from pathlib import Path
 from kestrel._native import StoreClient, StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.config import Node
-from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Put
+from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Put
 from kestrel.cluster.storage import catalog, keys
 from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.failures import explain
@@ -185,6 +185,8 @@ class Labels:
         """Tells the catalog, for as long as `lease` lasts, of the orphans here."""
         self._reported &= set(orphans)
         for folder in set(orphans) - self._reported:
+            unknown = [Absent(keys.known(folder)), Absent(keys.stray(folder))]
+            self._etcd.txn(unknown, [Put(keys.stray(folder), True)], idempotent=True)
             share = {"bytes": self._disk.size(folder), "sealed": self.was_sealed(folder)}
             writes = [Put(keys.orphan(folder, self._node), share, lease)]
             if label := _decode(folder, self._read(folder)) or self._writers_label(folder):

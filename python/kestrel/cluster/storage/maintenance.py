@@ -12,7 +12,7 @@ from kestrel.cluster.membership import FAILING, assemble_failing
 from kestrel.cluster.storage import datasets, keys
 from kestrel.cluster.storage.copies import CopyList, Overtaken
 from kestrel.cluster.storage.disk import Disk, State
-from kestrel.cluster.storage.garbage_collection import collect
+from kestrel.cluster.storage.garbage_collection import collect, protect
 from kestrel.cluster.storage.holdings import Holding, Holdings
 from kestrel.cluster.storage.labels import Labels
 from kestrel.cluster.storage.repair import Absences, Repair
@@ -47,6 +47,7 @@ def reconcile(context: Context) -> None:
     manifests, copies = etcd.txn(then=[Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]).reads
     holdings.load_manifests(manifests)
     holdings.load_copies(copies)
+    protect(etcd, holdings.unprotected())
     listing = holdings.listing(disk)
     unlisted = (h for h in holdings.compare(listing) if node in h.copies.nodes and not h.is_present)
     lost = [holding for holding in unlisted if _is_lost(disk, holding)]
@@ -174,6 +175,7 @@ class _Maintenance:
             return
         self._load(keys.MANIFESTS, self._holdings.load_manifests)
         self._load(keys.COPIES, self._holdings.load_copies)
+        protect(etcd, self._holdings.unprotected())
         if node == min(members):
             datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)

@@ -176,7 +176,9 @@ def _adopt_job(
 
 def _record(etcd: Etcd, folder: str, manifest: Manifest, when: list[Clause], then: list[Clause]) -> None:
     # Its files are where `manifest` says, wherever repair may once have moved them.
-    stale = [*catalog.forget_orphan(folder), Delete(keys.copies(folder), prefix=True)]
+    # They are deleted by their initials, since a transaction may not both delete the tripwire and write it.
+    moves = [Delete(keys.copies(folder, initial), True) for initial in {f.name[0] for f in manifest.files}]
+    stale = [*catalog.forget_orphan(folder), *moves]
     if not etcd.txn([*catalog.is_unclaimed(folder), *when], then + stale).succeeded:
         raise _overtaken(manifest)
 
