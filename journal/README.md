@@ -150,7 +150,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 - [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
-- [A damaged leader of etcd can outvote the good member (open)](bug-damaged-leader-outvotes.md)
+- [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
 - [A kept time of 9999-12-31 became one of 1816](bug-far-int96-times.md)
@@ -181,7 +181,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`adopt --all` could prefer a batch that was never acknowledged](bug-cut-short-batch-adopted-first.md)
 - [A dead disk under a running node counted as a copy for ever](bug-dead-disk-counted.md)
 - [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)
-- [A deletion by an earlier release looks just like damage (open)](bug-deletions-without-tombstones.md)
+- [A deletion by an earlier release looked just like damage](bug-deletions-without-tombstones.md)
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
@@ -236,7 +236,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
-- [After a restore, a dropped batch stays short of copies (open)](bug-dropped-batch-short-after-restore.md)
+- [After a restore, a dropped batch stayed short of copies](bug-dropped-batch-short-after-restore.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)

@@ -13,4 +13,4 @@ the start stays off: that stops whichever member starts last, which may be a goo
 **Test.** `test_a_member_with_a_flipped_bit_is_replaced_from_the_others`, in `tests/cluster/test_etcd_corruption.py`.
 
 **Cost.** Each member reads its whole database three times in two minutes, and the control hosts need `etcdctl`. A damaged member still
-answers until the next comparison, which needs all three to be up.
+answers until the next comparison. For what happens when fewer than three can vote, see [bug-damaged-leader-outvotes.md](bug-damaged-leader-outvotes.md).

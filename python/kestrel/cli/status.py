@@ -12,7 +12,7 @@ NODE_ROWS_MAX = 32
 FINISHED_JOBS_MAX = 5
 ALARM_REMEDIES = {
     "NOSPACE": "its database is full. `kestrel etcd ctl defrag`, then `kestrel etcd ctl alarm disarm`",
-    "CORRUPT": "its members disagree. `kestrel restore` a backup",
+    "CORRUPT": "its members differ. If one is down, start it and `kestrel etcd ctl alarm disarm`; if not, `kestrel restore` a backup",
 }
 
 

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use etcd_client::{
-    AlarmAction, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions, DeleteOptions, Error,
-    EventType, GetOptions, Identity, KeyValue, MemberAddOptions, PutOptions, TlsOptions, Txn, TxnOp,
-    TxnOpResponse, WatchOptions, WatchStream,
+    AlarmAction, AlarmOptions, AlarmType, Certificate, Client, Compare, CompareOp, ConnectOptions,
+    DeleteOptions, Error, EventType, GetOptions, Identity, KeyValue, MemberAddOptions, PutOptions,
+    TlsOptions, Txn, TxnOp, TxnOpResponse, WatchOptions, WatchStream,
 };
 use failover::{FRESH, Fault, LAX_FRESH, Members, Route};
 use per_process::PerProcess;
@@ -217,6 +217,16 @@ impl EtcdClient {
         let ask =
             |mut client: Client| async move { client.alarm(AlarmAction::Get, AlarmType::None, None).await };
         Ok(self.send(py, ask)?.alarms().iter().map(|member| member.alarm().as_str_name()).collect())
+    }
+
+    /// Raises the alarm CORRUPT, under which every member refuses whatever goes through the log.
+    fn declare_corrupt(&self, py: Python<'_>) -> PyResult<()> {
+        self.send(py, |mut client| async move {
+            // etcd cannot lift an alarm that names no member.
+            let mut options = AlarmOptions::new();
+            options.with_member(client.status().await?.header().map_or(0, |header| header.member_id()));
+            client.alarm(AlarmAction::Activate, AlarmType::Corrupt, Some(options)).await.map(drop)
+        })
     }
 
     /// Id, peer address, and whether it is a learner, for each member.

@@ -300,6 +300,8 @@ class Etcd:
             maybe_applied |= kind == "unknown"
             if time.monotonic() > deadline or (maybe_applied and not idempotent):
                 remedy = "check that the cluster is up, with most of its etcd members, and try again"
+                if "corrupt cluster" in reason:
+                    remedy = "the members of etcd differ, so it refuses: `kestrel status` has the remedy"
                 failure = Unknown if maybe_applied else UnavailableError
                 raise failure(f"no answer from etcd ({reason}): {remedy}")
             time.sleep(pause)

@@ -126,7 +126,7 @@ def _private_etcd(registry: ProcessRegistry, options: dict) -> Iterator[Etcd]:
 
 def _lift_alarms(config: Config, etcd: Etcd, url: str) -> None:
     """A backup holds the alarms that were on, which refuse every write, and the history that filled its quota."""
-    compact = ["compact", "--physical", str(etcd.txn().revision)]
+    compact = ["compact", "--physical", str(etcd.txn(fast=True).revision)]
     for command in (compact, ["defrag"], ["alarm", "disarm"]):
         # Compacting fails if it was done already, and whatever else fails shows at the first write.
         etcdctl_at(config, [url], ["--command-timeout=10m", *command], capture_output=True)

@@ -3,6 +3,7 @@
 A member without a quorum answers no request, and a note kept beside it always trails its last write.
 """
 
+from collections.abc import Iterator
 from pathlib import Path
 
 from google.protobuf.empty_pb2 import Empty
@@ -15,19 +16,46 @@ _ENTRY, _SNAPSHOT = 2, 5
 def last_position(wal: Path) -> tuple[int, int]:
     """The term and index of the last entry, by which Raft compares logs. (0, 0) if there is none."""
     position = (0, 0)
+    for kind, term, index in _backwards(wal):
+        position = max(position, (term, index))  # A snapshot sent by a leader may be ahead of every entry.
+        if kind == _ENTRY:
+            break
+    return position
+
+
+def last_fill(wal: Path, after: int) -> int | None:
+    """The index at which a leader's snapshot last replaced this member's database, if that is past `after`.
+
+    0 if none did, and None if the files no longer go back so far. A member's own snapshots are of entries that it has.
+    """
+    snapshots = []
+    for kind, term, index in _backwards(wal):
+        if kind == _SNAPSHOT:
+            snapshots.append((term, index))
+            continue
+        snapshots = [(its_term, at) for its_term, at in snapshots if its_term > term or at > index]
+        if snapshots or index <= after:
+            break
+    else:
+        if not any(wal.glob(f"{0:016x}-*.wal")):
+            return None
+    return max((at for _, at in snapshots if at > after), default=0)
+
+
+def _backwards(wal: Path) -> Iterator[tuple[int, int, int]]:
+    """The kind, the term and the index of each entry and snapshot, the last written first."""
     for path in sorted(wal.glob("*.wal"), reverse=True):
         for record in reversed(_records(path.read_bytes())):
             try:
                 fields = _fields(record)
                 if fields[1] == _ENTRY:
                     entry = _fields(fields[3])
-                    return max(position, (entry[2], entry[3]))
-                if fields[1] == _SNAPSHOT:  # One sent by a leader may be ahead of every entry.
+                    yield _ENTRY, entry[2], entry[3]
+                elif fields[1] == _SNAPSHOT:
                     snapshot = _fields(fields[3])
-                    position = max(position, (snapshot[2], snapshot[1]))
+                    yield _SNAPSHOT, snapshot[2], snapshot[1]
             except (LookupError, TypeError, DecodeError):
                 continue  # Torn by a power cut, and so never acknowledged.
-    return position
 
 
 def _records(data: bytes) -> list[bytes]:

@@ -20,10 +20,9 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, gateway
+from kestrel.cluster.etcd import connect, corruption, gateway
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
-from kestrel.cluster.etcd.corruption import CorruptionCheck
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials
@@ -121,12 +120,13 @@ class HostSupervisor:
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
             if member:
                 routes[etcd_disk.PATH] = member.answer
+                routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
             web.serve(registry, "supervisor", (registry.host.ip, registry.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2)
-                keep_running("etcd check", CorruptionCheck(registry).step, stop, pause=2)
+                keep_running("etcd check", corruption.CorruptionCheck(registry).step, stop, pause=2)
             keep_running("head", ray.lead, stop)
         if not settings.ray_address:
             keep_running("raylet", ray.follow, stop)
