@@ -162,6 +162,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A point beside two dense groups lost a true neighbour](bug-lost-neighbour.md)
 - [A write through a memory map changed the input unseen](bug-mapped-write.md)
 - [Groups of near-duplicates were miscounted](bug-miscounted-groups.md)
+- [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)

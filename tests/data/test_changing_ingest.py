@@ -169,5 +169,6 @@ def test_keys_that_are_other_only_while_they_are_read_add_nothing(rig, monkeypat
         mmap.mmap(file.fileno(), file.write(encoded(table))) as mapped,
         pytest.raises(errors.InputError, match="was changed or removed"),
     ):
+        mapped[:] = encoded(table)  # Its pages are now dirty.
         rig.client.ingest("mapped-keys", file.name, id_column="card")
     assert "mapped-keys" not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]

@@ -141,12 +141,16 @@ def _delete_by_position(table, data_file: str, positions: list[int], folder: Pat
     """Commits a file of position deletes, as Spark would. The library has no call for that."""
     path = folder / "deletes.parquet"
     pq.write_table(pa.table({"file_path": [data_file] * len(positions), "pos": positions}), path)
+    _commit_deletes(table, path, manifest.FileFormat.PARQUET, len(positions))
+
+
+def _commit_deletes(table, path: Path, file_format: manifest.FileFormat, count: int) -> None:
     deletes = manifest.DataFile.from_args(
         content=manifest.DataFileContent.POSITION_DELETES,
         file_path=str(path),
-        file_format=manifest.FileFormat.PARQUET,
+        file_format=file_format,
         partition=Record(),
-        record_count=len(positions),
+        record_count=count,
         file_size_in_bytes=path.stat().st_size,
     )
     deletes.spec_id = 0

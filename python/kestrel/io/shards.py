@@ -87,10 +87,8 @@ class _Ids(NamedTuple):
 
     @staticmethod
     def of(rows: pinning.ParquetRows, column: str, url: str) -> _Ids:
-        rows.refuse_ambiguous([column])
-        if column == "id" and column not in rows.types:
+        if not rows.has_ids(column):
             return _Ids()
-        rows.require([column], "id")
         if is_key(kind := rows.types[column]):
             return _Ids(has_key=True)
         kind = kind.value_type if pa.types.is_dictionary(kind) else kind

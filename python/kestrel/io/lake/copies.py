@@ -112,13 +112,10 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
             return _copy(file.object, target, file.blocks)
         if not (live := pinning.ParquetRows(file)).rows:
             return None
-        # Without the column `id`, rows are numbered.
-        live.require([] if id_column == "id" else [id_column], "id")
-        live.refuse_ambiguous([id_column])
+        ids = [id_column] if live.has_ids(id_column) else []
         live.require(vector_columns, "vector")
         # `verify` asks for a key by the name that a result gives it.
         live.require_kept([name for name in keep if name not in ("id", "key")])
-        ids = [id_column] if id_column in live.types else []
         others = [
             name for name in [*vector_columns, *keep] if name != id_column and name in live.schema.names
         ]

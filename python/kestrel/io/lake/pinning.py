@@ -128,6 +128,8 @@ class ParquetRows:
             partition = {name: pa.scalar(value, pa.string()) for name, value in values.items()}
         self._constants = {name: value for name, value in partition.items() if not found.get(name)}
         self._deleted = np.zeros(0, np.int64) if pinned.deleted is None else pinned.deleted
+        if len(self._deleted) and not 0 <= self._deleted[0] <= self._deleted[-1] < self._edges[-1]:
+            raise InputError(f"the table deletes a row that {self._url} does not have; mend the table")
         self.rows: int = self._edges[-1] - len(self._deleted)
         #: The type of each column that the file itself holds.
         self.types = {name: field.type for name, field in self._stored.items()}
@@ -141,6 +143,19 @@ class ParquetRows:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r}, only {list(self.types)}; set --{role}-column"
             )
+
+    def has_ids(self, name: str) -> bool:
+        """False if its rows are to be numbered, as they are only if the column `id` is neither in it nor in its table."""
+        self.refuse_ambiguous([name])
+        if name != "id" or name in self.types:
+            self.require([name], "id")
+            return True
+        if name in (self._pinned.columns or ()):
+            raise InputError(
+                f"{self._url} lacks its table's column 'id', which is a partition or was added later; "
+                "rewrite the file, or set --id-column"
+            )
+        return False
 
     def require_kept(self, names: Sequence[str]) -> None:
         """The same for columns to keep, which may also be its partition's, and whose values must be readable."""

@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import json
 import os
 import re
+import struct
 import urllib.parse
+import zlib
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -57,11 +60,11 @@ def snapshot(url: str) -> TableSnapshot | None:
     """
     if url.endswith(".metadata.json") or store.head(f"{url}/metadata/version-hint.text"):
         with _reading(url, "Iceberg", "iceberg"):
-            return _iceberg(url)
+            return _iceberg(url if url.endswith(".metadata.json") else _latest_metadata(url))
     root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
-    if store.below(f"{root}/_delta_log"):
+    if log := store.below(f"{root}/_delta_log"):
         with _reading(root, "Delta Lake", "delta"):
-            return _delta(root, version and int(version))
+            return _delta(root, version and int(version), log)
     return None
 
 
@@ -77,23 +80,24 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
         raise InputError(f"{url} is a table of {kind} that cannot be read: {error}") from None
 
 
-def _delta(root: str, version: int | None) -> TableSnapshot:
+def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnapshot:
     from deltalake import DeltaTable
 
     table = DeltaTable(root, version, storage_options={"allow_http": "true"})
     features = set(table.protocol().reader_features or [])
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
+    _refuse_empty_commits(log, table.version())
     fields = {field["name"]: field["metadata"] for field in json.loads(table.schema().to_json())["fields"]}
-    physical = {name: fields[name].get("delta.columnMapping.physicalName", name) for name in fields}
+    mode = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
     # The log has the last word on a partition's value, even if a file has a column of that name.
     by = table.metadata().partition_columns
-    stored = {name: Column(() if name in by else (physical[name],)) for name in fields}
-    actions = pa.table(table.get_add_actions(flatten=True))
+    stored = {name: Column(()) if name in by else _delta_column(name, fields[name], mode) for name in fields}
+    actions = pa.table(table.get_add_actions())
     # The log percent-encodes its paths, which are relative to the table unless it is a shallow clone.
     paths = map(urllib.parse.unquote, actions["path"].to_pylist())
     urls = [store.locate(path if ":/" in path else f"{root}/{path}") for path in paths]
-    values = {name: _delta_partition(actions, name, physical[name]) for name in by if urls}
+    values = {name: _delta_partition(actions, name) for name in by if urls}
     partitions = {url: {name: values[name][row] for name in by} for row, url in enumerate(urls)}
     files = dict.fromkeys(urls)
     for batch in pa.RecordBatchReader.from_stream(table.deletion_vectors()):
@@ -104,14 +108,52 @@ def _delta(root: str, version: int | None) -> TableSnapshot:
     return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions)
 
 
-def _delta_partition(actions: pa.Table, name: str, physical_name: str) -> pa.ChunkedArray:
-    """Each file's value, as the text that the log has."""
-    values = actions[
-        f"partition.{physical_name if f'partition.{physical_name}' in actions.column_names else name}"
-    ]
+def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
+    """A crash can leave one, and the library passes over it. Only those since the last checkpoint are read."""
+
+    def versions(kind: str) -> dict[int, store.Object]:
+        names = ((re.search(rf"/_delta_log/(\d{{20}})\.{kind}", file.url), file) for file in log)
+        return {int(name[1]): file for name, file in names if name and int(name[1]) <= version}
+
+    covered = max(versions(r"checkpoint\."), default=-1)
+    for number, commit in versions("json$").items():
+        if number > covered and not commit.size:
+            raise ValueError(f"its commit {commit.url} is empty")
+
+
+def _delta_column(name: str, metadata: dict, mapping_mode: str) -> Column:
+    if mapping_mode == "none":
+        return Column((name,))
+    number = metadata["delta.columnMapping.id"] if mapping_mode == "id" else None
+    return Column((metadata["delta.columnMapping.physicalName"],), number)
+
+
+def _delta_partition(actions: pa.Table, name: str) -> pa.ChunkedArray:
+    """Each file's value, as the text that the log has. The library gives it under the column's present name."""
+    values = actions.select(["partition"]).flatten()[f"partition.{name}"]
     if pa.types.is_timestamp(values.type):
         values = values.cast(pa.timestamp(values.type.unit))
     return values.cast(pa.string())
+
+
+def _latest_metadata(folder: str) -> str:
+    """The last of an Iceberg table's numbered versions. Its hint is written after a commit, and may lag behind."""
+    hint = bytes(store.read(store.head(f"{folder}/metadata/version-hint.text"))).decode().strip()
+    if not (number := re.fullmatch(r"v?(\d+)((\.gz)?\.metadata\.json)?", hint)):
+        return folder
+    latest = folder
+    for version in itertools.count(int(number[1])):
+        names = (f"{folder}/metadata/v{version}{codec}.metadata.json" for codec in ("", ".gz"))
+        if not (found := next(filter(store.head, names), None)):
+            return latest
+        latest = found
+
+
+def _require_checksums(puffin, path: str) -> None:
+    """Each deletion vector lies between its length and its CRC, which the library does not compare."""
+    for blob in map(puffin.get_blob_payload, puffin.footer.blobs):
+        if blob[:4] + blob[-4:] != struct.pack(">II", len(blob[4:-4]), zlib.crc32(blob[4:-4])):
+            raise ValueError(f"a deletion vector in {path} does not have its checksum")
 
 
 def _iceberg(url: str) -> TableSnapshot:
@@ -131,7 +173,8 @@ def _iceberg(url: str) -> TableSnapshot:
     def deletes_in(path: str, file_format: FileFormat) -> dict:
         with table.io.new_input(path).open() as file:
             if file_format == FileFormat.PUFFIN:
-                vectors = deletion_vectors_from_puffin_file(PuffinFile(file.read()))
+                _require_checksums(puffin := PuffinFile(file.read()), path)
+                vectors = deletion_vectors_from_puffin_file(puffin)
                 return {vector.referenced_data_file: vector.to_vector() for vector in vectors}
             rows = pq.read_table(file, columns=["file_path", "pos"], page_checksum_verification=True)
         targets = set(rows["file_path"].to_pylist())

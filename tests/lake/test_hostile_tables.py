@@ -1,0 +1,133 @@
+"""Tables whose files alone would mislead, or whose logs are stale or damaged. The libraries write few of these."""
+
+import json
+import shutil
+import struct
+import zlib
+from pathlib import Path
+
+import kestrel
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from kestrel import errors
+from kestrel.io.lake import store
+from kestrel.io.shards import PinnedInput
+from kestrel.io.source import Reading
+from pyiceberg.manifest import FileFormat
+from pyiceberg.types import LongType
+from pyroaring import BitMap
+
+from .test_lakes import _commit_deletes, _delete_by_position, assert_reads, iceberg_table, rows
+
+FLOATS = {"type": "array", "elementType": "float", "containsNull": True}
+
+
+def assert_refused(path, words: str) -> None:
+    for read in (kestrel.knn, lambda path: PinnedInput([path], Reading())):
+        with pytest.raises(errors.InputError, match=words):
+            read(str(path))
+
+
+def write_mapped(folder: Path, data: pa.Table, mode: str, columns: dict, partition: dict) -> None:
+    """A Delta table of one file. `columns` has each one's type and physical name, and `partition` goes by the latter."""
+    (log := folder / "_delta_log").mkdir(parents=True)
+    pq.write_table(data, file := folder / "a.parquet")
+    fields = [
+        {"name": name, "type": kind, "nullable": True}
+        | {"metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": physical}}
+        for number, (name, (kind, physical)) in enumerate(columns.items(), 1)
+    ]
+    actions = {
+        "protocol": {"minReaderVersion": 2, "minWriterVersion": 5},
+        "metaData": {
+            "id": "cards",
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": json.dumps({"type": "struct", "fields": fields}),
+            "partitionColumns": [name for name, (_, physical) in columns.items() if physical in partition],
+            "configuration": {"delta.columnMapping.mode": mode, "delta.columnMapping.maxColumnId": "9"},
+        },
+        "add": {"path": file.name, "size": file.stat().st_size, "partitionValues": partition}
+        | {"modificationTime": 0, "dataChange": True},
+    }
+    (log / f"{0:020}.json").write_text("\n".join(json.dumps(dict([each])) for each in actions.items()))
+
+
+def test_a_delta_table_that_maps_columns_by_id_is_read_by_id(tmp_path):
+    given = rows(0, 100).append_column("other", rows(100, 200)["vector"])
+    fields = [
+        pa.field(name, field.type, metadata={"PARQUET:field_id": str(number)})
+        for number, (name, field) in enumerate(zip("acb", given.schema, strict=True), 1)
+    ]
+    columns = {"id": ("long", "a"), "vector": (FLOATS, "b"), "other": (FLOATS, "c")}
+    write_mapped(tmp_path, pa.table(given.columns, schema=pa.schema(fields)), "id", columns, {})
+    assert_reads(tmp_path, range(100))
+
+
+def test_partitions_of_a_delta_table_that_have_swapped_names_keep_their_values(tmp_path):
+    columns = {"id": ("long", "id"), "vector": (FLOATS, "vector")}
+    columns |= {"payer": ("string", "payee"), "payee": ("string", "payer")}
+    write_mapped(tmp_path, rows(0, 9), "name", columns, {"payee": "Ann", "payer": "Bob"})
+    kept = kestrel.knn(tmp_path, 3, keep=["payer", "payee"]).kept
+    assert kept.to_pylist() == [{"payer": "Ann", "payee": "Bob"}] * 9
+
+
+def test_rows_are_not_numbered_in_place_of_ids_that_are_a_partition(tmp_path):
+    write_deltalake(tmp_path, rows(50, 60), partition_by="id")
+    assert_refused(tmp_path, "lacks its table's column 'id'")
+
+
+def test_rows_are_not_numbered_in_place_of_ids_that_were_dropped_and_added_again(tmp_path):
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(50, 60))
+    table.update_schema().delete_column("id").commit()
+    assert kestrel.knn(table.metadata_location, 3).ids.tolist() == list(range(10))
+    table.update_schema().add_column("id", LongType()).commit()
+    assert_refused(table.metadata_location, "lacks its table's column 'id'")
+
+
+def test_an_emptied_commit_of_a_delta_table_is_refused_unless_a_checkpoint_covers_it(tmp_path):
+    write_deltalake(tmp_path, rows(0, 100))
+    DeltaTable(tmp_path).delete("id < 50")
+    write_deltalake(tmp_path, rows(100, 200), mode="append")
+    DeltaTable(tmp_path).create_checkpoint()
+    (tmp_path / f"_delta_log/{1:020}.json").write_bytes(b"")
+    assert_reads(tmp_path, range(50, 200))
+    assert_reads(f"{tmp_path}@v0", range(100))
+    assert_refused(f"{tmp_path}@v1", "0001.json is empty")
+
+
+def test_an_iceberg_table_is_read_past_a_stale_version_hint(tmp_path):
+    """A writer commits by creating the next version, and may die before it updates the hint."""
+    table = iceberg_table(tmp_path, rows(0, 1).schema)
+    folder = Path(store.locate(table.location()))
+    table.append(rows(0, 100))
+    for version in (1, 2, 3):
+        table.delete(f"id < {10 * version}")
+        shutil.copy(store.locate(table.metadata_location), folder / f"metadata/v{version}.metadata.json")
+    (folder / "metadata/version-hint.text").write_text("1")
+    assert_reads(folder, range(30, 100))
+
+
+def test_a_deleted_position_beyond_a_files_end_takes_no_live_row(tmp_path):
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
+    (task,) = table.scan().plan_files()
+    _delete_by_position(table, task.file.file_path, [7, 100], tmp_path)
+    assert_refused(table.metadata_location, "deletes a row that")
+
+
+def test_a_damaged_deletion_vector_of_an_iceberg_table_is_refused(tmp_path):
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
+    (task,) = table.scan().plan_files()
+    vector = struct.pack("<IQI", 1681511377, 1, 0) + BitMap([7, 64]).serialize()
+    blob = struct.pack(">I", len(vector)) + vector + struct.pack(">I", zlib.crc32(vector))
+    about = {"type": "deletion-vector-v1", "fields": [], "snapshot-id": -1, "sequence-number": -1}
+    about |= {"offset": 4, "length": len(blob), "properties": {"referenced-data-file": task.file.file_path}}
+    footer = json.dumps({"blobs": [about]}).encode()
+    data = bytearray(b"PFA1" + blob + b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1")
+    (path := tmp_path / "deletes.puffin").write_bytes(data)
+    _commit_deletes(table, path, FileFormat.PUFFIN, 2)
+    assert_reads(table.metadata_location, set(range(100)) - {7, 64})
+    data[len(blob) - 2] ^= 1  # 64 becomes 65.
+    path.write_bytes(data)
+    assert_refused(table.metadata_location, "does not have its checksum")
