@@ -6,7 +6,7 @@
 2. Two partition columns of a Delta table that had swapped names got each other's values.
 3. A Delta table that maps columns by id was read by physical name, which can be another column's.
 4. Where the table's `id` was a partition, or had been added after a file was written, row numbers took its place.
-5. A flipped bit in an Iceberg deletion vector deleted other rows.
+5. A flipped bit in an Iceberg deletion vector deleted other rows, and one in its footer deleted none.
 6. A Delta commit that had been emptied was passed over, so its deleted rows came back.
 7. A deleted position beyond a file's end took that file's last live row.
 

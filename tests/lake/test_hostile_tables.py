@@ -15,7 +15,8 @@ from kestrel import errors
 from kestrel.io.lake import store
 from kestrel.io.shards import PinnedInput
 from kestrel.io.source import Reading
-from pyiceberg.manifest import FileFormat
+from pyiceberg.avro.file import AvroFile, AvroOutputFile
+from pyiceberg.manifest import MANIFEST_ENTRY_SCHEMAS, FileFormat, ManifestContent
 from pyiceberg.types import LongType
 from pyroaring import BitMap
 
@@ -116,6 +117,24 @@ def test_a_deleted_position_beyond_a_files_end_takes_no_live_row(tmp_path):
     assert_refused(table.metadata_location, "deletes a row that")
 
 
+def name_the_vectors_target(table, data_file: str) -> None:
+    """Rewrites the manifest of deletes in format 3, which the library cannot write."""
+    (listed,) = (
+        each
+        for each in table.current_snapshot().manifests(table.io)
+        if each.content == ManifestContent.DELETES
+    )
+    schema, path = MANIFEST_ENTRY_SCHEMAS[3], listed.manifest_path
+    with AvroFile(table.io.new_input(path), schema) as reader:
+        (entry,) = reader
+    entry[4][[field.name for field in schema.find_type("data_file").fields].index("referenced_data_file")] = (
+        data_file
+    )
+    Path(store.locate(path)).unlink()
+    with AvroOutputFile(table.io.new_output(path), schema, "manifest_entry") as writer:
+        writer.write_block([entry])
+
+
 def test_a_damaged_deletion_vector_of_an_iceberg_table_is_refused(tmp_path):
     (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
     (task,) = table.scan().plan_files()
@@ -127,7 +146,10 @@ def test_a_damaged_deletion_vector_of_an_iceberg_table_is_refused(tmp_path):
     data = bytearray(b"PFA1" + blob + b"PFA1" + footer + struct.pack("<II", len(footer), 0) + b"PFA1")
     (path := tmp_path / "deletes.puffin").write_bytes(data)
     _commit_deletes(table, path, FileFormat.PUFFIN, 2)
+    name_the_vectors_target(table, task.file.file_path)
     assert_reads(table.metadata_location, set(range(100)) - {7, 64})
+    path.write_bytes(data.replace(b".parquet", b".parqued"))
+    assert_refused(table.metadata_location, "lacks the deletion vector of")
     data[len(blob) - 2] ^= 1  # 64 becomes 65.
     path.write_bytes(data)
     assert_refused(table.metadata_location, "does not have its checksum")

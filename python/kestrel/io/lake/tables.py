@@ -156,6 +156,23 @@ def _require_checksums(puffin, path: str) -> None:
             raise ValueError(f"a deletion vector in {path} does not have its checksum")
 
 
+def _promised_vectors(table) -> Iterator[tuple[str, str]]:
+    """Each Puffin file, with a data file that the manifests say it has a vector for. The library does not read that field."""
+    from pyiceberg.avro.file import AvroFile
+    from pyiceberg.manifest import MANIFEST_ENTRY_SCHEMAS, ManifestContent, ManifestEntryStatus
+
+    schema, current = MANIFEST_ENTRY_SCHEMAS[3], table.current_snapshot()
+    named = lambda fields, record: {field.name: record[at] for at, field in enumerate(fields)}
+    for manifest in current.manifests(table.io) if current else ():
+        if manifest.content != ManifestContent.DELETES:
+            continue
+        with AvroFile(table.io.new_input(manifest.manifest_path), schema) as records:
+            for entry in (named(schema.fields, record) for record in records):
+                file = named(schema.find_type("data_file").fields, entry["data_file"])
+                if entry["status"] != ManifestEntryStatus.DELETED and file["file_format"].upper() == "PUFFIN":
+                    yield file["file_path"], file["referenced_data_file"]
+
+
 def _iceberg(url: str) -> TableSnapshot:
     import pyarrow.compute as pc
     import pyarrow.parquet as pq
@@ -197,6 +214,10 @@ def _iceberg(url: str) -> TableSnapshot:
         positions = [each.to_numpy() for each in found if each is not None]
         files[store.locate(path)] = np.unique(np.concatenate(positions)) if positions else None
         partitions[store.locate(path)] = partition(task.file)
+    # The library finds a vector by the name in its file's footer, which no checksum covers.
+    for puffin, path in _promised_vectors(table):
+        if store.locate(path) in files and path not in deletes_in(puffin, FileFormat.PUFFIN):
+            raise ValueError(f"{puffin} lacks the deletion vector of {path}")
     # Imported files have no field ids, and only the name mapping says what they call each column.
     names = {field.field_id: tuple(field.names) for field in table.name_mapping() or ()}
     stored = {column.name: Column(names.get(number, ()), number) for number, column in columns.items()}
