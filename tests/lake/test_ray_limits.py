@@ -7,11 +7,14 @@ import signal
 import stat
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 from kestrel import errors
+from kestrel.core.system import thread_times
+from kestrel.ray.stalls import is_starved
 
 from .faults import require_nothing_held
 from .sandbox import Sandbox, can_isolate, descendants, finish, free_port, send, wait_for
@@ -69,6 +72,29 @@ def test_a_stuck_task_is_given_up_after_the_wait(sandbox, job, tmp_path):
             break
     assert done.returncode == errors.UnavailableError.exit_code and "no task has finished" in done.stderr
     assert not (tmp_path / "out").exists()
+
+
+@pytest.mark.skipif(not thread_times(), reason="the kernel does not count the time that threads wait")
+@pytest.mark.parametrize(("step", "is_computing"), [("pass", True), ("time.sleep(0.01)", False)])
+def test_a_task_that_gets_little_of_a_crowded_cpu_is_told_from_one_that_polls(step, is_computing):
+    def start(niceness: int, step: str) -> subprocess.Popen:
+        script = f"import os, time\nos.nice({niceness})\nprint(flush=True)\nwhile True: {step}"
+        process = subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE)
+        stack.callback(lambda: (process.kill(), process.communicate()))
+        process.stdout.readline()
+        os.sched_setaffinity(process.pid, {min(os.sched_getaffinity(0))})
+        return process
+
+    def has_had_turns() -> dict | None:
+        now = thread_times(task.pid)
+        (first,), (last,) = before.values(), now.values()
+        return now if last.seconds_run > first.seconds_run + 0.05 or last.sleeps > first.sleeps + 50 else None
+
+    with contextlib.ExitStack() as stack:
+        task, _ = start(10, step), start(0, "pass")
+        started, before = time.monotonic(), thread_times(task.pid)
+        after = wait_for("the task to run", has_had_turns)
+        assert is_starved(before, after, time.monotonic() - started) == is_computing
 
 
 @pytest.mark.parametrize("moment", ["task.home.start", "commit.before"])

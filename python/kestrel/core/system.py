@@ -98,6 +98,27 @@ def wait_for_any(processes: Sequence[Process], timeout: float | None) -> bool:
         return bool(poll.poll(None if timeout is None else timeout * 1000))
 
 
+class ThreadTime(NamedTuple):
+    """What the kernel has counted of a thread so far."""
+
+    seconds_run: float
+    #: In which it could have run, but the CPUs were taken.
+    seconds_queued: float
+    #: How often it has blocked.
+    sleeps: int
+
+
+def thread_times(pid: int | str = "self") -> dict[str, ThreadTime]:
+    """Of each thread of a process, by its id. Empty on a kernel that does not count them."""
+    times = {}
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError, ValueError, IndexError):
+            run, queued, _ = map(int, (thread / "schedstat").read_text().split())
+            sleeps = (thread / "status").read_text().partition("\nvoluntary_ctxt_switches:")[2].split()[0]
+            times[thread.name] = ThreadTime(run / 1e9, queued / 1e9, int(sleeps))
+    return times
+
+
 def usable_memory() -> int:
     """The machine's, or the container's if that is less."""
     limits = [os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")]

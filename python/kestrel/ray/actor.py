@@ -16,7 +16,7 @@ import ray
 from kestrel import _native
 from kestrel.core.background import keep_running
 from kestrel.core.result_format import ENGINE_ID_TYPE
-from kestrel.core.system import allow_many_connections
+from kestrel.core.system import ThreadTime, allow_many_connections, thread_times
 from kestrel.errors import InputError
 from kestrel.io.kept import attached
 from kestrel.io.lake import integrity, store
@@ -137,6 +137,11 @@ class JobWorker(TaskRunner):
     def live(self) -> None:
         """Never returns. The call fails when the actor dies, which is how the driver hears of that."""
         threading.Event().wait()
+
+    @ray.method(concurrency_group="control")
+    def thread_times(self) -> dict[str, ThreadTime]:
+        """How its threads have fared, by which the driver tells a starved worker from a hung one."""
+        return thread_times()
 
     @ray.method(concurrency_group="uploads")
     def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> Stored:
