@@ -172,3 +172,35 @@ def test_keys_that_are_other_only_while_they_are_read_add_nothing(rig, monkeypat
         mapped[:] = encoded(table)  # Its pages are now dirty.
         rig.client.ingest("mapped-keys", file.name, id_column="card")
     assert "mapped-keys" not in [dataset.name for dataset in datasets.list_datasets(rig.etcd)]
+
+
+def test_dictionaries_that_are_too_many_for_one_index_are_compared_or_refused(rig, monkeypatch):
+    def ingest(*starts: int, name: str = "tag"):
+        def run(start: int) -> pa.Table:
+            tags = pa.DictionaryArray.from_arrays(
+                np.arange(100, dtype="i1"), [f"{name}{start + at}" for at in range(100)]
+            )
+            return cards(rig)[start : start + 100].append_column(
+                "tags", pa.StructArray.from_arrays([tags], ["a"])
+            )
+
+        return rig.client.ingest("narrow", pa.concat_tables(map(run, starts)), id_column="card", keep="tags")
+
+    with pytest.raises(errors.InputError, match="cannot be stored together"):
+        ingest(0, 100)
+    monkeypatch.setattr("kestrel.io.kept.PIECE_ROWS", 100)
+    assert ingest(0, 100).folder == ingest(100, 0).folder
+    with pytest.raises(errors.ConflictError, match="has other values of tags"):
+        ingest(100, 0, name="other")
+
+
+def test_rows_without_keys_that_swap_their_kept_values_are_not_the_same_batch(rig):
+    def ingest(rows: list[int]):
+        table = rig.points(600).take(rows).set_column(0, "card", pa.array([None, None, "a"]))
+        return rig.client.ingest(
+            "keyless", table.append_column("amount", [[5, 6, 7]]), id_column="card", keep="amount"
+        )
+
+    assert ingest([0, 1, 2]).folder == ingest([0, 1, 2]).folder
+    with pytest.raises(errors.ConflictError, match="has other values of amount"):
+        ingest([1, 0, 2])

@@ -220,9 +220,20 @@ def _plain_type(kind: pa.DataType) -> pa.DataType:
 
 def _without_views(kind: pa.DataType) -> pa.DataType:
     """Arrow cannot reorder rows that hold views of text, which is what Polars puts in its lists and structs."""
-    plain = lambda field: field.with_type(_without_views(field.type))
     if kind in (pa.string_view(), pa.binary_view()):
         return pa.string() if kind == pa.string_view() else pa.binary()
+    return _with_children(kind, _without_views)
+
+
+def without_dictionaries(kind: pa.DataType) -> pa.DataType:
+    """The type of the same values, written out at every depth."""
+    if pa.types.is_map(kind):
+        return pa.map_(without_dictionaries(kind.key_type), without_dictionaries(kind.item_type))
+    return kind.value_type if pa.types.is_dictionary(kind) else _with_children(kind, without_dictionaries)
+
+
+def _with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
+    plain = lambda field: field.with_type(change(field.type))
     if pa.types.is_struct(kind):
         return pa.struct(list(map(plain, kind)))
     if pa.types.is_fixed_size_list(kind):

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
+from kestrel.errors import InputError
+
 if TYPE_CHECKING:
     from kestrel._native import Input
     from kestrel.io.kept import KeptColumns
@@ -82,7 +84,7 @@ def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles
     import pyarrow.parquet as pq
 
     from kestrel.core.parallel import in_parallel
-    from kestrel.io.kept import types_of
+    from kestrel.io.kept import types_of, without_dictionaries
 
     def write(numbered: tuple[int, pa.Table]) -> tuple[Path, int]:
         number, piece = numbered
@@ -90,6 +92,15 @@ def spooled(columns: "KeptColumns | None", id_offset: int) -> Iterator[KeptFiles
         pq.write_table(
             piece, path := Path(folder, f"kept-{number:05}.parquet"), use_dictionary=columns.schema.names
         )
+        try:
+            if nested := [
+                field.name for field in piece.schema if without_dictionaries(field.type) != field.type
+            ]:
+                pq.ParquetFile(path).read(nested)
+        except pa.ArrowInvalid as error:
+            raise InputError(
+                f"the dictionaries inside {', '.join(nested)} cannot be stored together ({error}); give them indices of 32 bits"
+            ) from None
         return path, len(piece)
 
     with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
@@ -104,6 +115,7 @@ def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
     import pyarrow.parquet as pq
 
     from kestrel.io import keys
+    from kestrel.io.kept import without_dictionaries
 
     stored = list(stored)
     if len(stored) == len(kept.files) and all(
@@ -113,11 +125,16 @@ def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
 
     def column(files: list, name: str) -> pa.ChunkedArray:
         values = pa.concat_tables(pq.ParquetFile(file).read([name]) for file in files)[name]
+        # Together, the files' dictionaries may have more values than their indices can count.
+        values = values.cast(without_dictionaries(values.type))
         # One array of a plain type holds only 2 GiB.
         return values.cast(pa.large_binary()) if values.type in (pa.string(), pa.binary()) else values
 
+    def key_hashes(files: list) -> np.ndarray:
+        return np.concatenate(list(map(keys.hashes, column(files, kept.key).chunks)))
+
     def order(files: list) -> np.ndarray:
-        by_key = [np.concatenate(list(map(keys.hashes, column(files, kept.key).chunks)))] if kept.key else []
+        by_key = [key_hashes(files)] if kept.key else []
         return np.lexsort([column(files, "id").to_numpy(), *by_key])
 
     def encoded(files: list, rows: np.ndarray, name: str) -> pa.Buffer:
@@ -128,4 +145,13 @@ def changed_column(kept: KeptFiles, stored: Iterable[bytes]) -> str | None:
 
     sides = list(map(pa.BufferReader, stored)), [path for path, _ in kept.files]
     first, second = ((files, order(files)) for files in sides)
-    return next((name for name in kept.types if encoded(*first, name) != encoded(*second, name)), None)
+    for name in kept.types:
+        if encoded(*first, name) != encoded(*second, name):
+            return name
+    # Rows whose keys are null or empty are told apart only by their numbers, which change if the vectors move.
+    if kept.key and column(sides[0], "id").to_numpy().min() != column(sides[1], "id").to_numpy().min():
+        blank = np.flatnonzero(key_hashes(sides[1]) == keys.hashes(pa.array([""]))[0])
+        for name in kept.types if len(blank) > 1 else ():
+            if encoded(sides[1], blank, name) != encoded(sides[1], np.full_like(blank, blank[0]), name):
+                return name
+    return None
