@@ -189,3 +189,23 @@ def test_an_uncommitted_or_replaced_file_is_refused(request, publish, writer, na
 def test_a_commit_that_cannot_be_honoured_is_refused(databricks, publish, added, words):  # noqa: F811
     commit(databricks, 5, added)
     assert_refused([publish(databricks.parent)], words)
+
+
+@pytest.mark.parametrize(("writer", "name"), [("databricks", part(2)), ("sink", "b.parquet")])
+def test_an_uncommitted_file_is_refused_through_a_link_or_a_shells_glob(request, tmp_path, writer, name):
+    committed = sorted((day := request.getfixturevalue(writer)).glob("*.parquet"))
+    write(day / name, 200)
+    (tmp_path / "latest").symlink_to(day)
+    for paths in ([tmp_path / "latest"], sorted(day.glob("*.parquet"))):
+        assert_refused(paths, f"{name} is uncommitted or replaced")
+    assert len(kestrel.knn(committed).ids) == PinnedInput(committed, Reading()).rows == 100 * len(committed)
+
+
+def test_committed_files_can_be_named_where_the_log_cannot_be_honoured(databricks):
+    commit(databricks, 5, None)
+    assert_reads(databricks / part(1), range(100))
+
+
+def test_another_writers_file_counts_beside_those_of_databricks(databricks, publish):  # noqa: F811
+    write(databricks / "from-pandas.parquet", 200)
+    assert_reads(publish(databricks.parent), range(300))

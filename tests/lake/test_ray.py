@@ -2,6 +2,7 @@
 
 import io
 import json
+import os
 import sys
 from pathlib import Path
 
@@ -188,3 +189,37 @@ def test_a_job_waits_for_a_node_that_is_still_to_come(sandbox, local, points):
     finish(job)
     sandbox.remove_node(node)
     assert report_at(sandbox, "s3://lake/grown")["digest"] == kestrel.knn(local, 5).report["digest"]
+
+
+def overwrite_behind_the_gateway(sandbox, url: str) -> None:
+    """Swaps two ids in the gateway's own file, which keeps its size and the ETag of its upload."""
+    path = sandbox.s3.folder / url.removeprefix("s3://")
+    later = path.stat().st_mtime + 2
+    path.write_bytes(two_points([2, 1]))
+    os.utime(path, (later, later))
+
+
+def two_points(ids: list[int]) -> bytes:
+    pq.write_table(pa.table({"id": ids, "vector": [[0.0], [1.0]]}), data := io.BytesIO(), compression="none")
+    return data.getvalue()
+
+
+def test_an_input_that_changes_under_its_etag_fails_the_job(sandbox):
+    sandbox.s3.bucket().put_object(Key="stale/a.parquet", Body=two_points([1, 2]))
+    sandbox.hold("upload.before")
+    job = sandbox.popen("knn", "s3://lake/stale", out := "s3://lake/of-stale", *ON_RAY, "--workers", 1)
+    sandbox.wait_until_held("upload.before")
+    overwrite_behind_the_gateway(sandbox, "s3://lake/stale/a.parquet")
+    sandbox.release()
+    assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)
+
+
+def test_an_input_that_has_changed_under_its_etag_does_not_get_the_old_result(sandbox):
+    url, out = "s3://lake/rewritten/a.parquet", "s3://lake/of-rewritten"
+    sandbox.s3.bucket().put_object(Key="rewritten/a.parquet", Body=two_points([1, 2]))
+    sandbox.run("knn", url, out, *ON_RAY, "--workers", 1)
+    # The same bytes at another time are the same input.
+    os.utime(sandbox.s3.folder / url.removeprefix("s3://"), (0, 0))
+    assert "already committed" in sandbox.run("knn", url, out, *ON_RAY).stderr
+    overwrite_behind_the_gateway(sandbox, url)
+    assert "written since" in refusal(sandbox, errors.ConflictError, url, out)

@@ -22,7 +22,7 @@ from kestrel.core.result_format import joint_id_type
 from kestrel.errors import InputError
 from kestrel.io import inputs
 from kestrel.io.kept import KeptColumns, is_key, refuse_repeated_keys
-from kestrel.io.lake import listing, pinning, store
+from kestrel.io.lake import listing, pinning, spark, store
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import RAW_TYPES, REQUESTS_AT_ONCE
 from kestrel.io.lake.pinning import PinnedFile
@@ -125,8 +125,9 @@ class PinnedInput:
         self.names = [each.name for each in pinned]
         files = [file for each in pinned for file in each.files]
         listing.refuse_repeats(file.object.url for file in files)
-        self._contents = Contents(file.object for file in files)
-        files = [file.checked_by(self._contents) for file in files]
+        spark.refuse_named(file.object.url for file in files if not file.columns)
+        self.contents = Contents(file.object for file in files)
+        files = [file.checked_by(self.contents) for file in files]
         measured = in_parallel(measure, files, REQUESTS_AT_ONCE)
         if not (with_rows := [each for each in measured if each[1]]):
             raise InputError(f"{', '.join(self.names)} has no rows; give at least one point")
@@ -165,7 +166,7 @@ class PinnedInput:
         for found, stored, deleted, partition, _ in self.files:
             deleted = None if deleted is None else deleted.tolist()
             digest.update(repr((found, self._columns, stored, deleted, partition)).encode())
-        digest.update(repr(self._contents.digests).encode())
+        digest.update(repr(self.contents.digests).encode())
         return digest.hexdigest()
 
     def kept(self, keep: Sequence[str]) -> KeptColumns | None:
@@ -205,7 +206,7 @@ class PinnedInput:
         for before, now in zip(pinned, current, strict=True):
             if before != now:
                 raise before.changed()
-        self._contents.require_unchanged()
+        self.contents.require_unchanged()
 
     def _slices(self, shard: int) -> list[_Slice]:
         (start, stop), edges, slices = self._shard_edges[shard : shard + 2], self._file_edges, []

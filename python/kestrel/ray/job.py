@@ -12,7 +12,7 @@ from collections.abc import Callable, Sequence
 
 from kestrel import _native
 from kestrel.core.options import JobOptions
-from kestrel.errors import InputError, JobFailedError
+from kestrel.errors import ConflictError, InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
 from kestrel.io.lake import store
 from kestrel.io.lake.manifest import Output
@@ -68,8 +68,15 @@ def run_job(
     # Only what decides the answer is part of the key. The plan and the number of workers do not.
     answer = [[each.fingerprint() for each in source.inputs], options.k, options.scores]
     answer += [kept.schema.names] if kept else []
-    job_key = hashlib.sha256(json.dumps(answer).encode()).hexdigest()[:32]
+    job_key, times = _digest(answer), _digest([each.contents.times for each in source.inputs])
     if report := output.committed(job_key):
+        # An ETag can outlive its bytes, so one whose file has been written since has to be proved.
+        if report.get("input_times", times) != times and not all(
+            each.contents.are_etags_true() for each in source.inputs
+        ):
+            raise ConflictError(
+                f"{destination} holds the result of input that has been written since; remove it, or choose another name"
+            )
         observe({"note": "this job had already committed"})
         return report
     try:
@@ -99,12 +106,17 @@ def run_job(
     details = {
         "job_key": job_key,
         "inputs": [name for each in source.inputs for name in each.names],
+        "input_times": times,
         "id_type": source.id_type,
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},
     } | ({"kept": types_of(kept.schema)} if kept else {})
     return output.commit(report | details | {"seconds": time.monotonic() - started}, sizes)
+
+
+def _digest(value: list) -> str:
+    return hashlib.sha256(json.dumps(value).encode()).hexdigest()[:32]
 
 
 @dataclasses.dataclass

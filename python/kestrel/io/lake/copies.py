@@ -137,6 +137,7 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
     files = [file.checked_by(contents) for file in pinned.files]
     if not (copies := list(filter(None, in_parallel(copy, files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
+    contents.require_same_times()
     return copies
 
 

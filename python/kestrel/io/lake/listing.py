@@ -72,6 +72,7 @@ def local_files(paths: Sequence[str | os.PathLike]) -> list[str]:
                 "name the files themselves, or another folder"
             )
     refuse_repeats(files)
+    spark.refuse_named(files)
     return files
 
 

@@ -5,6 +5,7 @@ Both leave the files of failed and replaced writes where they are, and say in a 
 
 import collections
 import contextlib
+import functools
 import json
 import os
 import re
@@ -19,7 +20,12 @@ _SINK_LOG = "_spark_metadata"
 _SINK_BATCH = re.compile(r"(\d+)(\.compact)?")
 #: Of Databricks, with the number of the write.
 _MARKER = re.compile(r"_(started|committed)_(.+)")
+_MARKERS = "Databricks' _committed files"
 _WRITE_OF_FILE = re.compile(r"-tid-(\d+)-")
+
+
+class _UnreadableLog(InputError):
+    """A log does not say which files count."""
 
 
 def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Object] | None = None) -> None:
@@ -36,7 +42,7 @@ def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Obj
     def check_markers(folder: str) -> None:
         if markers := list(filter(None, map(_MARKER.fullmatch, present[folder]))):
             live = _live_by_markers(folder, markers, chosen[folder])
-            _require(folder, "Databricks' _committed files", live, chosen[folder], present[folder])
+            _require(folder, _MARKERS, live, chosen[folder], present[folder])
 
     list(in_parallel(check_markers, chosen))
     partitions = collections.defaultdict(list)
@@ -54,12 +60,34 @@ def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Obj
             _require(folder, f"Spark's {table}/{_SINK_LOG}", live, chosen[folder], present[folder])
 
 
-def _require(folder: str, log: str, live: set[str], chosen: set[str], present: set[str]) -> None:
+def refuse_named(paths: Iterable[str]) -> None:
+    """Raises `InputError` if a log does not count one of these disk files, wherever their links lead.
+
+    A shell expands a glob into such names. They may be any part of a folder, and a log that cannot be read is passed over.
+    """
+    files = _by_folder(os.path.realpath(path) for path in paths if os.path.isfile(path))
+    live_in_sink = functools.cache(_live_in_sink)
+    for folder, chosen in files.items():
+        with contextlib.suppress(_UnreadableLog, AccessDeniedError, OSError):
+            if markers := list(filter(None, map(_MARKER.fullmatch, os.listdir(folder or "/")))):
+                _require_counted(folder, _MARKERS, _live_by_markers(folder, markers, chosen), chosen)
+            for table in _tables_above(folder):
+                if (written := live_in_sink(table)) is not None:
+                    _require_counted(
+                        folder, f"Spark's {table}/{_SINK_LOG}", written[_partition(folder)], chosen
+                    )
+
+
+def _require_counted(folder: str, log: str, live: set[str], chosen: set[str]) -> None:
     if stale := chosen - live:
         raise InputError(
             f"{folder}/{min(stale)} is uncommitted or replaced, according to {log}; "
             "remove it once nothing writes there, or name the committed files themselves"
         )
+
+
+def _require(folder: str, log: str, live: set[str], chosen: set[str], present: set[str]) -> None:
+    _require_counted(folder, log, live, chosen)
     if gone := live - present:
         raise InputError(
             f"{folder}/{min(gone)} is gone, but committed according to {log}; "
@@ -76,9 +104,12 @@ def _by_folder(urls: Iterable[str]) -> dict[str, set[str]]:
 
 
 def _live_by_markers(folder: str, markers: list[re.Match], chosen: Collection[str]) -> set[str]:
-    """Old markers are cleared away with all that their writes left uncommitted, so any file of such a write counts."""
+    """Old markers are cleared away with all that their writes left uncommitted, so any file of such a write counts.
+
+    So does a file of another program, whose name has no write's number.
+    """
     writes = {marker[2] for marker in markers}
-    added = {name for name in chosen if (write := _WRITE_OF_FILE.search(name)) and write[1] not in writes}
+    added = {name for name in chosen if not (write := _WRITE_OF_FILE.search(name)) or write[1] not in writes}
     removed = set()
     for marker in markers:
         if marker[1] == "committed":
@@ -135,6 +166,6 @@ def _log(url: str) -> Iterator[bytes]:
     try:
         yield data
     except (ValueError, LookupError, TypeError):
-        raise InputError(
+        raise _UnreadableLog(
             f"{url} does not say which files are committed; wait for its writer, or name the files themselves"
         ) from None

@@ -86,6 +86,11 @@ def head(url: str) -> Object | None:
     return _backend(url).head(url)
 
 
+def written_at(url: str) -> float | None:
+    """When an object in a bucket was last written, in seconds since 1970. None if it is gone."""
+    return _backend(url).written_at(url)
+
+
 def below(url: str) -> list[Object]:
     """Every object under this folder, at any depth, in the order of their paths."""
     return sorted(_backend(url).below(url), key=lambda found: found.url.split("/"))
@@ -202,6 +207,10 @@ class _Bucket:
     def head(self, url: str) -> Object | None:
         with contextlib.suppress(NotFoundError), _explained(url):
             return self._object(self._store.head(self._key(url))) if self._key(url) else None
+
+    def written_at(self, url: str) -> float | None:
+        with contextlib.suppress(NotFoundError), _explained(url):
+            return self._store.head(self._key(url))["last_modified"].timestamp()
 
     def below(self, url: str) -> list[Object]:
         with _explained(url):
