@@ -162,6 +162,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A point beside two dense groups lost a true neighbour](bug-lost-neighbour.md)
 - [A write through a memory map changed the input unseen](bug-mapped-write.md)
 - [Groups of near-duplicates were miscounted](bug-miscounted-groups.md)
+- [A stale ETag was taken for a file's version](bug-stale-etag.md)
+- [A corrected batch with null keys was taken for a repeat](bug-null-keys-correction.md)
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
@@ -188,7 +190,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
 - [Two nodes could be given one folder](bug-shared-node-folder.md)
-- [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
+- [A paused sweeper deleted a committed result (partly open)](bug-sweeper-deleted-commit.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
 - [A job committed files that had vanished since they were confirmed](bug-vanished-before-commit.md)
@@ -238,6 +240,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
 - [After a restore, a dropped batch stayed short of copies](bug-dropped-batch-short-after-restore.md)
+- [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
+- [After a restore, a dropped batch stays short of copies (open)](bug-dropped-batch-short-after-restore.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)

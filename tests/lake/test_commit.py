@@ -213,3 +213,27 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
         run.commit({"job_key": "ours"}, sizes)
     assert Output(out).committed("ours")["files"] == sizes
     assert names(out) == {"_report.json", *sizes}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a probe that was removed looks like one that a rival has kept"
+)
+def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(tmp_path, monkeypatch):
+    """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
+    winner, its_sizes = upload(out := str(tmp_path / "out"))
+    late, sizes = upload(out)
+    delete, put_off = store.delete, []
+
+    def win_and_pause():
+        with monkeypatch.context() as patch:
+            patch.setattr(store, "delete", put_off.append)
+            winner.commit({"job_key": "same"}, its_sizes)
+        delete(f"{out}/_report.json")
+        delete(late.probe_url("driver"))
+
+    before_report(monkeypatch, win_and_pause)
+    with contextlib.suppress(errors.UnavailableError):
+        report = late.commit({"job_key": "same"}, sizes)
+        for url in put_off:
+            delete(url)
+        assert report["files"].keys() <= names(out)
