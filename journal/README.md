@@ -269,7 +269,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A stuck task on Ray outlasted `--wait`](bug-ray-stuck-task.md)
 - [An export took minutes to say that the cluster was down](bug-readers-waited-in-turn.md)
 - [Two drains that were both refused stopped every ingest](bug-refused-drains.md)
-- [A cold start waits for a retired host (open)](bug-retired-control-host.md)
+- [A cold start waited for a retired host](bug-retired-control-host.md)
 - [A small job waited for ever on one stuck `fsync`](bug-small-job-waited-on-one-fsync.md)
 - [The first call to a replaced host failed on the old connection](bug-stale-connection.md)
 - [`status` did not say that only a restore could help](bug-status-omits-restore.md)

@@ -1,20 +1,48 @@
 # Members that were only cut off went on with the old catalog
 
-**How it showed.** Three of seven hosts were paused, and named in a restore's `--without`. They woke while the others were out of reach, and
+**How it showed.** The three members were paused, and named in a restore's `--without`. They woke while the others were out of reach, and
 committed other rows under an id for a client that had never seen the restore.
 
-**Cause.** They had a quorum, and nothing could tell them of the restore.
+**Cause.** They had a quorum, and nothing could tell them of the restore. A first fix stopped them only while most hosts had lost their leases.
+That left out old members with half of the hosts, and the time before the leases end.
 
-**Fix.** A restored catalog needs two control hosts. So nothing is acknowledged or committed while two of those are silent and most hosts
-are absent too. Hosts that are drained, or that this catalog's own restore went ahead without, are not counted. A commit waits for
-`stall_seconds`, and then the job fails.
+**Fix.** The two sides now need sets of hosts that must meet (`cluster/etcd/exclusion.py`). Every host of a restore knows of it durably before it counts.
 
-This mends the case in part. Old members that keep half of the hosts or more see just what they would if two spare control hosts had died,
-and to stop then would let two dead machines halt a cluster of any size. They also take the absent for present until their leases end.
-Whatever they acknowledge becomes an orphan once the two sides meet.
+| Hosts | A restored catalog that left out two or more control hosts begins with | With two control hosts silent, a catalog goes on with |
+|---|---|---|
+| 4 | 2 | 3 |
+| 5 | 2 | 4 |
+| 6 | 3 | 4 |
+| 7 or more | more than half | half |
 
-**Test.** `tests/cluster/test_replaced_catalog.py`: `test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing`.
-`test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing` shows what is left, and is expected to fail.
+- The hosts are asked directly, before an ingest is recorded and again before it is acknowledged, and before and after a commit's label is stored.
+  A catalog that begins after the last look finds the label, and refuses the id.
+- A control host *writes off* another that is silent or drained: first on its own disk, and then in the catalog. A restored catalog does not begin on
+  those two, so the old one need not fear them, and hosts can be lost one after another. A host that has lost that note writes off itself.
+- With six hosts or fewer, a restored catalog has too few to go on, so it writes off those that it left out. A second restore, on those, would then begin
+  beside it. So there a restore begins by itself only if it leaves out nothing but members: any two such have the spare hosts in common.
+- Where the hosts cannot settle it, a person does, with `kestrel etcd write-off HOST...`.
 
-**Cost.** A cluster that has lost most of its hosts, two of the first five among them, takes no batch and commits no job until they return
-or are drained.
+**What no rule can do.** Three members of five that hear nothing from the other two see the same whether those are dead or run a restored catalog. The two see the same
+whether the three are dead or cut off. So one side must stop although the other may be dead, and we chose the one that lets a restore work. Two catalogs now need a wrong
+`--without` and one thing more:
+
+- A false `etcd write-off`.
+- A false `orphans write-off` of both hosts with a commit's label, while that commit stands still between its last look and its transaction.
+- A host of the restore whose disk is then emptied or set back. If there were only two, the old side sees one silent host, which must not stop it.
+- Two sides whose `cluster.toml` lists different hosts, or an old side that runs an earlier release.
+
+Cut-off members still answer reads, and take drops and deletions, from clients that have seen nothing newer.
+
+**Test.** `tests/cluster/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
+is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/test_replaced_catalog.py` stages five hosts before and after the
+leases end, seven hosts split either way, a second restore, and two hosts lost in turn.
+
+**Cost.**
+
+- Four or five hosts take no batch and commit no job after losing two control hosts *within one lease*, nor do six after losing three, until one returns or is written off.
+  On one machine that is so only if their folders are gone too, since a stopped host is read from its disk.
+- Some restores that leave out two or more hosts acknowledge nothing until all of those have returned or are written off: see [the manual](../docs/operations.md#when-hosts-may-be-running-another-catalog).
+  A small cluster that an earlier release restored without hosts that are still gone needs that command once, too.
+- With four hosts or more, each ingest and commit asks the control hosts twice, and each control host reads a few keys twice a second. `etcd replace` of a dead host waits for its lease to end.
+- There are new keys under `etcd/written-off/` and `etcd/left-out/`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.

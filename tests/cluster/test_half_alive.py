@@ -21,7 +21,7 @@ from kestrel.cluster.etcd import Session, connect, connect_to, disk, generation
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host import layout
 from kestrel.cluster.processes import ProcessRegistry
-from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters, wait_until_waiting
+from test_etcd_members import crash, held_by_each_member, kept_aside, start_hosts, voters
 
 POINTS = np.eye(30, dtype=np.float32)
 
@@ -176,14 +176,12 @@ def test_a_forked_child_can_use_its_own_client_and_its_parents(start_cluster):
     assert len(client.datasets()) == 3
 
 
-@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="it waits for the retired host")
 def test_a_cold_start_does_not_wait_for_a_spare_host_that_was_retired(start_cluster):
     cluster = start_cluster(4)
     cluster.kestrel("drain", "node3")
     crash(cluster, *cluster.config.hosts)
     start_hosts(cluster, "host0", "host1", "host2")
-    wait_until_waiting(cluster, ["host0", "host1", "host2"], "waits for host3")
-    connect(cluster.config).get("test")
+    connect(cluster.config, patience=120).get("test")
 
 
 def test_no_other_socket_can_take_the_port_on_which_etcd_is_founded(tmp_path, monkeypatch):

@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.write_offs import WRITTEN_OFF, Note, NoteFile
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import keys
@@ -19,12 +20,14 @@ from kestrel.errors import UnavailableError
 from tests.cluster.test_etcd_members import crash, kept_aside, start_hosts, wait_until_waiting
 
 OLD, NEW = ["host0", "host1", "host2"], ["host3", "host4"]
+OUT_OF_REACH, TOO_FEW = "hosts are out of reach", "too few hosts have joined"
 
 
 @pytest.fixture
 def restored(start_cluster, tmp_path):
     """Six hosts. The catalog was restored on `NEW` while `OLD` were off, and has acknowledged a batch."""
     cluster = start_cluster(6, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
     ingest(cluster, "saved", 0)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, *OLD)
@@ -60,6 +63,11 @@ def until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.1)
+
+
+def wait_until_none_is_written_off(cluster):
+    files = [NoteFile(cluster.config, host.name) for host in cluster.config.control_hosts]
+    until(lambda: all(file.read() == Note(frozenset()) for file in files))
 
 
 def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
@@ -104,6 +112,16 @@ def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(re
     assert batches(restored) == ["after", "saved"]
 
 
+def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_acknowledges_nothing(restored, tmp_path):
+    take_away(restored, *NEW, "host5")
+    start_hosts(restored, *OLD)
+    wait_until_waiting(restored, OLD, "host3, host4, where a restore")
+    restored.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    restored.kestrel("restore", tmp_path / "backup", "--without", *NEW)
+    wait_for_nodes_on(restored, OLD)
+    assert try_ingest(restored, tmp_path, TOO_FEW).returncode == 7
+
+
 def test_a_host_that_has_heard_of_a_restore_tells_the_old_members_even_after_a_restart(restored):
     start_hosts(restored, "host0")
     until(lambda: kept_aside(restored, "host0"))
@@ -131,7 +149,37 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
     assert batches(cluster) == ["after", "before"]
 
 
-def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
+def take_away(cluster, *hosts):
+    """Switches them off, and moves their folders out of sight, as those of another machine would be."""
+    crash(cluster, *hosts)
+    for host in hosts:
+        (cluster.dir / host).rename(cluster.dir / f"{host}-away")
+
+
+def bring_back(cluster, *hosts):
+    for host in hosts:
+        (cluster.dir / f"{host}-away").rename(cluster.dir / host)
+    start_hosts(cluster, *hosts)
+
+
+def wait_for_nodes_on(cluster, hosts):
+    cluster.wait_for(lambda status: [n["host"] for n in status["nodes"] if n["state"] == "up"] == hosts)
+
+
+def try_ingest(cluster, tmp_path, refusal):
+    """The first reply that is an acknowledgement or that `refusal`. Nodes may yet lose their leases, and join again."""
+    np.save(tmp_path / "points.npy", np.eye(30, dtype=np.float32))
+    replies = []
+
+    def has_verdict() -> bool:
+        replies.append(reply := cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False))
+        return not reply.returncode or refusal in reply.stderr
+
+    until(has_verdict)
+    return replies[-1]
+
+
+def ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases=True):
     """They wake while the restored catalog's hosts are out of reach, and a client asks them that never saw it."""
     others = [host for host in cluster.config.hosts if host not in OLD]
     catalog = connect(cluster.config, patience=120)
@@ -139,26 +187,17 @@ def ingest_on_members_that_were_only_cut_off(cluster, tmp_path):
         catalog.put(keys.draining(cluster.config.nodes_on(host)[0].name), {})
     ingest(cluster, "saved", 200)
     catalog.delete(keys.DRAINING, prefix=True)
+    wait_until_none_is_written_off(cluster)
     cluster.kestrel("backup", tmp_path / "backup")
     with paused(cluster, OLD):
         cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
         cluster.wait_for(lambda status: sum(node["state"] == "up" for node in status["nodes"]) == len(others))
         ingest(cluster, "after", 100)
-        crash(cluster, *others)
+        take_away(cluster, *others)
     cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    cluster.wait_for(
-        lambda status: [node["host"] for node in status["nodes"] if node["state"] == "up"] == OLD
-    )
-    np.save(tmp_path / "points.npy", np.eye(30, dtype=np.float32))
-    replies = []
-
-    def has_verdict() -> bool:
-        """The woken nodes may yet lose their leases, and join again."""
-        replies.append(reply := cluster.kestrel("ingest", "d", tmp_path / "points.npy", check=False))
-        return not reply.returncode or "most hosts are out of reach" in reply.stderr
-
-    until(has_verdict)
-    return replies[-1]
+    if after_leases:
+        wait_for_nodes_on(cluster, OLD)
+    return try_ingest(cluster, tmp_path, OUT_OF_REACH)
 
 
 def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
@@ -168,11 +207,63 @@ def test_old_members_that_were_cut_off_from_most_hosts_acknowledge_nothing(start
     def refuses_to_commit() -> bool:
         reply = cluster.kestrel("run", "d", "--job", "night", "--k", 2, check=False)
         assert reply.returncode
-        return "most hosts are out of reach" in reply.stderr
+        return OUT_OF_REACH in reply.stderr
 
     until(refuses_to_commit)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they cannot tell this from two dead hosts")
-def test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing(start_cluster, tmp_path):
-    assert ingest_on_members_that_were_only_cut_off(start_cluster(5, lease_seconds=4), tmp_path).returncode
+@pytest.mark.parametrize(("lease_seconds", "after_leases"), [(4, True), (600, False)])
+def test_old_members_that_were_cut_off_with_most_hosts_acknowledge_nothing(
+    start_cluster, tmp_path, lease_seconds, after_leases
+):
+    cluster = start_cluster(5, lease_seconds=lease_seconds)
+    assert ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases).returncode == 7
+
+
+def test_of_seven_hosts_the_five_go_on_and_a_catalog_restored_on_the_other_two_does_not_begin(
+    start_cluster, tmp_path
+):
+    cluster, most = start_cluster(7, lease_seconds=4), [*OLD, "host5", "host6"]
+    wait_until_none_is_written_off(cluster)
+    cluster.kestrel("backup", tmp_path / "backup")
+    with paused(cluster, most):
+        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+        wait_for_nodes_on(cluster, NEW)
+        assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+        take_away(cluster, *NEW)
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    wait_for_nodes_on(cluster, most)
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
+
+
+def test_control_hosts_can_be_lost_one_after_another_and_a_restore_on_them_then_needs_a_persons_word(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    cluster.kestrel("backup", tmp_path / "backup")
+    take_away(cluster, "host3")
+    catalog = connect(cluster.config, patience=120)
+    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
+    take_away(cluster, "host4")
+    wait_for_nodes_on(cluster, OLD)
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
+
+    crash(cluster, *OLD)
+    bring_back(cluster, *NEW)
+    until(lambda: len(ask_hosts(cluster.config, NEW)) == 2)
+    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(cluster, NEW)
+    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+    assert cluster.kestrel("etcd", "write-off", *OLD, "host4", check=False).returncode == 4
+    cluster.kestrel("etcd", "write-off", *OLD)
+    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 0
+
+
+def test_a_cold_start_waits_again_for_a_host_whose_drain_was_undone(start_cluster):
+    cluster = start_cluster(4)
+    cluster.kestrel("drain", "node3")
+    cluster.kestrel("drain", "node3", "--undo")
+    crash(cluster, *cluster.config.hosts)
+    start_hosts(cluster, *OLD)
+    wait_until_waiting(cluster, OLD, "host3, where a restore")

@@ -8,6 +8,8 @@ functions of `kestrel.cluster.etcd.quorum`. The model supplies the world around 
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
   They may return at once from the first restore. During a second they stay off, as docs/operations.md demands.
+- Spare hosts may be retired. A catalog that is restored with no pair of other hosts is held until the hosts that it
+  left out have given up the old one. `test_exclusion_model.py` has the rest of that rule, which is not needed here.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
 
@@ -18,7 +20,7 @@ from functools import cache
 from typing import NamedTuple
 
 import pytest
-from kestrel.cluster.etcd import fence, quorum
+from kestrel.cluster.etcd import exclusion, fence, quorum
 from kestrel.cluster.etcd.quorum import Report
 
 FOUNDED = 1
@@ -37,6 +39,8 @@ class Host(NamedTuple):
     is_running: bool = False
     is_trusted: bool = False
     was_off_with_unstarted: bool = False
+    #: As every host has noted.
+    is_retired: bool = False
 
 
 class World(NamedTuple):
@@ -47,10 +51,16 @@ class World(NamedTuple):
     #: The generations that have had a second voter, so that one is no longer a quorum.
     grown: frozenset[int] = frozenset([FOUNDED])
     spoiled_disks: int = 0
+    #: The restored generations that may not acknowledge yet.
+    held: frozenset[int] = frozenset()
 
     @property
     def names(self) -> str:
         return "abcde"[: len(self.hosts)]
+
+    @property
+    def retired(self) -> tuple[str, ...]:
+        return tuple(name for name, host in zip(self.names, self.hosts, strict=True) if host.is_retired)
 
     def with_host(self, index: int, **changes) -> "World":
         hosts = list(self.hosts)
@@ -58,7 +68,7 @@ class World(NamedTuple):
         return self._replace(hosts=tuple(hosts))
 
     def serving(self) -> set[int]:
-        """The generations that can acknowledge."""
+        """The generations that have a quorum of two, and so acknowledge unless they are held."""
         running = [host.generation for host in self.hosts if host.is_running]
         return {generation for generation in running if running.count(generation) >= 2}
 
@@ -81,13 +91,18 @@ def reports_of(world: World) -> dict[str, Report]:
 
 @cache
 def step(
-    names: str, world_grown: frozenset, me: str, host: Host, heard: tuple[tuple[str, Report], ...]
+    names: str,
+    retired: tuple,
+    world_grown: frozenset,
+    me: str,
+    host: Host,
+    heard: tuple[tuple[str, Report], ...],
 ) -> Host:
     """What `EtcdSupervisor.step` and `watch` make of `host`, when it hears those reports."""
     reports = dict(heard)
     host = host._replace(seen=max(report.seen for report in reports.values()))
     if quorum.is_superseded(reports[me], latest := quorum.latest_generation(reports)):
-        return Host(host.member_of, host.left_out_of, seen=host.seen)
+        return Host(host.member_of, host.left_out_of, seen=host.seen, is_retired=host.is_retired)
     if host.is_running:
         return host
     running = [report for report in reports.values() if report.is_running and report.generation == latest]
@@ -97,7 +112,7 @@ def step(
     )
     if (has_quorum or can_refill) and latest in host.member_of:
         return host._replace(generation=latest, is_running=True)
-    if not has_quorum and me in quorum.starters(reports, names)[0]:
+    if not has_quorum and me in quorum.starters(reports, names, retired)[0]:
         is_trusted = host.is_trusted or host.is_unstarted
         return host._replace(
             is_running=True, is_trusted=is_trusted, is_unstarted=False, was_off_with_unstarted=False
@@ -122,15 +137,17 @@ def events(world: World, restores: int, spoiled_disks: int) -> Iterator[tuple[st
                 for old in set(host.member_of) & world.grown:
                     yield "old disk", spoiled.with_host(index, generation=old, seen=old * (old > FOUNDED))
             continue
-        off = {"is_on": False, "is_running": False, "is_trusted": False}
-        yield "stop", world.with_host(index, **off, was_off_with_unstarted=host.is_unstarted)
+        stopped = {"is_on": False, "is_running": False, "is_trusted": False}
+        yield "stop", world.with_host(index, **stopped, was_off_with_unstarted=host.is_unstarted)
         others = [item for item in reports.items() if item[0] != me]
         subsets = (each for size in range(len(others) + 1) for each in itertools.combinations(others, size))
         for after in {
-            step(world.names, world.grown, me, host, ((me, reports[me]), *heard)) for heard in subsets
+            step(world.names, world.retired, world.grown, me, host, ((me, reports[me]), *heard))
+            for heard in subsets
         } - {host}:
             yield "step", world.with_host(index, **after._asdict())
-        if world.latest < FOUNDED + restores:
+        off = [name for name in world.names if name not in reports]
+        if world.latest < FOUNDED + restores and not quorum.better_founder(me, reports, off, world.retired):
             yield "restore", restore(world, index, reports)
 
 
@@ -146,35 +163,47 @@ def restore(world: World, index: int, reports: dict[str, Report]) -> World:
         for name, host in zip(world.names, world.hosts, strict=True)
     )
     founder = Host(hosts[index].member_of, hosts[index].left_out_of, new, is_unstarted=True, seen=new)
-    return world._replace(hosts=hosts, latest=new).with_host(index, **founder._asdict())
+    founder = founder._replace(is_retired=hosts[index].is_retired)
+    has_pair = exclusion.has_pair(reports, {name: [name] for name in world.retired})
+    held = world.held | {new} if exclusion.could_run_a_catalog(without) and not has_pair else world.held
+    return world._replace(hosts=hosts, latest=new, held=held).with_host(index, **founder._asdict())
 
 
 def settled(world: World) -> World:
     """After every catalog that can has served. Drops what no longer matters, so that equal worlds compare equal."""
     serving = world.serving()
     unstarted = {host.generation for host in world.hosts if host.is_unstarted}
+    held = frozenset(
+        new
+        for new in world.held
+        if any(new in h.left_out_of and (h.seen < new or 0 < h.generation < new) for h in world.hosts)
+    )
     hosts = (
         host._replace(
             is_trusted=host.is_trusted or (host.is_running and host.generation in serving),
-            left_out_of=tuple(each for each in host.left_out_of if each in unstarted),
+            left_out_of=tuple(each for each in host.left_out_of if each in unstarted | held),
         )
         for host in world.hosts
     )
-    newest = max([world.acknowledged, *serving])
-    return world._replace(hosts=tuple(sorted(hosts)), acknowledged=newest, grown=world.grown | serving)
+    newest = max([world.acknowledged, *(serving - held)])
+    grown = world.grown | serving
+    return world._replace(hosts=tuple(sorted(hosts)), acknowledged=newest, grown=grown, held=held)
 
 
-def explore(hosts: int, restores: int, spoiled_disks: int) -> tuple[list[str] | None, set[World]]:
+def explore(
+    hosts: int, restores: int, spoiled_disks: int, retired: int = 0
+) -> tuple[list[str] | None, set[World]]:
     """The shortest story in which a replaced catalog acknowledges, if there is one, and the worlds reached."""
     step.cache_clear()
     member = Host((FOUNDED,), generation=FOUNDED, is_running=True)
-    first = settled(World((member,) * (hosts - 2) + (Host(),) * 2))
+    spares = (Host(is_retired=retired > 0), Host(is_retired=retired > 1))
+    first = settled(World((member,) * (hosts - 2) + spares))
     causes, queue = {first: None}, deque([first])
     while queue:
         for event, outcome in events(before := queue.popleft(), restores, spoiled_disks):
             if (world := settled(outcome)) not in causes:
                 causes[world] = before, event
-                if any(generation < world.acknowledged for generation in world.serving()):
+                if any(generation < world.acknowledged for generation in world.serving() - world.held):
                     return story_of(world, causes), set(causes)
                 assert all(fence.admits(h.seen, h.generation) for h in world.hosts if h.is_running), world
                 queue.append(world)
@@ -198,6 +227,23 @@ def test_two_catalogs_never_both_acknowledge(hosts, restores, spoiled_disks):
     assert story is None
     # Waiting for ever would be safe too.
     assert {world.acknowledged for world in worlds} == set(range(FOUNDED, FOUNDED + restores + 1))
+
+
+@pytest.mark.parametrize(("retired", "spoiled_disks"), [(1, 1), (2, 1)])
+def test_a_cold_start_need_not_hear_from_retired_hosts(retired, spoiled_disks):
+    story, worlds = explore(5, 1, spoiled_disks, retired)
+    print(f"{len(worlds)} worlds")
+    assert story is None
+
+
+def test_the_model_finds_a_restore_on_a_retired_host(monkeypatch):
+    monkeypatch.setattr(quorum, "better_founder", lambda *_: None)
+    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=1)[0]
+
+
+def test_the_model_finds_a_restored_catalog_that_counts_on_retired_hosts(monkeypatch):
+    monkeypatch.setattr(exclusion, "has_pair", lambda *_: True)
+    assert explore(hosts=5, restores=1, spoiled_disks=0, retired=2)[0]
 
 
 def test_the_model_finds_old_members_that_start_without_hearing_from_every_host(monkeypatch):

@@ -76,6 +76,15 @@ def register(commands) -> None:
     parser = add_cluster_command(actions, "add", _replace, "add a member, while there are fewer than three")
     parser.add_argument("new", metavar="NEW", help="the host to join, which must be up")
     parser.set_defaults(old=None)
+    parser = add_cluster_command(
+        actions,
+        "write-off",
+        _write_off_control_hosts,
+        "go on without some of the first five hosts, which are gone for good",
+        "Your word that they will never start again with their disks, and that no other catalog runs on them. "
+        "If they are only cut off, two catalogs may then both acknowledge.",
+    )
+    parser.add_argument("hosts", nargs="+", metavar="HOST")
     parser = actions.add_parser("ctl", help="run etcdctl against all members, with the cluster's credential")
     add_cluster_option(parser)
     parser.add_argument("arguments", nargs=argparse.REMAINDER, metavar="ARGUMENT")
@@ -139,6 +148,15 @@ def _replace(arguments: argparse.Namespace) -> None:
 
     replace(_config(arguments), arguments.old, arguments.new)
     print(f"{arguments.new} is a member of etcd, and votes.")
+
+
+def _write_off_control_hosts(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import etcd
+    from kestrel.cluster.etcd.write_offs import write_off
+
+    config = _config(arguments)
+    write_off(config, etcd.connect(config), arguments.hosts)
+    print(f"Batches and commits no longer wait for {', '.join(arguments.hosts)}.")
 
 
 def _ctl(arguments: argparse.Namespace) -> int:

@@ -25,13 +25,14 @@ from kestrel.cluster.etcd import (
     Put,
     connect,
     connect_to,
+    write_offs,
 )
 from kestrel.cluster.etcd import generation as etcd_generation
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
-from kestrel.cluster.etcd.quorum import is_superseded, latest_generation, successors
+from kestrel.cluster.etcd.quorum import better_founder, is_superseded, latest_generation, successors
 from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import keys
@@ -83,6 +84,11 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     with contextlib.suppress(UnavailableError):
         if not overwrite and connect(config, patience=2).get(DESIRED_MEMBERS):
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
+    retired = {name for note in write_offs.ask_notes(config, reports).values() for name in note.retired}
+    if other := better_founder(host, reports, without, retired):
+        raise InputError(
+            f"{host} is drained, so the hosts that are off would not wait for it: restore on {other}"
+        )
     latest = latest_generation(reports)
     hosts = successors(reports, host, [each.name for each in config.control_hosts], without)
     etcd_members.require_known(config, hosts)
@@ -102,6 +108,7 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
             raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
         _end_what_was_running(catalog)
         _mark_unheard(config, catalog)
+        write_offs.leave_out(config, catalog, without, reports)
     if not {*reports} - {*without} <= {*ask_hosts(config)}:
         return False
     deadline = time.monotonic() + 60

@@ -14,6 +14,8 @@ NODES = PREFIX + "nodes/"
 WORKERS = PREFIX + "workers/"
 #: A node whose disk has failed is no member. Under this it says why, and where it still serves what it can read.
 FAILING = PREFIX + "failing/"
+#: Under this are the nodes that are to hand over their files.
+DRAINING = "draining/"
 #: Held by the host that runs the head of Ray.
 HEAD_KEY = "ray/head"
 

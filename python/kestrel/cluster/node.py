@@ -18,7 +18,7 @@ from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.storage import keys, maintenance, witness
+from kestrel.cluster.storage import gate, keys, maintenance, witness
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
@@ -56,7 +56,8 @@ class NodeProcess:
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
         confine(config, node.name)
-        self._etcd = connect(config, patience=3, fence=Fence.of_host(config, node.host, [node.name]))
+        fence = Fence.of_host(config, node.host, [node.name])
+        self._etcd = connect(config, patience=3, fence=fence)
         self._store = self._open_store()
         self._store.set_stall_seconds(config.disk_stall_seconds)
         self._proof.start(self._stop)
@@ -65,6 +66,7 @@ class NodeProcess:
                 registry, node, self._store, self._serving, self._proof.fault() is not None
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
+            gate.SEEN_PATH: lambda _: str(fence.seen()),
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page)
         keep_running("supervisor", self._watch_supervisor, self._stop)

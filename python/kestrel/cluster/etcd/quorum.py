@@ -5,13 +5,16 @@ old member and a lagging one could elect a leader that lacks acknowledged writes
 logs, and the first two to start always include the furthest. The third joins once they have a leader.
 
 Nor does a disk show that the catalog was restored elsewhere while its host was off. So a host that has been off
-first hears from every control host, and a restored catalog starts only once those that are on have given up the old.
+first hears from every control host that is not retired, and a restored catalog starts only once those
+that are on have given up the old.
 
 These functions are pure, and `tests/cluster/test_restore_model.py` runs them through every order of events.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
+
+from kestrel.cluster.etcd.exclusion import could_run_a_catalog
 
 VOTERS = 3
 
@@ -68,6 +71,15 @@ def successors(
     return [name for name in candidates if name in reports and name not in without][:VOTERS]
 
 
+def better_founder(
+    host: str, reports: dict[str, Report], without: Sequence[str], retired: Collection[str]
+) -> str | None:
+    """Where to restore instead, if `host` is retired: the hosts in `without` could start again without asking it."""
+    if host in retired and could_run_a_catalog(without):
+        return next((name for name in reports if name not in (*retired, *without)), None)
+    return None
+
+
 def newest(reports: dict[str, Report]) -> Report:
     """The report with the furthest log, whose list of members is the latest."""
     return max(reports.values(), key=lambda report: (report.generation, *report.position))
@@ -81,8 +93,13 @@ def voters(reports: dict[str, Report]) -> list[str]:
     return [host for host in ranked if host in latest.members]
 
 
-def starters(reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str], str]:
-    """Who may start, given the reports of those control `hosts` that answered, and what the others wait for."""
+def starters(
+    reports: dict[str, Report], hosts: Sequence[str], retired: Collection[str] = ()
+) -> tuple[set[str], str]:
+    """Who may start, given the reports of those control `hosts` that answered, and what the others wait for.
+
+    A `retired` host is not waited for. No restored catalog can begin unless others take part, which are.
+    """
     if all(report.is_blank for report in reports.values()):
         return set(), "no host that answers has seen it: if the cluster is new, run `kestrel etcd found` once"
     if not (ranked := voters(reports)):
@@ -90,7 +107,7 @@ def starters(reports: dict[str, Report], hosts: Sequence[str]) -> tuple[set[str]
     if reports[ranked[0]].without is not None:
         return _first_start(ranked[0], reports, hosts)
     allowed, reason = _furthest(ranked, reports)
-    silent = [host for host in hosts if host not in reports]
+    silent = [host for host in hosts if host not in reports and host not in retired]
     if allowed and silent and not _cannot_be_replaced(ranked, reports):
         return set(), (
             f"it waits for {', '.join(silent)}, where a restore may have replaced this catalog: start them, or if "

@@ -11,7 +11,7 @@ import threading
 import time
 
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import quorum
+from kestrel.cluster.etcd import quorum, write_offs
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts, encode
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
@@ -113,7 +113,8 @@ class EtcdSupervisor:
         return own, quorum.latest_generation(reports | {self._me: own})
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
-        allowed, reason = quorum.starters(reports, self._hosts)
+        retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()
+        allowed, reason = quorum.starters(reports, self._hosts, retired)
         if self._me in allowed:
             if (own := self._disk.report()).without is not None:
                 self._disk.save(own._replace(without=None))

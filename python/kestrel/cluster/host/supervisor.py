@@ -20,13 +20,14 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, corruption, gateway
+from kestrel.cluster.etcd import connect, corruption, gateway, write_offs
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials
 from kestrel.cluster.host.ray_host import RayHost
+from kestrel.cluster.host.roll_call import RollCall
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.system import allow_many_connections
@@ -122,6 +123,10 @@ class HostSupervisor:
                 routes[etcd_disk.PATH] = member.answer
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
+            if write_offs.are_kept(self._config):
+                roll_call = RollCall(self._config, registry.host.name)
+                routes[write_offs.PATH] = roll_call.answer
+                keep_running("roll call", roll_call.step, stop, pause=0.5)
             web.serve(registry, "supervisor", (registry.host.ip, registry.host.port), routes)
             if member:
                 keep_running("etcd", member.step, stop)

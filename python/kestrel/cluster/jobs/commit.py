@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import time
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -12,7 +11,7 @@ from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.jobs.records import COMMITTED, Job
-from kestrel.cluster.storage import catalog, completeness, keys
+from kestrel.cluster.storage import catalog, gate, keys
 from kestrel.cluster.storage.manifest import DurableFile, Result
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
@@ -31,12 +30,12 @@ _LAST_LOOK_SECONDS = 5.0
 _DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
 
 
-def wait_for_most_hosts(context: Context) -> None:
+def wait_at_the_gate(context: Context) -> None:
     """Holds a commit back while another catalog may be at work, and fails the job if that lasts."""
-    deadline = time.monotonic() + context.config.settings.stall_seconds
-    while doubt := completeness.why_cut_off(context.config, context.etcd):
-        if time.monotonic() > deadline or context.stop.wait(1.0):
-            raise JobFailedError(doubt)
+    try:
+        gate.wait(context.config, context.etcd, context.config.settings.stall_seconds, context.stop)
+    except gate.MayBeReplaced as error:
+        raise JobFailedError(str(error)) from None
 
 
 def have_vanished(

@@ -15,7 +15,7 @@ from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause, Delete, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
-from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_for_most_hosts
+from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
@@ -213,7 +213,7 @@ class Execution:
         If a holder has left or restarted since, etcd refuses, and if one has lost a file, it is not asked. The job
         is then still running, so the coordinator takes it up again, and makes the missing copies.
         """
-        wait_for_most_hosts(self._context)
+        wait_at_the_gate(self._context)
         if reason := completeness.against_commit(self._context, job.id, job.dataset, job.folder):
             # Its snapshot may lack a batch, so a retry takes a new one.
             return self.fail(job, reason, Delete(keys.pin(job.dataset, job.id)))
@@ -236,6 +236,8 @@ class Execution:
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)
         holders_stay = [is_unchanged(driver.member(node)) for node in {n for f in files for n in f.nodes}]
         _native.failpoint("commit.before")
+        # A catalog that begins after this finds the label, and so refuses the job's id.
+        wait_at_the_gate(self._context)
         conditions = self._guards(job) + catalog.is_open(job.folder) + holders_stay
         is_whole = not have_vanished(self._context, self._detector.store, job.folder, files, driver.member)
         _native.failpoint("commit.after_last_look")

@@ -1,21 +1,13 @@
-"""Whether the catalog is whole enough for a job, and is sure to be the only one.
+"""Whether the catalog is whole enough for a job.
 
 A restored catalog lacks what was acknowledged or committed since its backup, until a person has adopted the
 orphans. A job that ran before then could leave out a batch, or give an id other rows than it had.
 """
 
-from kestrel.cluster import membership
-from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Etcd, Get
-from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.cluster.etcd.members import DESIRED_MEMBERS
-from kestrel.cluster.etcd.quorum import latest_generation
 from kestrel.cluster.storage import catalog, keys, orphans, witness
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
-
-#: A restored catalog acknowledges nothing until it has this many voters, each on a control host.
-_HOSTS_FOR_A_RESTORE = 2
 
 
 class _Unheard(UnavailableError):
@@ -100,32 +92,6 @@ def check_result(etcd: Etcd, job: str, folder: str) -> None:
             f"a part of the result of job {job} is at best on {' and '.join(doubtful)}, not heard from since "
             f"the catalog was restored: start it, or `kestrel delete {job}` and run the job again"
         )
-
-
-def why_cut_off(config: Config, etcd: Etcd) -> str | None:
-    """None, unless most hosts are out of reach, and enough control hosts among them to have restored the catalog.
-
-    Nothing tells members that are cut off that they were named in a restore's `--without`.
-    """
-    if config.settings.etcd_endpoints:
-        return None
-    joined = {member.host for member in membership.members(etcd).values()}
-    absent_control = {host.name for host in config.control_hosts} - joined
-    if len(absent_control) < _HOSTS_FOR_A_RESTORE:
-        return None
-    # A host is not missed if it was retired, or if this catalog's own restore went ahead without it.
-    excused = catalog.draining(etcd) | {e.key.removeprefix(keys.UNHEARD) for e in etcd.list(keys.UNHEARD)}
-    absent = {node.host for node in config.nodes.values() if node.name not in excused} - joined
-    if len(absent) <= len(joined):
-        return None
-    reports = ask_hosts(config, absent_control)
-    is_replaced = reports and latest_generation(reports) > etcd.get(DESIRED_MEMBERS).value["generation"]
-    if is_replaced or len(absent_control - reports.keys()) >= _HOSTS_FOR_A_RESTORE:
-        return (
-            f"most hosts are out of reach, and the catalog may have been restored on {_few(sorted(absent_control))}: "
-            "start those, or `kestrel drain` the nodes that are gone for good"
-        )
-    return None
 
 
 def _few(names: list[str]) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged, write_offs
 from kestrel.cluster.storage import catalog, health, keys, orphans
 from kestrel.cluster.storage.manifest import COPY_COUNT
 from kestrel.errors import ConflictError, UnavailableError
@@ -36,7 +36,8 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         held = [file for _, _, file in health.all_files(etcd) if node in file.nodes]
         left = len(under_way) + sum(len(health.hosts_of(file.nodes, staying)) < COPY_COUNT for file in held)
         if not left:
-            return _check_no_orphans(etcd, node)
+            _check_no_orphans(etcd, node)
+            return _wait_until_noted(config, etcd, config.node(node).host)
         progress(left)
         time.sleep(config.settings.maintenance_seconds / 2)
 
@@ -44,6 +45,7 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
 def undrain(config: Config, etcd: Etcd, node: str) -> None:
     """Lets a drained node take files and tasks again."""
     etcd.delete(keys.draining(config.node(node).name))
+    _wait_until_noted(config, etcd, config.node(node).host)
 
 
 class _TooFewHosts(UnavailableError):
@@ -61,6 +63,13 @@ def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
         if outcome.succeeded:
             (mark,), opened = outcome.reads
             return mark, {entry.key for entry in opened}
+
+
+def _wait_until_noted(config: Config, etcd: Etcd, host: str) -> None:
+    """Whether a control host is drained decides whether a cold start waits for it, and a restore counts on it."""
+    if config.host(host) in config.control_hosts:
+        is_drained = catalog.draining(etcd).issuperset(node.name for node in config.nodes_on(host))
+        write_offs.wait_until_noted(config, host, is_drained)
 
 
 def _check_no_orphans(etcd: Etcd, node: str) -> None:

@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.storage import completeness, datasets, keys, labels
+from kestrel.cluster.storage import datasets, gate, keys, labels
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
@@ -78,9 +78,12 @@ def ingest(
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
                     offer = offer or _validated(etcd, dataset, name, source, stack)
-                    return _add(config, etcd, offer, upload, progress)
+                    acknowledgement = _add(config, etcd, offer, upload, progress)
                 except FolderLost:
                     continue
+            # Once more, since the catalog may have been replaced while this call or its hosts stood still.
+            gate.wait(config, etcd, etcd.patience)
+            return acknowledgement
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
 
 
@@ -139,8 +142,7 @@ def _add(
             keyed_digest=offer.keyed_digest,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
-        if doubt := completeness.why_cut_off(config, etcd):
-            raise UnavailableError(doubt)
+        gate.wait(config, etcd, etcd.patience)
         labels.store_label(config.store_client(), etcd, upload.folder, room.clauses(batch, manifest)[1])
         _native.failpoint("ingest.before_record")
         if not upload.is_still_stored():

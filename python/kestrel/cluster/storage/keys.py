@@ -35,6 +35,8 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     set-back                    when a node last found the user's own etcd restored; see `witness`
 """
 
+from kestrel.cluster import membership
+
 KNOWN = "known/"
 WRITING = "writing/"
 MANIFESTS = "manifests/"
@@ -48,7 +50,7 @@ DROPPED = "dropped/"
 PINS = "pins/"
 RESULTS = "results/"
 REPORTS = "reports/"
-DRAINING = "draining/"
+DRAINING = membership.DRAINING
 ORPHANS = "orphans/"
 STRAYS = "strays/"
 LABELS = "labels/"

@@ -1,0 +1,148 @@
+"""Which control hosts are written off or left out: on each one's disk, and in the catalog. See `exclusion` for why."""
+
+import contextlib
+import json
+import time
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
+
+from kestrel.cluster import web
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import exclusion
+from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Put
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.quorum import Report
+from kestrel.core.files import sync, write_durably
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import ConflictError, InputError, KestrelError
+
+#: For each control host, the hosts that it has written off. Never more than its disk says, but for a person's word.
+WRITTEN_OFF = "etcd/written-off/"
+#: The hosts that a restore went ahead without, if they could run the old catalog. It acknowledges nothing meanwhile.
+LEFT_OUT = "etcd/left-out/"
+#: Where a host supervisor serves its `Note`.
+PATH = "/write-offs"
+#: Beyond a lease, how long a command waits for the hosts to take note. Those of an earlier release never do.
+_NOTING_SECONDS = 10
+
+
+class Note(NamedTuple):
+    """What a control host keeps on its disk about the control hosts."""
+
+    #: Those that were silent or drained when it last looked.
+    written_off: frozenset[str]
+    #: Those that are drained, and have written themselves off. A cold start need not hear from them.
+    retired: frozenset[str] = frozenset()
+
+    def encode(self) -> str:
+        """In JSON."""
+        return json.dumps([sorted(hosts) for hosts in self])
+
+    @staticmethod
+    def decode(text: str) -> "Note":
+        """A later release may have added fields."""
+        return Note(*map(frozenset, json.loads(text)[: len(Note._fields)]))
+
+
+class NoteFile:
+    """`HOST_DIR/written-off`."""
+
+    def __init__(self, config: Config, host: str) -> None:
+        self._host, self._cluster_id = host, config.settings.id
+        self.path = config.host(host).dir / "written-off"
+
+    def read(self) -> Note:
+        """A host that has lost its note may have written off anyone, and so is part of no pair."""
+        with contextlib.suppress(OSError, ValueError, TypeError):
+            cluster_id, first, second = self.path.read_text().splitlines()
+            if cluster_id == self._cluster_id and first == second:
+                return Note.decode(first)
+        return Note(frozenset([self._host]))
+
+    def write(self, note: Note) -> None:
+        """Durably, and twice over so that damage shows."""
+        if note != self.read():
+            self.path.parent.mkdir(parents=True, exist_ok=True)
+            write_durably(self.path, self._cluster_id + f"\n{note.encode()}" * 2)
+            sync(self.path.parent.parent)
+
+
+def are_kept(config: Config) -> bool:
+    """Whether this cluster runs its own etcd, on enough control hosts for two catalogs."""
+    return not config.settings.etcd_endpoints and exclusion.has_room_for_two(len(config.control_hosts))
+
+
+def by_host(entries: Iterable[Entry]) -> dict:
+    """From the keys under `WRITTEN_OFF` or `LEFT_OUT`."""
+    return {entry.key.rpartition("/")[2]: entry.value for entry in entries}
+
+
+def ask_notes(config: Config, hosts: Iterable[str]) -> dict[str, Note]:
+    """The notes of those of `hosts` that answer."""
+
+    def ask(name: str) -> Note | None:
+        with contextlib.suppress(KestrelError):
+            return Note.decode(web.fetch(config, (config.hosts[name].ip, config.hosts[name].port), PATH))
+
+    names = list(hosts)
+    return {name: note for name, note in zip(names, in_parallel(ask, names), strict=True) if note}
+
+
+def retired_by_all(config: Config, hosts: Iterable[str]) -> set[str]:
+    """The hosts that every one of `hosts` has noted as retired."""
+    names = list(hosts)
+    notes, retired = ask_notes(config, names), {host.name for host in config.control_hosts}
+    return retired.intersection(*(notes[name].retired if name in notes else () for name in names))
+
+
+def leave_out(config: Config, catalog: Etcd, without: Sequence[str], reports: dict[str, Report]) -> None:
+    """Prepares a restored catalog, which counts on nothing that its backup knew of the hosts."""
+    catalog.txn(then=[Delete(WRITTEN_OFF, True), Delete(LEFT_OUT, True)], idempotent=True)
+    left_out = [host.name for host in config.control_hosts if host.name in without]
+    rosters = [report.members for report in reports.values() if report.generation]
+    terms = {"needs_a_person": exclusion.needs_a_person(left_out, rosters, len(config.hosts))}
+    if exclusion.could_run_a_catalog(left_out):
+        catalog.txn(then=[Put(LEFT_OUT + host, terms) for host in left_out], idempotent=True)
+
+
+def give_up(host: str) -> list[Clause]:
+    """The writes by which a catalog stops reckoning with a control host, until that returns."""
+    return [Delete(LEFT_OUT + host), Put(WRITTEN_OFF + host, [host])]
+
+
+def write_off(config: Config, etcd: Etcd, hosts: Sequence[str]) -> None:
+    """Takes a person's word that those control hosts are gone for good, and that no other catalog runs on them."""
+    if others := [host for host in hosts if config.host(host) not in config.control_hosts]:
+        raise InputError(f"only the first five hosts can be written off, and not {', '.join(others)}")
+    if up := ask_hosts(config, hosts):
+        raise ConflictError(f"nothing was written off, since there is an answer from {', '.join(up)}")
+    etcd.txn(then=[write for host in set(hosts) for write in give_up(host)], idempotent=True)
+
+
+def wait_until_written_off(config: Config, etcd: Etcd, host: str) -> None:
+    """If `host` is silent, gives the others time to write it off, so that the next of them can be lost too."""
+
+    def is_done() -> bool:
+        up, published = ask_hosts(config), by_host(etcd.list(WRITTEN_OFF))
+        return host in up or all(host in published[name] for name in up if name in published)
+
+    _wait(config, is_done)
+
+
+def wait_until_noted(config: Config, host: str, is_retired: bool) -> None:
+    """If `host` is on, gives the control hosts time to note that it was drained, or that it no longer is."""
+
+    def is_done() -> bool:
+        notes = ask_notes(config, (each.name for each in config.control_hosts))
+        return host not in notes or all(
+            (host in note.retired) == (host in note.written_off) == is_retired for note in notes.values()
+        )
+
+    _wait(config, is_done)
+
+
+def _wait(config: Config, is_done: Callable[[], bool]) -> None:
+    """Only availability depends on it, so it gives up in silence."""
+    deadline = time.monotonic() + config.settings.lease_seconds + _NOTING_SECONDS
+    while are_kept(config) and not is_done() and time.monotonic() < deadline:
+        time.sleep(0.2)
