@@ -359,6 +359,22 @@ fn a_small_cluster_keeps_room_for_a_whole_host_or_says_that_it_cannot() {
 }
 
 #[test]
+fn a_retry_keeps_to_what_is_left_of_the_limit_or_says_that_it_cannot() {
+    let points = points(200_000, |_, dice| cloud(9, dice));
+    let summary = |spent: f64| {
+        let spec = JobSpec { max_replication: Some(3.0), ..job(&points, 16) };
+        let earlier_bytes = (spent * spec.input_bytes() as f64) as u64;
+        plan_job(&JobSpec { earlier_bytes, ..spec }, &points).summary
+    };
+    let first = summary(0.0).chosen;
+    let spent = 3.0 - 0.95 * first.replication;
+    assert!(spent + summary(spent).chosen.replication <= 3.0);
+    let hopeless = summary(2.9);
+    assert_eq!(hopeless.chosen.layout, first.layout);
+    assert!(hopeless.warning.is_some_and(|warning| warning.contains("have spent 2.90")));
+}
+
+#[test]
 fn groups_that_a_sample_cannot_see_are_counted_as_they_are() {
     // The same cloud twice. In one, each point has 29 twins so near that hardly any ball crosses a border.
     let sketches = |group: usize| {

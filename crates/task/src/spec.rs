@@ -33,6 +33,9 @@ pub struct JobSpec {
     pub parts: Option<u32>,
     /// `None` is no limit.
     pub max_replication: Option<f64>,
+    /// What runs of the job that failed or were cancelled have spent of that limit.
+    #[serde(default)]
+    pub earlier_bytes: u64,
     /// If set, the planner may exceed the limit on replication to end within this time.
     pub deadline_seconds: Option<f64>,
     /// Run the best plan even if it is forecast not to fit memory or disk.

@@ -44,8 +44,31 @@ struct Planner<'a> {
     tried: Vec<Trial>,
 }
 
-/// The best plan, or the reason why the job is refused.
+/// The best plan, or the reason why the job is refused. A retry keeps to what earlier runs have left of the limit, if any
+/// plan can. If none can, a slow plan would be of no use.
 pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
+    if let Some(limit) = spec.max_replication.filter(|_| spec.earlier_bytes > 0 && spec.regions.is_none()) {
+        let left = (100.0 * (limit - earlier_replication(spec))).floor() / 100.0;
+        let rest = JobSpec { max_replication: Some(left), earlier_bytes: 0, ..spec.clone() };
+        if left > 0.0
+            && let Ok((plan, summary)) = choose_under_limit(&rest, density, cancelled)
+            && summary.chosen.replication <= left
+        {
+            return Ok((plan, summary));
+        }
+    }
+    choose_under_limit(spec, density, cancelled)
+}
+
+fn earlier_replication(spec: &JobSpec) -> f64 {
+    spec.earlier_bytes as f64 / spec.input_bytes().max(1) as f64
+}
+
+fn choose_under_limit(
+    spec: &JobSpec,
+    density: &DensityModel,
+    cancelled: Cancelled,
+) -> Result<(Plan, PlanSummary)> {
     let mut planner = Planner {
         spec,
         density,
@@ -403,6 +426,11 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         problems.push(format!(
             "no plan that {fitting} stays under a replication of {limit}; the least is about {:.2}{hint}",
             chosen.replication
+        ));
+    } else if chosen.replication + earlier_replication(spec) > limit {
+        problems.push(format!(
+            "runs that failed or were cancelled have spent {:.2}, and no plan stays under a replication of {limit} with that",
+            earlier_replication(spec)
         ));
     } else if after_loss > limit && spec.queries.is_none() {
         problems.push(format!(

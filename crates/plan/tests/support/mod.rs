@@ -130,6 +130,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         shards,
         regions: None,
         max_replication: Some(2.0),
+        earlier_bytes: 0,
         segments: None,
         parts: None,
         deadline_seconds: None,

@@ -92,6 +92,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         shards: 0,
         regions,
         max_replication: None,
+        earlier_bytes: 0,
         segments: None,
         parts: None,
         deadline_seconds: None,

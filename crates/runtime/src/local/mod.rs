@@ -132,6 +132,7 @@ pub fn run(
         segments: options.segments,
         parts: options.parts,
         max_replication: options.max_replication,
+        earlier_bytes: 0,
         deadline_seconds: options.deadline_seconds,
         insist: options.insist,
         scores: options.scores,
