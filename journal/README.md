@@ -227,7 +227,12 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Queries among repeated vectors took seven times `--memory`](bug-queries-among-repeats.md)
 - [The reported replication left out what earlier coordinators and runs had spent](bug-report-forgot-earlier-turns.md)
-- [Several faults in one job can take it over its limit on replication](bug-several-faults-pass-the-limit.md)
+- [Enough losses in one job take it over its limit on replication](bug-several-faults-pass-the-limit.md)
+- [A node that was slow, hung or full cost up to three times the bytes of a dead one](bug-half-dead-node-cost-three-losses.md)
+- [Helpers spent the room that the next loss needed, and each coordinator renewed the allowance](bug-recovery-spent-the-next-reserve.md)
+- [A retry was planned, and bought time, as if nothing had been spent](bug-retry-ignored-what-was-spent.md)
+- [A coordinator went on with the files that another release's tasks had written](bug-takeover-across-releases.md)
+- [Coordinators that only made lost work good counted towards a job's failure](bug-redone-work-was-no-progress.md)
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)

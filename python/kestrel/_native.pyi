@@ -12,6 +12,8 @@ from typing import Any, TypeAlias
 _Peer: TypeAlias = tuple[str, str]  # a node's name, and host:port
 _File: TypeAlias = tuple[str, str]  # a name, and a checksum
 
+TASK_FORMAT: int
+
 def __getattr__(name: str) -> Any: ...
 
 class StoreError(OSError):

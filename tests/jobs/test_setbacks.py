@@ -6,9 +6,12 @@ import os
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
+from pathlib import Path
 
 import kestrel
 import pytest
+from kestrel import _native
 from kestrel.cluster import etcd
 from kestrel.cluster.jobs import records
 
@@ -49,6 +52,25 @@ def unseat(cluster, job: str) -> None:
     before = records.find(client, job).revision
     client.delete(records.COORDINATOR)
     cluster.wait_for(lambda _: (now := records.find(client, job)).revision > before or not now.is_active)
+
+
+def files_of(cluster, job: str, pattern: str) -> Iterator[Path]:
+    folder = records.find(etcd.connect(cluster.config), job).folder
+    for node in cluster.config.nodes.values():
+        yield from Path(node.dir).glob(f"files/{folder}/{pattern}")
+
+
+@contextlib.contextmanager
+def ended_afterwards(workers: list[int]) -> Iterator[None]:
+    """Stops these processes for the block, and then kills them."""
+    for pid in workers:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for pid in workers:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
 
 
 def test_a_task_that_kills_every_worker_fails_its_job_and_the_next_job_runs(cluster, failpoints):
@@ -106,6 +128,54 @@ def test_attempts_that_die_with_the_coordinator_are_counted(cluster, failpoints,
     # Only attempts that left a receipt, or that the last coordinator lost, are on the timeline.
     assert report["tasks_run"] > len(report["timeline"])
     assert report["digest"] == points.digest
+
+
+def test_attempts_count_that_the_coordinator_had_no_time_to_publish(cluster, failpoints, points):
+    run = "run", "cards", "--job=unpublished", *points.options, *UNDIVIDED
+    failpoints.arm("task.home.end", "always hold")
+    cluster.kestrel(*run, "--detach")
+    wait_for_stage(cluster, "unpublished", "home")
+    cluster.wait_for(lambda _: list(files_of(cluster, "unpublished", "index-*")))
+    client, workers = etcd.connect(cluster.config), [node["worker_pid"] for node in cluster.status()["nodes"]]
+    with ended_afterwards(workers):
+        progress = client.get(records.PROGRESS + "unpublished")
+        progress.value["history"]["attempts"] = {}
+        client.put(progress.key, progress.value)
+    failpoints.release()
+    cluster.kestrel(*run)
+    report = kestrel.connect(cluster.file).result("unpublished").report
+    assert report["kinds"]["points"]["read_bytes"] > report["kinds"]["points"]["written_bytes"]
+
+
+def test_turns_that_only_make_lost_work_good_do_not_count_against_a_job():
+    def barren_turns(tasks_left: list[int]) -> int:
+        job = records.Job("night", "cards", {}, "job-0")
+        for left in tasks_left:
+            job = job.after_lost_turn({"tasks_done": 500, "tasks_left": left})
+        return job.barren_turns
+
+    assert barren_turns(list(range(400, 0, -10))) == 0
+    # A job that loses the same work again and again must still end.
+    assert barren_turns([20, 10] * 17) == 16
+
+
+def test_a_job_that_another_release_began_starts_again_in_a_new_folder(cluster, failpoints, points):
+    run = "run", "cards", "--job=upgraded", *points.options, *UNDIVIDED
+    failpoints.arm("task.sketch.start", "always hold")
+    cluster.kestrel(*run, "--detach")
+    wait_for_stage(cluster, "upgraded", "sketch")
+    client = etcd.connect(cluster.config)
+    folder = records.find(client, "upgraded").folder
+    file = next(files_of(cluster, "upgraded", "receipt-*"))
+    receipt = json.loads(_native.StoreFolder(file.parents[2]).get(f"{folder}/{file.name}"))
+    receipt.pop("format", None)
+    for node in cluster.config.nodes.values():
+        _native.StoreFolder(node.dir).put(f"{folder}/receipt-0.json", json.dumps(receipt).encode())
+    unseat(cluster, "upgraded")
+    failpoints.release()
+    cluster.kestrel(*run)
+    assert records.find(client, "upgraded").folder != folder
+    assert kestrel.connect(cluster.file).result("upgraded").report["digest"] == points.digest
 
 
 def test_cancelled_runs_count_and_an_overrun_is_told_even_when_quiet(cluster, failpoints):

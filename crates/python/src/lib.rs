@@ -55,6 +55,7 @@ mod _native {
     fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
         // By default it hands blocks above 32 MiB straight back, and a region's arrays are all such blocks.
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (16 << 20).into());
+        module.add("TASK_FORMAT", kestrel_scheduler::protocol::TASK_FORMAT)?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))
     }
 }

@@ -99,6 +99,14 @@ impl Attempts {
         self.running.insert(id, attempt);
     }
 
+    /// Takes note that each stage has begun at least so many.
+    pub fn raise_begun(&mut self, counts: BTreeMap<Stage, u64>) {
+        for (stage, count) in counts {
+            let begun = self.begun.entry(stage).or_default();
+            *begun = count.max(*begun);
+        }
+    }
+
     /// How many attempts the node has been given.
     pub fn started_on(&self, node: NodeId) -> u32 {
         self.started.get(&node).copied().unwrap_or(0)

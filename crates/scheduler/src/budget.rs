@@ -25,12 +25,16 @@ pub struct Budget {
     pub expected: f64,
     /// By how much that may be wrong, either way.
     margin: f64,
-    /// For the loss of one host.
+    /// What the loss of one host must cost.
+    loss: f64,
+    /// That, and the copies that shorten its recovery.
     reserve: f64,
     /// The part of `expected` that is each task's first run.
     ordinary: f64,
     /// Once the job must end above its limit whatever it does: the most that it may spend beyond that part.
     extra_max: Option<f64>,
+    /// Whether faults or earlier runs are why it is over its limit, if it is. It then buys no more time.
+    is_set_back: bool,
 }
 
 impl Budget {
@@ -69,16 +73,25 @@ impl Budget {
         let lost_share = host_share.max(1.0 / f64::from(plan.chosen.layout.regions));
         // A job that has one host cannot outlive it.
         let lost_share = if host_share < 1.0 { lost_share } else { lost_share.min(COPIED_SHARE_MAX) };
+        self.loss = lost_share * ordinary;
         let [least, most] = RESERVED_COPIES_PER_REGION
-            .map(|copies| lost_share * ordinary + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
+            .map(|copies| self.loss + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
         (self.limit, self.ordinary) = (job.metrics.limit().map(|limit| limit * input_bytes), ordinary);
         // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.
         let doubt =
             if is_counted { 2.0 * self.margin } else { unwritten.values().sum::<f64>() + self.margin };
         if self.limit.is_some_and(|limit| certain - doubt > limit) {
-            self.extra_max.get_or_insert(self.expected - ordinary + OVERRUN_REPLICATION_MAX * input_bytes);
+            let fresh = self.expected - ordinary + OVERRUN_REPLICATION_MAX * input_bytes;
+            self.extra_max.get_or_insert(job.setup.history.extra_bytes_max.unwrap_or(fresh));
         }
+        self.is_set_back =
+            job.metrics.earlier_bytes() > 0 || self.limit.is_some_and(|limit| ordinary <= limit);
+    }
+
+    /// See [`crate::History::extra_bytes_max`].
+    pub fn extra_max(&self) -> Option<f64> {
+        self.extra_max
     }
 
     /// Whether the job must end above its limit whatever it does. Once true it stays so.
@@ -86,19 +99,29 @@ impl Budget {
         self.extra_max.is_some()
     }
 
-    /// The bytes that optional copies may add. Only a recovery may use the reserve for the loss of a host.
-    /// A limit that is out of reach gives way to a fixed allowance.
+    /// The bytes that optional copies may add. Those of a recovery may use the part of the reserve that is meant for
+    /// them, but must leave what the next loss would cost.
     pub fn room(&self, is_recovering: bool) -> f64 {
         match self.extra_max {
+            Some(_) if self.is_set_back => self.slack(),
+            Some(_) => self.room_for_fault(),
+            None => self.room_for_fault() - if is_recovering { self.loss } else { self.reserve },
+        }
+    }
+
+    /// The bytes that it may cost to do without a slow or stuck node in the cheapest way, which is what the reserve is
+    /// for. A limit that is out of reach gives way to a fixed allowance.
+    pub fn room_for_fault(&self) -> f64 {
+        match self.extra_max {
             Some(extra_max) => extra_max - (self.expected - self.ordinary),
-            None => self.slack() - self.margin - if is_recovering { 0.0 } else { self.reserve },
+            None => self.slack() - self.margin,
         }
     }
 
     /// Whether work may leave a node that cannot run it now but still has its files, at the price of `bytes`.
     /// The reserve is not for this, since the node is likely to be back soon.
     pub fn lets_leave(&self, job: &Job, node: NodeId, bytes: f64) -> bool {
-        bytes <= 0.0 || !job.nodes.is_newly_cut_off(node) && bytes <= self.room(false)
+        bytes <= 0.0 || !job.nodes.is_newly_in_doubt(node) && bytes <= self.room(false)
     }
 
     /// About what it costs to rebuild one region.

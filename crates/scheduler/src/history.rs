@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 pub struct History {
     /// The most tasks that have counted as run at any time.
     pub tasks_done: usize,
+    /// The tasks that must still run, or run again.
+    pub tasks_left: usize,
+    /// That of the job's first plan, by which one that is made again is known to be the same.
+    pub plan_checksum: Option<String>,
     /// Time with nothing in flight, since anything last succeeded.
     pub idle_seconds: f64,
     /// The latest failure, in words for the user.
@@ -25,6 +29,8 @@ pub struct History {
     pub attempts: BTreeMap<Stage, u64>,
     /// The bytes of copies, which leave no receipt if a coordinator ordered them.
     pub copied_bytes: BTreeMap<Kind, u64>,
+    /// Once the job must end above its limit: the most that it may spend beyond each task's first run.
+    pub extra_bytes_max: Option<f64>,
     /// All that counts as replication so far. A later run of the job starts from this.
     pub replicated_bytes: BTreeMap<Kind, u64>,
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::messages::Member;
 use crate::policy::{
-    ABSENCES_MAX, AFTER_EXCLUSION_SECONDS, CUT_OFF_GRACE_SECONDS, DOUBLINGS_MAX, EVIDENCE_SECONDS,
+    ABSENCES_MAX, AFTER_EXCLUSION_SECONDS, DOUBLINGS_MAX, DOUBT_SECONDS, EVIDENCE_SECONDS,
     EXCLUDED_SPELL_SECONDS, FALLBACK_SECONDS, FETCH_FAILURE_SPELL_SECONDS, HOSTS_PER_EXCLUDED_HOST,
     NODES_PER_SLOW_NODE, PROBATION_SECONDS, SLOW_SPELL_SECONDS, UNHEALTHY_SPELL_SECONDS,
 };
@@ -263,9 +263,10 @@ impl Nodes {
         node.absent_since.is_some_and(|since| self.now - since >= seconds || node.absences >= ABSENCES_MAX)
     }
 
-    /// Whether it has only just failed to reach another node, which may be the one at fault.
-    pub fn is_newly_cut_off(&self, id: NodeId) -> bool {
-        self[id].is_cut_off && !self.stays_absent(id, CUT_OFF_GRACE_SECONDS)
+    /// Whether it has only just failed to reach another node, which may be the one at fault; or lost its worker, which
+    /// may be the first sign of its own death.
+    pub fn is_newly_in_doubt(&self, id: NodeId) -> bool {
+        (self[id].is_cut_off || self[id].crashed.holds(self.now)) && !self.stays_absent(id, DOUBT_SECONDS)
     }
 
     /// Whether its files can be counted on.

@@ -100,7 +100,7 @@ pub fn not_to_wait_for(job: &Job, budget: &mut Budget) -> Vec<NodeId> {
         let seconds: f64 = waiting().filter_map(|need| job.times.median_seconds(need)).sum();
         let regions = BTreeSet::from_iter(waiting().filter_map(|need| need.region)).len();
         let bytes = budget.region_bytes(job) * regions as f64;
-        let is_worth_it = bytes <= budget.room(true)
+        let is_worth_it = bytes <= budget.room_for_fault()
             && seconds * (job.stragglers[*node].task_slowdown() - 1.0)
                 > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now;
         budget.spend(if is_worth_it { bytes } else { 0.0 });
@@ -374,7 +374,12 @@ impl Step<'_> {
         // Otherwise the state is about to be rebuilt, which moves fewer bytes.
         let is_forced = late().all(|attempt| job.is_past_waiting_for(attempt.node))
             && (job.is_divided() || state_bytes <= self.budget.room(false).max(0.0));
-        if is_forced || bytes + state_bytes <= self.budget.room(is_fault && state_bytes == 0.0).max(0.0) {
+        let room = if is_fault && state_bytes == 0.0 {
+            self.budget.room_for_fault()
+        } else {
+            self.budget.room(false)
+        };
+        if is_forced || bytes + state_bytes <= room.max(0.0) {
             self.budget.spend(bytes);
             self.start(need, node, true);
         }

@@ -96,8 +96,8 @@ pub const RESERVED_COPIES_PER_REGION: [f64; 2] = [1.0, 5.0];
 pub const COPIED_SHARE_MAX: f64 = 0.05;
 /// The replication that the loss of a host is meant to cost. Chosen.
 pub const RESERVE_REPLICATION: f64 = 0.1;
-/// What a job may still spend on saving time, once it must end above its limit. Simulated: it pays for all the help
-/// that one very late region can use.
+/// What a job may still spend, once it must end above its limit, on doing without slow or stuck nodes; and on saving
+/// time, if it would end there with no fault too. Simulated: it pays for all the help that one very late region can use.
 pub const OVERRUN_REPLICATION_MAX: f64 = 0.35;
 /// A job that exchanges fewer bytes than this is mostly headers, and is not warned of its limit. As in the planner.
 pub const WARNED_BYTES_MIN: f64 = 1e6;
@@ -106,9 +106,9 @@ pub const WARNED_BYTES_MIN: f64 = 1e6;
 pub const ABSENCE_PATIENCE_SECONDS: f64 = 20.0;
 /// Nor does it wait for a node that has been unable to work this often, with no success in between. Chosen.
 pub const ABSENCES_MAX: u32 = 3;
-/// A node that could not reach another keeps its work for this long, since the other is usually about to be found
-/// dead. Chosen, as a few rounds of pings.
-pub const CUT_OFF_GRACE_SECONDS: f64 = 1.0;
+/// A node that could not reach another, or has lost its worker, keeps its work for this long, since the other or the
+/// node itself is usually about to be found dead. Chosen, as a few rounds of pings.
+pub const DOUBT_SECONDS: f64 = 1.0;
 
 // Work stealing.
 

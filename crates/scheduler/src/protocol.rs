@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_task::{FileId, JobSpec, Kind, StageSpec, TaskError, TaskId, TaskOutput};
+use kestrel_task::{FileId, JobSpec, Kind, Stage, StageSpec, TaskError, TaskId, TaskOutput};
+use serde::de::value::{Error, StrDeserializer};
 use serde::{Deserialize, Serialize};
 
 /// A node's number, as one coordinator counts them.
@@ -81,6 +82,33 @@ pub fn path(folder: &str, file: FileId) -> String {
 /// Where a worker leaves a receipt, on its own node and its first mirror, for a later coordinator.
 pub fn receipt_path(folder: &str, attempt: AttemptId) -> String {
     format!("{folder}/receipt-{attempt}.json")
+}
+
+/// Where a worker leaves an empty file as it begins an attempt, on the same nodes. An attempt that dies together with its
+/// coordinator still counts by that.
+pub fn mark_path(folder: &str, attempt: AttemptId, task: TaskId) -> String {
+    format!("{folder}/begun-{attempt}-{task}")
+}
+
+/// The attempt and its stage, if this is a [`mark_path`].
+pub fn parse_mark(path: &str) -> Option<(AttemptId, Stage)> {
+    let (attempt, task) = path.rsplit('/').next()?.strip_prefix("begun-")?.split_once('-')?;
+    let stage = StrDeserializer::<Error>::new(task.rsplit_once('-')?.0);
+    Some((attempt.parse().ok()?, Stage::deserialize(stage).ok()?))
+}
+
+/// Raise it whenever a release changes what a task writes, or what it takes its inputs to mean. A coordinator that finds
+/// receipts of another format starts the job again.
+pub const TASK_FORMAT: u32 = 1;
+
+/// A receipt as it is left in the stores.
+#[derive(Serialize)]
+pub struct StoredReceipt<'a> {
+    /// [`TASK_FORMAT`].
+    pub format: u32,
+    /// Its fields are beside that one.
+    #[serde(flatten)]
+    pub receipt: &'a Receipt,
 }
 
 /// What became of an attempt. One that failed or was cancelled still reports what it moved.

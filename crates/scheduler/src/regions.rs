@@ -11,7 +11,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use kestrel_task::{Class, FileId, Input, Pace, Width};
+use kestrel_task::{Class, FileId, Input, Pace, TaskId, Width};
 
 use crate::budget::Budget;
 use crate::cores::Loads;
@@ -241,8 +241,15 @@ impl Regions {
     /// Finds an owner for each region that has none, or a better one. The largest go first, each to the node
     /// that would end soonest with it. So regions that are lost together go to different hosts. A move that could
     /// wait is considered only if `is_budget_fresh`.
-    pub fn choose_owners(&mut self, replicas: &Replicas, budget: &mut Budget, is_budget_fresh: bool) {
-        let job = replicas.job;
+    ///
+    /// Returns the state that the new owners are to make again, and so must not find on its former owner.
+    pub fn choose_owners(
+        &mut self,
+        replicas: &Replicas,
+        budget: &mut Budget,
+        is_budget_fresh: bool,
+    ) -> Vec<(FileId, NodeId)> {
+        let (job, mut abandoned) = (replicas.job, Vec::new());
         let mut is_urgent = vec![false; self.teams.len()];
         for need in job.needs.all().iter().filter(|need| need.is_ready || need.is_redo) {
             let Some(region) = need.region else { continue };
@@ -263,7 +270,7 @@ impl Regions {
         };
         let mut open = Vec::from_iter((0..).zip(&self.teams).filter(is_open).map(|(region, _)| region));
         if open.is_empty() {
-            return;
+            return abandoned;
         }
         let (mut work, mut loads) = (vec![0.0; self.teams.len()], Loads::new(job));
         for need in job.needs.all() {
@@ -290,13 +297,24 @@ impl Regions {
                 (is_shunned, Reverse(quarters_held), job.nodes.was_slow(*node), end)
             };
             let Some(new) = job.nodes.ids().filter(|node| replicas.is_sound(*node)).min_by_key(rank) else {
-                return;
+                break;
             };
             files.retain(|id| job.readable_holders(*id).next().is_some());
             let kept = tasks().filter_map(|task| job.kept_for(task)).filter(|(node, _)| *node != new);
             let bytes = replicas.lacking_bytes(&files, new) + kept.map(|(_, bytes)| bytes).sum::<f64>();
-            if old.is_none_or(|old| should_move(replicas, old, seconds, bytes, budget)) {
-                budget.spend(bytes);
+            let mut step = Move { bytes, setup_seconds: job.times.copy_seconds(bytes), is_rebuild: false };
+            if let Some(old) = old.filter(|old| !replicas.is_sound(*old) && bytes > budget.room(true)) {
+                files.retain(|id| job.readable_holders(*id).eq([old]));
+                let bytes = bytes - replicas.lacking_bytes(&files, new) + budget.region_bytes(job);
+                if bytes < step.bytes {
+                    step = Move { bytes, setup_seconds: seconds_done(job, region), is_rebuild: true };
+                }
+            }
+            if old.is_none_or(|old| should_move(replicas, old, seconds, &step, budget)) {
+                budget.spend(step.bytes);
+                if let Some(old) = old.filter(|_| step.is_rebuild) {
+                    abandoned.extend(state_of(job, region).map(|id| (id, old)));
+                }
                 old.into_iter().for_each(|old| loads.add(old, -seconds));
                 loads.add(new, seconds);
                 let team = &mut self.teams[region as usize];
@@ -308,7 +326,37 @@ impl Regions {
                 delayed.for_each(|team| team.is_recovering = true);
             }
         }
+        abandoned
     }
+}
+
+/// How a region comes to a new owner. A copy of its state is quick, but may be several times the bytes that it was made
+/// from. So where the limit is short of room the state is made again, as if the former owner had died.
+struct Move {
+    bytes: f64,
+    /// Until the new owner can go on from where the former one was.
+    setup_seconds: f64,
+    is_rebuild: bool,
+}
+
+/// All the tasks of one region.
+fn tasks_of(job: &Job, region: u32) -> impl Iterator<Item = TaskId> {
+    let stages = job.graph.stages().iter().filter(|spec| spec.is_regional()).map(|spec| spec.stage);
+    stages.flat_map(move |stage| job.graph.tasks_of(stage, region).map(move |index| TaskId { stage, index }))
+}
+
+/// All the state files of one region, written yet or not.
+fn state_of(job: &Job, region: u32) -> impl Iterator<Item = FileId> {
+    let outputs = |TaskId { stage, index }| {
+        job.graph.spec(stage).outputs.iter().map(move |&kind| FileId { kind, index })
+    };
+    tasks_of(job, region).flat_map(outputs).filter(|id| id.kind.class() == Class::State)
+}
+
+/// The work that has been done on one region.
+fn seconds_done(job: &Job, region: u32) -> f64 {
+    let done = tasks_of(job, region).filter(|task| job.needs.get(*task).is_none());
+    done.map(|task| job.times.seconds(&Need::first_run(&job.graph, task))).sum()
 }
 
 /// Whether a node outside the team holds far more of the region's state than its owner, as when the former owner
@@ -327,16 +375,19 @@ fn is_misplaced(replicas: &Replicas, region: u32, team: &Team) -> bool {
     lacking > total / 2.0 && files.iter().flat_map(|id| job.readable_holders(*id)).any(is_better)
 }
 
-/// Whether a region with `seconds` of work left should leave `owner`, at the price of copying `bytes`.
-fn should_move(replicas: &Replicas, owner: NodeId, seconds: f64, bytes: f64, budget: &Budget) -> bool {
+/// Whether a region with `seconds` of work left should leave `owner` by this step.
+fn should_move(replicas: &Replicas, owner: NodeId, seconds: f64, step: &Move, budget: &Budget) -> bool {
     let job = replicas.job;
     if replicas.is_sound(owner) || job.is_past_waiting_for(owner) {
         return true;
     }
     if !job.nodes.can_work(owner) {
-        return budget.lets_leave(job, owner, bytes);
+        return !step.is_rebuild && budget.lets_leave(job, owner, step.bytes);
     }
     let is_merely_slow = job.is_worth_waiting_for(owner) && !replicas.laggards.contains(&owner);
-    let saved = (seconds - job.times.copy_seconds(bytes)) * job.slowdown(owner) - seconds;
-    (!is_merely_slow || saved > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now) && bytes <= budget.room(true)
+    // A copy comes from the slow owner, at its speed.
+    let setup_seconds = step.setup_seconds * if step.is_rebuild { 1.0 } else { job.slowdown(owner) };
+    let saved = seconds * job.slowdown(owner) - setup_seconds - seconds;
+    (!is_merely_slow || saved > RELIEF_SECONDS_MIN + RELIEF_SHARE_MIN * job.now)
+        && step.bytes <= budget.room_for_fault()
 }

@@ -22,7 +22,7 @@ use crate::policy::{
     OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, WARNED_BYTES_MIN,
 };
 use crate::progress::{self, Progress};
-use crate::protocol::{AttemptId, NodeId, Receipt, Unfinished};
+use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
 use crate::regions::{Regions, Replicas};
 use crate::stragglers::Suspect;
 use crate::times::Timing;
@@ -30,6 +30,8 @@ use crate::{assignment, garbage, stealing};
 
 /// Each node's name, with its files as (path, checksum).
 type Listing = Vec<(String, Vec<(String, String)>)>;
+
+const PLAN: FileId = FileId { kind: Kind::Plan, index: 0 };
 
 /// One coordinator's conduct of one job.
 pub struct Schedule {
@@ -136,8 +138,12 @@ impl Schedule {
             let bytes = copied_bytes.entry(*kind).or_default();
             *bytes = (*bytes).max(*earlier);
         }
+        let plan_checksum = job.lineage.file(PLAN).map(|file| file.checksum.clone());
         History {
             tasks_done: job.lineage.tasks_done().max(job.setup.history.tasks_done),
+            tasks_left: job.needs.all().len(),
+            plan_checksum: job.setup.history.plan_checksum.clone().or(plan_checksum),
+            extra_bytes_max: self.budget.extra_max().or(job.setup.history.extra_bytes_max),
             idle_seconds: job.idle_seconds,
             last_trouble: self.last_trouble.clone(),
             crashes: job.attempts.most_crashed(),
@@ -249,7 +255,11 @@ impl Schedule {
         if is_planning {
             self.regions.dismiss_helpers(&replicas, &mut self.budget);
         }
-        self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
+        let abandoned = self.regions.choose_owners(&replicas, &mut self.budget, is_planning);
+        if !abandoned.is_empty() {
+            // The next step finds what must be done again, and so which copies and helpers are of use.
+            return abandoned.into_iter().for_each(|(id, node)| self.job.lineage.drop_holder(id, node));
+        }
         if is_planning && self.budget.room(true) < 0.0 {
             // A new owner must have its copies, and they may have taken the room that the helpers were left.
             self.regions.teams.iter_mut().for_each(|team| team.helpers.clear());
@@ -473,6 +483,7 @@ impl Schedule {
         let ended = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.attempt));
         let mut heard = BTreeMap::<Stage, u64>::new();
         receipts.iter().for_each(|receipt| *heard.entry(receipt.task.stage).or_default() += 1);
+        self.count_marked_attempts(&files);
         self.learn_inheritance(receipts, files);
         for Unfinished { task, attempt, node: name } in
             running.iter().filter(|each| !ended.contains(&each.attempt))
@@ -496,10 +507,17 @@ impl Schedule {
         for (stage, begun) in &job.attempts.begun {
             job.metrics.add_unheard(*stage, begun.saturating_sub(heard.get(stage).copied().unwrap_or(0)));
         }
-        for (stage, count) in heard {
-            let begun = job.attempts.begun.entry(stage).or_default();
-            *begun = count.max(*begun);
+        job.attempts.raise_begun(heard);
+    }
+
+    /// The history may lack the last attempts that were begun, but each has left a mark in the stores.
+    fn count_marked_attempts(&mut self, files: &Listing) {
+        let paths = files.iter().flat_map(|(_, held)| held).map(|(path, _)| path);
+        let mut counts = BTreeMap::<Stage, u64>::new();
+        for (_, stage) in BTreeSet::from_iter(paths.filter_map(|path| protocol::parse_mark(path))) {
+            *counts.entry(stage).or_default() += 1;
         }
+        self.job.attempts.raise_begun(counts);
     }
 
     /// Goes on from the receipts that waited for the plan, if that is the one which their tasks read.
@@ -507,9 +525,12 @@ impl Schedule {
         let Some((receipts, files)) = self.awaiting_plan.take_if(|_| self.job.plan().is_some()) else {
             return;
         };
-        let id = FileId { kind: Kind::Plan, index: 0 };
-        let plan = self.job.lineage.file(id).map(|file| (self.job.path(id), file.checksum.clone()));
-        if plan.is_some_and(|plan| files.iter().any(|(_, held)| held.contains(&plan))) {
+        let plan = self.job.lineage.file(PLAN).map(|file| (self.job.path(PLAN), file.checksum.clone()));
+        let was_read = |plan: (String, String)| {
+            self.job.setup.history.plan_checksum.as_ref() == Some(&plan.1)
+                || files.iter().any(|(_, held)| held.contains(&plan))
+        };
+        if plan.is_some_and(was_read) {
             return self.learn_inheritance(receipts, files);
         }
         receipts.iter().for_each(|receipt| self.job.metrics.add_unheard(receipt.task.stage, 1));

@@ -123,9 +123,13 @@ class Driver:
                     self._poll_workers()
                     yield
         finally:
-            self._pool.shutdown(wait=False, cancel_futures=True)
-            if not self.has_successor:
-                self._stop_workers()
+            self.close()
+
+    def close(self) -> None:
+        """Called by `steps`. A driver that takes no step must call it itself."""
+        self._pool.shutdown(wait=False, cancel_futures=True)
+        if not self.has_successor:
+            self._stop_workers()
 
     def _stop_workers(self) -> None:
         for attempt in list(self._actors):
@@ -260,9 +264,11 @@ class Driver:
                 "operation-failed", {"operation": operation, "unreachable": unreachable, "reason": str(error)}
             )
 
-    def inherit(self) -> None:
+    def inherit(self) -> bool:
         """Takes over what an earlier coordinator started, and learns what it finished. A node that does not
-        answer is passed over: what it alone knew is done again."""
+        answer is passed over: what it alone knew is done again.
+
+        Returns false, and the job cannot go on in this folder, if tasks of another format have run there."""
         live_nodes = self._detector.live_nodes()
         store = self._detector.store.impatient(timeout=_INHERIT_SECONDS)
         # First, so that an attempt which is not among these has left its receipt already.
@@ -280,7 +286,10 @@ class Driver:
                     receipt_holders.setdefault(file.name, []).append(live_nodes[name].member.peer)
         fetches = [self._pool.submit(store.get, peers, path) for path, peers in receipt_holders.items()]
         receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
+        if any(receipt.get("format") != _native.TASK_FORMAT for receipt in receipts):
+            return False
         self.tell("inherited", {"receipts": receipts, "files": files, "running": running})
+        return True
 
     def _adopt(self, actors: list) -> list[dict]:
         """The attempts that go on. Starting them again would fetch all their inputs twice."""

@@ -32,7 +32,8 @@ use self::outputs::Outputs;
 use self::turn::{Core, Loan, Turn};
 use crate::cache::Cache;
 use kestrel_scheduler::protocol::{
-    self, Assignment, AttemptId, NodeId, Receipt, Source, Unfinished, Waits, Written,
+    self, Assignment, AttemptId, NodeId, Receipt, Source, StoredReceipt, TASK_FORMAT, Unfinished, Waits,
+    Written,
 };
 
 /// Short, because another mirror will do as well.
@@ -133,7 +134,9 @@ impl Worker {
             disk_free_bytes: self.folder.space().ok().map(|space| space.free_bytes),
         };
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
-        let _ = attempt.keep(&receipt);
+        let json = serde_json::to_vec(&StoredReceipt { format: TASK_FORMAT, receipt: &receipt });
+        let path = protocol::receipt_path(&assignment.folder, assignment.attempt);
+        let _ = attempt.keep(&path, json.expect("a receipt is plain data").into(), &self.client);
         running.end(&receipt);
         receipt
     }
@@ -193,6 +196,12 @@ impl Attempt<'_> {
             return Err(TaskError::Storage(format!("node {} was given another's task", self.worker.node)));
         }
         self.failpoint("start")?;
+        let Assignment { folder, attempt, task, stage, .. } = self.assignment;
+        // Round 0 moves nothing that counts as replication.
+        if stage.round > 0 {
+            let client = self.worker.client.clone().without_accusing();
+            let _ = self.keep(&protocol::mark_path(folder, *attempt, *task), Bytes::new(), &client);
+        }
         // The plan's figure for a task's memory covers its own region's files, and no others.
         if self.assignment.stage.is_regional() {
             let is_its = |file: FileId| self.only_file(file.kind) == Some(file);
@@ -297,18 +306,17 @@ impl Attempt<'_> {
         failpoint::hit(&format!("task.{stage}.{moment}")).map_err(|error| self.cannot_store(error.into()))
     }
 
-    /// Leaves the receipt here and on a mirror, where a later coordinator will look for it.
-    fn keep(&self, receipt: &Receipt) -> kestrel_store::Result<()> {
-        let name = Name::new(&protocol::receipt_path(&self.assignment.folder, receipt.attempt))?;
-        let json = Bytes::from(serde_json::to_vec(receipt).expect("a receipt is plain data"));
+    /// Leaves a mark or a receipt here and on a mirror, where a later coordinator will look for it.
+    fn keep(&self, path: &str, bytes: Bytes, client: &Client) -> kestrel_store::Result<()> {
+        let name = Name::new(path)?;
         if let Some(mirror) = self.mirrors().into_iter().next() {
-            let client = self.worker.client.impatient(MIRROR_SILENCE, Some(MIRROR_TIMEOUT));
-            let (name, json) = (name.clone(), json.clone());
+            let client = client.impatient(MIRROR_SILENCE, Some(MIRROR_TIMEOUT));
+            let (name, bytes) = (name.clone(), bytes.clone());
             thread::Builder::new().spawn(move || {
-                client.put_blob(&mirror, &name, &json, Durability::Scratch, &AtomicBool::new(false))
+                client.put_blob(&mirror, &name, &bytes, Durability::Scratch, &AtomicBool::new(false))
             })?;
         }
-        self.worker.folder.write_blob(&name, &json, Durability::Scratch).map(drop)
+        self.worker.folder.write_blob(&name, &bytes, Durability::Scratch).map(drop)
     }
 
     /// Those that have just failed to answer come last.

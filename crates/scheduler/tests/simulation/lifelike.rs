@@ -6,8 +6,8 @@ use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
 use crate::machines::number;
-use crate::model::{Dice, Model};
-use crate::parts::connected;
+use crate::model::{Dice, Model, PARTED_REPLICATION};
+use crate::parts::{connected, moved_bytes};
 use crate::world::World;
 use crate::{check_seeds, forever};
 
@@ -102,7 +102,50 @@ fn a_host_that_is_lost_as_any_stage_fetches_costs_about_its_share() {
     });
 }
 
-/// A known issue: the plan keeps room for only one host.
+/// Six hosts, and a limit that has room to lose two of them and for little else.
+fn with_room_for_two_losses() -> Model {
+    let mut model = connected(6, Some(2.3));
+    model.hardness = 10.0;
+    model
+}
+
+/// The most that the job comes to, if one node meets `first` as one of a few stages begins, and another `second`.
+fn most_after(first: Trouble, second: Option<Trouble>) -> f64 {
+    let model = with_room_for_two_losses();
+    let run = |faults: &[Fault]| World::lifelike(&model, 1, 0).run(faults).unwrap();
+    let mut starts = stage_starts(&model, &run(&[]));
+    starts.retain(|(stage, _)| [Stage::Sketch, Stage::Complete, Stage::Resolve].contains(stage));
+    let replication = |(_, start): (Stage, f64)| {
+        let second = second.map(|trouble| Fault { start: start + 3.0, ..forever(trouble, 4) });
+        let first = Fault { start: start + 0.1, ..forever(first, 1) };
+        run(&Vec::from_iter([first].into_iter().chain(second))).replication
+    };
+    starts.into_par_iter().map(replication).reduce(|| 0.0, f64::max)
+}
+
+#[test]
+fn a_limit_with_room_for_two_losses_holds_when_the_nodes_are_only_half_dead() {
+    use Trouble::{Destroy, FullDisk, Slow, WorkerHangs};
+    for (first, second) in [(FullDisk, WorkerHangs), (WorkerHangs, Destroy), (Slow, FullDisk)] {
+        let most = most_after(first, Some(second));
+        assert!(most < 2.3, "{most} after {first:?} and {second:?}");
+    }
+}
+
+#[test]
+fn the_helpers_of_a_recovery_leave_room_for_the_next_loss() {
+    let most = most_after(Trouble::Destroy, None);
+    assert!(most < 2.3 - PARTED_REPLICATION / 6.0, "{most}");
+}
+
+#[test]
+fn no_state_is_copied_from_a_node_whose_worker_died_just_before_it() {
+    let most = most_after(Trouble::Kill, None);
+    assert!(most < PARTED_REPLICATION * (1.0 + 1.0 / 6.0), "{most}");
+}
+
+/// A known issue that no schedule can mend. Two thirds of the hosts lose all that they have fetched and written, so
+/// even with no optional copy two thirds of the bytes so far cross the network again.
 #[test]
 #[should_panic(expected = "the losses took the job over its limit")]
 fn several_lost_hosts_leave_a_job_under_its_limit() {
@@ -112,6 +155,7 @@ fn several_lost_hosts_leave_a_job_under_its_limit() {
         stage_starts(&model, &run(&[])).into_iter().find(|(stage, _)| *stage == Stage::Complete).unwrap();
     let loss = |node| Fault { start, end: start + 20.0, ..forever(Trouble::PowerLoss, node) };
     let report = run(&[7, 12, 17, 22].map(loss));
+    assert_eq!(moved_bytes(&report), 0, "some of the overrun was optional");
     assert!(report.replication < 2.0, "the losses took the job over its limit: {}", report.replication);
 }
 

@@ -1,7 +1,7 @@
 //! The limit on replication, and what the job says of itself. Every simulated job also checks each of its optional
 //! copies against the true sizes: see `World::check_optional_copy`.
 
-use kestrel_task::Stage;
+use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{self, Fault, Trouble};
@@ -127,4 +127,23 @@ fn a_job_that_is_mostly_headers_is_never_warned_of_its_limit() {
     let report = world.run(&[]).unwrap();
     assert!(report.limit_out_of_reach_at.is_some() && report.warning.is_none());
     assert!(world.progress.iter().all(|(_, progress)| !progress.is_limit_out_of_reach));
+}
+
+#[test]
+fn a_retry_that_must_pass_its_limit_buys_no_time() {
+    let model = misjudged(2.0, [1.0; 2]);
+    let mut world = World::new(&model, 1, 0);
+    world.earlier_runs.insert(Kind::Points, model.spec.input_bytes());
+    let report = world.run(&[]).unwrap();
+    assert!(report.warning.is_some());
+    assert_eq!(moved_bytes(&report), 0);
+}
+
+#[test]
+fn the_allowance_of_a_job_that_must_pass_its_limit_is_not_renewed_for_each_coordinator() {
+    let mut model = connected(24, Some(PARTED_REPLICATION - 0.4));
+    model.surprises.extend([1, 4, 7, 9, 12, 15].map(|region| (region, 6.0)));
+    let takeover = |turn| Fault { start: 30.0 * f64::from(turn), ..forever(Trouble::NewCoordinator, 0) };
+    let report = World::lifelike(&model, 1, 0).run(&Vec::from_iter((1..10).map(takeover))).unwrap();
+    assert!(report.replication < PARTED_REPLICATION + 0.4, "{}", report.replication);
 }

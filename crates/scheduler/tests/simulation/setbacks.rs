@@ -2,7 +2,7 @@
 
 use kestrel_scheduler::Failure;
 use kestrel_scheduler::metrics::Ending;
-use kestrel_task::Stage;
+use kestrel_task::{Kind, Stage};
 use rayon::prelude::*;
 
 use crate::faults::{Fault, Trouble};
@@ -36,13 +36,26 @@ fn a_job_fails_if_no_disk_can_sync_and_commits_if_only_one_host_cannot() {
 #[test]
 fn a_new_coordinator_that_lacks_the_receipt_of_the_plan_repeats_only_round_zero() {
     let model = Model::new(0, 8, 16, 16);
-    let mut world = World::new(&model, 1, 0);
+    repeats_only_round_zero(World::new(&model, 1, 0));
+}
+
+#[test]
+fn a_new_coordinator_that_lacks_the_plan_too_repeats_only_round_zero() {
+    let model = Model::new(0, 8, 16, 16);
+    let mut world = World::lifelike(&model, 1, 0);
+    world.forgotten_kind = Some(Kind::Plan);
+    repeats_only_round_zero(world);
+}
+
+fn repeats_only_round_zero(mut world: World) {
     (world.fault_round, world.forgotten_stage) = (3, Some(Stage::Plan));
     let report = world.run(&[forever(Trouble::NewCoordinator, 0)]).unwrap();
     let done = |stage| {
         report.timeline.iter().filter(|span| span.task.stage == stage && span.ending == Ending::Done).count()
     };
     assert_eq!([done(Stage::Route), done(Stage::Home)], [16, 16]);
+    let points = report.kinds[&Kind::Points];
+    assert_eq!(points.written_bytes, report.input_bytes / 4, "the points were sent twice");
 }
 
 #[test]

@@ -56,6 +56,10 @@ pub struct World<'a> {
     pub fault_round: u8,
     /// A new coordinator finds no receipt of this stage.
     pub forgotten_stage: Option<Stage>,
+    /// Nor any file of this kind.
+    pub forgotten_kind: Option<Kind>,
+    /// What cancelled runs of the job have spent.
+    pub earlier_runs: BTreeMap<Kind, u64>,
     pub peak_bytes: u64,
     /// The real seconds that each step of the schedule took.
     pub steps: Vec<f64>,
@@ -95,6 +99,8 @@ impl<'a> World<'a> {
             lost_unseen: Vec::new(),
             fault_round: 0,
             forgotten_stage: None,
+            forgotten_kind: None,
+            earlier_runs: BTreeMap::new(),
             peak_bytes: 0,
             steps: Vec::new(),
             first_theft_at: f64::INFINITY,
@@ -380,7 +386,8 @@ impl<'a> World<'a> {
         if let Some(schedule) = self.schedule.as_ref().filter(|_| self.machines.is_lifelike) {
             let earlier = std::mem::replace(&mut self.history, schedule.progress().history);
             let has_got_on = self.history.tasks_done > earlier.tasks_done;
-            self.barren_turns = if has_got_on { 0 } else { self.barren_turns + 1 };
+            let is_barren = self.history.tasks_left >= earlier.tasks_left;
+            self.barren_turns = if has_got_on { 0 } else { self.barren_turns + u32::from(is_barren) };
         }
         self.adopted.clear();
         (self.schedule, self.takeover_at) = (None, self.now + self.dice.between(0.1, 4.0));
@@ -405,7 +412,7 @@ impl<'a> World<'a> {
             is_external: false,
             history: self.history.clone(),
             barren_turns: self.barren_turns,
-            earlier_runs: BTreeMap::new(),
+            earlier_runs: self.earlier_runs.clone(),
         };
         let (mut receipts, mut files, mut running) = (Vec::new(), Vec::new(), Vec::new());
         for node in 0..self.machines.all.len() {
@@ -420,7 +427,8 @@ impl<'a> World<'a> {
             } else {
                 self.machines.cancel(node, |_| true);
             }
-            let machine = &self.machines.all[node];
+            let machine = &mut self.machines.all[node];
+            machine.disk.retain(|id, _| Some(id.kind) != self.forgotten_kind);
             if machine.answers() && !machine.is_unheard {
                 let found =
                     machine.receipts.iter().filter(|each| Some(each.task.stage) != self.forgotten_stage);

@@ -55,6 +55,8 @@ pub struct Client {
     timeout: Option<Duration>,
     /// Whether another peer would do as well.
     has_choice: bool,
+    /// Whether a failure makes its peer a suspect.
+    accuses: bool,
 }
 
 struct Pool {
@@ -72,7 +74,7 @@ impl Client {
         let (connections, last_failures, given_up) = Default::default();
         let runtime = Background::start("store-client", 2)?;
         let pool = Arc::new(Pool { credentials, connections, last_failures, given_up, runtime });
-        Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None, has_choice: false })
+        Ok(Self { pool, slack: 1, silence: SILENCE_DEFAULT, timeout: None, has_choice: false, accuses: true })
     }
 
     /// The same connections, giving up on a peer after `silence`, or after `timeout` even if it lives.
@@ -89,6 +91,12 @@ impl Client {
     /// The same connections, for calls that another peer could serve as well. See [`Self::give_up_on`].
     pub fn with_choice(self) -> Self {
         Self { has_choice: true, ..self }
+    }
+
+    /// The same connections, for calls whose failures nobody hears of. If those made suspects, the calls that do report
+    /// would go round a dead peer and never name it.
+    pub fn without_accusing(self) -> Self {
+        Self { accuses: false, ..self }
     }
 
     /// Fails the calls that are waiting for `peer`, on the word of someone who knows sooner than their
@@ -361,7 +369,9 @@ impl Client {
     }
 
     fn suspect(&self, peer: &Peer, error: StoreError) -> StoreError {
-        self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
+        if self.accuses {
+            self.pool.last_failures.lock().unwrap().insert(peer.clone(), Instant::now());
+        }
         blame(peer, error)
     }
 }

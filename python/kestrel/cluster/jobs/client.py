@@ -10,7 +10,7 @@ from dataclasses import asdict
 from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Restored, Unknown
-from kestrel.cluster.etcd import Delete, Etcd, Exists, Get, Mirror, Session
+from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Mirror, Session
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.storage import catalog, completeness, datasets, keys
@@ -49,8 +49,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         folder, revision = catalog.new_folder("job"), old.revision if old else 0
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
-        spent = (records.history(etcd, job_id).get("replicated_bytes") or old.earlier_runs) if old else {}
-        writes = [job.put(earlier_runs=spent), Delete(PROGRESS + job_id), *catalog.open_folder(folder)]
+        writes = queue_writes(etcd, job, after=old)
         writes += [] if pin else catalog.pin(dataset, job_id)
         # A dataset goes with its last batch, and a job that pinned nothing could never run.
         has_points = [] if pin else [Exists(keys.dataset(dataset))]
@@ -64,6 +63,12 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         found, batches, pin = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
+
+
+def queue_writes(etcd: Etcd, job: Job, after: Job | None) -> list[Clause]:
+    """Records a run of the job that has yet to begin, with what its runs up to `after` have spent."""
+    spent = (records.history(etcd, job.id).get("replicated_bytes") or after.earlier_runs) if after else {}
+    return [job.put(earlier_runs=spent), Delete(PROGRESS + job.id), *catalog.open_folder(job.folder)]
 
 
 def _empty(dataset: str) -> NotFoundError:

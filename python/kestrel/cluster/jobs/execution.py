@@ -15,6 +15,7 @@ from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause, Delete, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
@@ -68,9 +69,10 @@ class Execution:
             except TurnEnded:
                 return
             spec = self._spec(snapshot, job.options, excluded)
+            spec["earlier_bytes"] = sum(job.earlier_runs.values())
             job = replace(job, state=records.RUNNING, started=time.time(), spec=spec)
         else:
-            job = self._count_turn(job)
+            job = job.after_lost_turn(records.history(self._etcd, job.id))
         # Writing the record, even unchanged, shuts out every earlier turn.
         taken = self._etcd.txn(self._guards(job), [job.put(), Get(records.PROGRESS + job.id)])
         if not taken.succeeded:
@@ -97,8 +99,10 @@ class Execution:
             return outcome.succeeded
 
         driver = Driver(self._detector, setup, seconds, excluded, record)
-        if is_takeover:
-            self._take_over(driver, job, earlier)
+        if is_takeover and not self._take_over(driver, job, earlier):
+            driver.close()
+            self._start_again(job)
+            return
         publisher = Publisher(self._etcd, job.id, lambda: self._guards(job), self._context.node.name, earlier)
         relocated_at = 0.0
         with contextlib.closing(driver.steps()) as steps, contextlib.closing(publisher):
@@ -115,13 +119,6 @@ class Execution:
             self._commit(job, snapshot, driver)
         else:
             self.fail(job, _explain(driver.ending["failure"], snapshot))
-
-    def _count_turn(self, job: Job) -> Job:
-        """The record as a successor writes it. A coordinator that dies cannot count its own failure."""
-        done = records.history(self._etcd, job.id).get("tasks_done", 0)
-        if done > job.tasks_done:
-            return replace(job, barren_turns=0, tasks_done=done)
-        return replace(job, barren_turns=job.barren_turns + 1)
 
     def _goes_on(self, job: Job) -> bool:
         """Whether the job is still running, though this turn at it is over."""
@@ -188,7 +185,7 @@ class Execution:
             "plan_only": False,
         }
 
-    def _take_over(self, driver: Driver, job: Job, earlier: dict) -> None:
+    def _take_over(self, driver: Driver, job: Job, earlier: dict) -> bool:
         deadline = time.monotonic() + _REJOIN_SECONDS
         while time.monotonic() < deadline:
             if (
@@ -200,7 +197,14 @@ class Execution:
         here, former = self._context.node.name, earlier.get("coordinator", "another node")
         what = "took the job up again" if former == here else f"took over as coordinator from {former}"
         driver.tell("fault", {"time": driver.now(), "node": here, "what": what})
-        driver.inherit()
+        return driver.inherit()
+
+    def _start_again(self, job: Job) -> None:
+        """Queues the job with an empty folder, since this release's tasks might misread the files in its own."""
+        log.warning("job %s was begun by another release, and starts again", job.id)
+        fresh = Job(job.id, job.dataset, job.options, catalog.new_folder("job"), submitted=job.submitted)
+        writes = [*catalog.abandon_folder(job.folder), *queue_writes(self._etcd, fresh, after=job)]
+        self._etcd.txn(self._guards(job), writes)
 
     def _relocate(self, job: Job, driver: Driver) -> None:
         """Repair may have copied a shard that the schedule cannot read to a node where it can."""
@@ -284,7 +288,13 @@ def _check_options(options: dict) -> None:
 
 
 def _explain_barren_turns(progress: dict) -> str:
-    wait, trouble = progress.get("waiting_for"), progress.get("history", {}).get("last_trouble")
+    wait, history = progress.get("waiting_for"), progress.get("history", {})
+    trouble = history.get("last_trouble")
+    if history.get("tasks_left") == 0:
+        return (
+            f"every task was done, but {_BARREN_TURNS_MAX} turns in a row ended with no commit, as the coordinator "
+            "or a holder of the result was lost; see `kestrel status`"
+        )
     return (
         f"{_BARREN_TURNS_MAX} coordinators in a row were lost with no task done"
         + (f" in stage {wait['stage']}" if wait else "")

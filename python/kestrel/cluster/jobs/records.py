@@ -48,6 +48,8 @@ class Job:
     #: How many coordinators in a row were lost with no task done, and how many tasks were done before them.
     barren_turns: int = 0
     tasks_done: int = 0
+    #: How many tasks the last of its lost coordinators had yet to run, or to run again.
+    tasks_left: int = 0
     #: By kind of file, the replication of its runs that failed or were cancelled.
     earlier_runs: dict = field(default_factory=dict)
     #: The main figures of its report, once it has committed.
@@ -73,6 +75,17 @@ class Job:
     def is_unchanged(self) -> Clause:
         """Holds until someone writes the record again, as a new coordinator or a cancellation does."""
         return Modified(JOBS + self.id, self.revision)
+
+    def after_lost_turn(self, history: dict) -> Job:
+        """The record as a successor writes it. A coordinator that dies cannot count its own failure.
+
+        A turn that only made lost work good does not count, and does not clear the count either: a job that loses
+        the same work again and again must still end.
+        """
+        done, left = history.get("tasks_done", 0), history.get("tasks_left", 0)
+        if done > self.tasks_done:
+            return replace(self, barren_turns=0, tasks_done=done, tasks_left=left)
+        return replace(self, barren_turns=self.barren_turns + int(left >= self.tasks_left), tasks_left=left)
 
     def put(self, **changes: object) -> Clause:
         """The write of this record with `changes` to its fields."""
