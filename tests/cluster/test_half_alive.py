@@ -74,6 +74,7 @@ def test_the_folder_of_another_cluster_is_not_taken_for_a_restore(
     note = later.dir / "host0/etcd/data" / disk.NOTE
     if is_from_an_earlier_release:
         note.write_text(json.dumps(json.loads(note.read_text())[:4]))
+        (later.dir / f"host0/restored-{json.loads(note.read_text())[0]}").touch()
     else:
         Fence.of_host(later.config, "host0").advance(int(time.time()))
     (later.dir / "host0/credential-digests").unlink()

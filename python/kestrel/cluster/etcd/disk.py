@@ -52,11 +52,22 @@ class EtcdDisk:
                     json.loads((data / NOTE).read_text()),
                     _last_position(wal) if exact else (0, 0),
                 )
-                owners = note[4:5] or _clusters_in(data / "member/snap/db", (data / NOTE).stat().st_mtime_ns)
-                if not owners or self._cluster_id in owners:
+                if not self._other_owner(data, note):
                     return Report(*note[:3], position, seen=seen, without=note[3] if note[3:] else None)
         traces = [self.data, *self.folder.glob("aside-*"), *self._traces]
         return Report(is_blank=not seen and not any(path.exists() for path in traces), seen=seen)
+
+    def _other_owner(self, data: Path, note: list) -> str | None:
+        """The cluster whose data this is, unless it may be this one's."""
+        owners = note[4:5] or _clusters_in(data / "member/snap/db", (data / NOTE).stat().st_mtime_ns)
+        return None if self._cluster_id in owners else min(owners, default=None)
+
+    def disown_foreign_markers(self) -> None:
+        """Another cluster's data shows whose the unsigned markers of restores beside it are. Call it before it is moved."""
+        with contextlib.suppress(OSError, ValueError):
+            note = json.loads((self.data / NOTE).read_text())
+            if owner := self._other_owner(self.data, note):
+                self.fence.disown(note[0], owner)
 
     def save(self, report: Report, data: Path | None = None) -> None:
         """Durably notes the generation, the members, whether this one votes, a restore's `without`, and the cluster."""

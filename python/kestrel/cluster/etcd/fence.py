@@ -13,7 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kestrel.cluster.config import Config
-from kestrel.core.files import sync
+from kestrel.core.files import sync, write_durably
 
 RESTORED = "etcd/restored/"
 _MARKER = "restored-"
@@ -24,6 +24,11 @@ def admits(seen: int, generation: int) -> bool:
     return generation >= seen
 
 
+def _signature(cluster_id: str) -> str:
+    """Twice, so that damage does not make it another's."""
+    return f"{cluster_id}\n{cluster_id}\n"
+
+
 class Fence:
     """The newest restored generation that a host or a client has seen, which only ever rises.
 
@@ -32,7 +37,7 @@ class Fence:
     """
 
     def __init__(self, cluster_id: str, folders: Sequence[Path], must_persist: bool = True) -> None:
-        self._signature = f"{cluster_id}\n{cluster_id}\n"  # Twice, so that damage does not make it another's.
+        self._signature = _signature(cluster_id)
         self.folders, self._must_persist, self._seen = folders, must_persist, 0
 
     @staticmethod
@@ -66,6 +71,15 @@ class Fence:
             lines = (text := marker.read_text(errors="replace")).split()
             return len(lines) == 2 and lines[0] == lines[1] and text != self._signature
         return False
+
+    def disown(self, generation: int, cluster_id: str) -> None:
+        """Signs as that other cluster's the markers that an earlier release left empty, in folders that saw its restore."""
+        for folder in self.folders:
+            if (folder / f"{_MARKER}{generation}").exists():
+                for marker in folder.glob(f"{_MARKER}*"):
+                    number = marker.name.removeprefix(_MARKER)
+                    if number.isdecimal() and int(number) <= generation and not marker.stat().st_size:
+                        write_durably(marker, _signature(cluster_id))
 
     def advance(self, generation: int) -> None:
         """Durably records that `generation` exists. Call it before acting on that catalog."""

@@ -41,6 +41,7 @@ class EtcdSupervisor:
         )
         find_binary(self._config)
         self._disk = EtcdDisk(self._config, self._me)
+        self._disk.disown_foreign_markers()
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
