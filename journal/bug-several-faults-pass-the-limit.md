@@ -12,6 +12,8 @@
 
 **Fix.** None is possible for the losses. The job could fail instead, but its retry would cost more. A retry could go on from the files of the cancelled run only if `cancel` and a failure freed no disk. That was not tried.
 
-One job of the first report, at 2.41 with one task redone, was not reproduced, and its report was not kept.
+A second loss can cost somewhat more than its share. A redo stores only the outputs that are missed at the time, so the first lost region may read its points once more to make what the second one needs.
+
+On six hosts with two faults at a time, 2 of 61 jobs ended over 2 before those fixes, and none of 39 after them, with the same seed. One job of the first report, at 2.41 with one task redone, was not reproduced, and its report was not kept.
 
 **Test.** `several_lost_hosts_leave_a_job_under_its_limit`, in the schedule's simulation, is expected to fail. It first checks that no state was copied.
