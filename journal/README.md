@@ -219,10 +219,12 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### Replication and memory
 
 - [A bot across a border took four times `--memory`](bug-bot-across-a-border.md)
+- [Millions of tiny groups of near-duplicates can outgrow `--memory` (open)](bug-cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
 - [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
 - [Long kept text overran `--memory`, and beyond 2 GiB failed the job](bug-long-kept-text.md)
 - [One lost node made every region fetch its points twice](bug-one-loss-doubled-the-shuffle.md)
+- [Among a few regions, one sender's sketches took more than `--memory`](bug-one-sender-outgrew-memory.md)
 - [Spare copies took an undisturbed job over its limit, and an overrun had no bound](bug-optional-bytes-broke-the-limit.md)
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Queries among repeated vectors took seven times `--memory`](bug-queries-among-repeats.md)
@@ -233,6 +235,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A retry was planned, and bought time, as if nothing had been spent](bug-retry-ignored-what-was-spent.md)
 - [A coordinator went on with the files that another release's tasks had written](bug-takeover-across-releases.md)
 - [Coordinators that only made lost work good counted towards a job's failure](bug-redone-work-was-no-progress.md)
+- [Lists that end among ties took four times `--memory`](bug-reverse-matches-outgrew-memory.md)
+- [Several faults in one job can take it over its limit on replication](bug-several-faults-pass-the-limit.md)
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)

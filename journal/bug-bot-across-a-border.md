@@ -14,4 +14,4 @@ Afterwards 4,665 random jobs beside dense groups, of 141 million rows in all, eq
 
 **Cost.** Little on `ledger` and `cards` of 3M points in 24 regions: the digests are the same, replication went from 1.6379 to 1.6380 and stayed at 0.791, and CPU time is within the noise of single runs (80 s and 81 s; 11 s and 12 s).
 With little memory, batches are smaller: `ledger` in 4 regions and 256 MiB took 85 s, against 76 s just before and 84 s at `6ea3dbd`. Some tasks write other bytes than before, so no job may span the upgrade.
-The case above still peaks at 306 MiB with the interpreter's 45, since a receiver still holds one sender's sketches twice, and there the sender sends nearly all that it has.
+The case above still peaked at 306 MiB with the interpreter's 45, because the sender sends nearly all that it has. That was [mended later](bug-one-sender-outgrew-memory.md).

@@ -18,14 +18,33 @@ MEASURED = (
     "import sys; from kestrel import cli; assert not cli.main(sys.argv[1:]); "
     "print(open('/proc/self/status').read())"
 )
+UNTIL_PRICED = """
+import os, pathlib, sys
+from kestrel.core.options import JobOptions
+from kestrel.io import inputs
+from kestrel.runtime import local
+
+def observe(event):
+    if event.get("progress", {}).get("stage") == "balance":
+        print(open("/proc/self/status").read(), flush=True)
+        os._exit(0)
+
+with inputs.opened(sys.argv[1]) as source:
+    local.run_job(source.points, pathlib.Path(sys.argv[2]), JobOptions(20, regions=2), memory=80 << 20, observe=observe)
+"""
+
+
+def peak_mib(status: str) -> float:
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
 
 
 def run(points: np.ndarray, out: Path, *options: str) -> tuple[float, dict]:
     """The peak resident MiB of the command, and its report."""
     np.save(source := out.with_suffix(".npy"), points)
     command = [sys.executable, "-c", MEASURED, "knn", source, out, "--quiet", "--threads=4", *options]
-    kib = re.search(r"VmHWM:\s*(\d+)", subprocess.check_output(command, text=True))[1]
-    return int(kib) / 1024, json.loads((out / "_report.json").read_text())
+    return peak_mib(subprocess.check_output(command, text=True)), json.loads(
+        (out / "_report.json").read_text()
+    )
 
 
 def cloud(rows: int, dim: int, spanned: int) -> np.ndarray:
@@ -98,6 +117,17 @@ def huge_values():
     return points
 
 
+def pairs_of_categories():
+    """Each point has 196 others at one distance, and all the rest tie at a second. Every sender's points would all be found in reverse."""
+    first, second = np.triu_indices(100, 1)
+    return np.eye(100)[first] + np.eye(100)[second]
+
+
+def noise_in_halves():
+    """One half sends nearly all its points to the other, and each has about a hundred candidates."""
+    return np.random.default_rng(0).standard_normal((165_000, 32))
+
+
 def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> float:
     """The peak of a job that has 128 MiB, over that. Its rows must be those of one ample region."""
     points = np.random.default_rng(1).permutation(points).astype(np.float32)
@@ -116,10 +146,49 @@ def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> fl
         (group_in_a_cloud, 500, 8),
         (missing_values, 1000, 2),
         (huge_values, 20, 1),
+        (pairs_of_categories, 400, 4),
+        (noise_in_halves, 30, 2),
     ],
 )
 def test_skewed_points_stay_within_memory_and_get_the_same_rows(tmp_path, make, k, regions):
     assert share_of_limit(tmp_path, make(), k, regions) < 1
+
+
+def test_the_search_of_a_large_region_is_priced_within_memory(tmp_path):
+    """In noise, every probe is near the region's whole sample. The job is ended before its long search."""
+    np.save(
+        source := tmp_path / "in.npy", np.random.default_rng(0).standard_normal((1_100_000, 24), np.float32)
+    )
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    status = subprocess.check_output([sys.executable, "-c", UNTIL_PRICED, source, tmp_path], text=True)
+    assert peak_mib(status) - interpreter < 80
+
+
+def tiny_groups(rows: int) -> np.ndarray:
+    """Most are near-duplicates. With k = 1 they fall into groups of a few points, and borders cut about half of those."""
+    points = np.random.default_rng(0).standard_normal((rows, 8), np.float32)
+    points[np.arange(rows) % 8 > 0] *= 1e-4
+    return points
+
+
+TINY_GROUPS_OPTIONS = "--k=1", "--regions=64", "--scores"
+
+
+def test_half_a_million_parts_of_groups_are_joined_within_memory(tmp_path):
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    peak, report = run(tiny_groups(3_400_000), tmp_path / "tight", *TINY_GROUPS_OPTIONS, "--memory=88MiB")
+    assert peak - interpreter < 88 and len(report["duplicate_groups"]) == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one task joins all the groups that borders cut"
+)
+def test_what_one_task_reads_to_join_groups_does_not_grow_with_the_data(tmp_path):
+    reports = [
+        run(tiny_groups(rows), tmp_path / str(rows), *TINY_GROUPS_OPTIONS)[1] for rows in (50_000, 200_000)
+    ]
+    small, large = (report["kinds"]["group-parts"]["read_bytes"] for report in reports)
+    assert large < 2 * small
 
 
 def test_queries_among_repeats_are_planned_for_all_the_copies_that_travel(tmp_path):

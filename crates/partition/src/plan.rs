@@ -19,6 +19,8 @@ pub struct Plan {
     pub regions: u32,
     /// For each region in turn, the planes between its segments. The plane at `i` parts lane `i` from lane `i + 1`.
     pub cuts: Vec<Cut>,
+    /// The regions that agree on no rule with any other, ascending. Only queries cross their borders.
+    pub without_support: Vec<u32>,
 }
 
 /// A node of the tree, which splits its share of space among its children.

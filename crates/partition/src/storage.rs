@@ -23,7 +23,12 @@ impl Plan {
         let nodes = self.nodes.iter().map(|node| (split_of(&node.splitter), node.children.clone())).collect();
         let (cell_regions, cuts) = (self.cell_regions.clone(), self.cuts.clone());
         let tree = PlanBlock::Tree { nodes, cell_regions, regions: self.regions, cuts };
-        PLAN.write(files, [(PlanBlock::TREE, tree), (PlanBlock::LAYOUT, PlanBlock::Layout(layout))])
+        let mut blocks = vec![(PlanBlock::TREE, tree), (PlanBlock::LAYOUT, PlanBlock::Layout(layout))];
+        if !self.without_support.is_empty() {
+            blocks
+                .push((PlanBlock::WITHOUT_SUPPORT, PlanBlock::WithoutSupport(self.without_support.clone())));
+        }
+        PLAN.write(files, blocks)
     }
 
     /// Reads the job's plan. Costs about as much as copying its pivots.
@@ -35,7 +40,12 @@ impl Plan {
         };
         let nodes =
             nodes.into_iter().map(|(split, children)| Node { splitter: splitter_of(split), children });
-        Ok(Plan { nodes: nodes.collect(), cell_regions, regions, cuts })
+        let without_support = match PLAN.read_one(files, PlanBlock::WITHOUT_SUPPORT)? {
+            None => Vec::new(),
+            Some(PlanBlock::WithoutSupport(regions)) => regions,
+            Some(_) => return Err(PLAN.malformed()),
+        };
+        Ok(Plan { nodes: nodes.collect(), cell_regions, regions, cuts, without_support })
     }
 }
 

@@ -9,7 +9,9 @@ use std::ops::{Add, Mul};
 use kestrel_task::{Exchange, JobSpec};
 
 use crate::tuning::prices::*;
-use crate::tuning::{CUT_REMOTE_QUERIES, PAIR_BYTES, TASK_MEMORY_SHARE};
+use crate::tuning::{
+    CUT_REMOTE_QUERIES, PAIR_BYTES, SKETCH_BYTES_PER_NEIGHBOUR, TASK_MEMORY_SHARE, TIE_BYTES,
+};
 
 /// What some points ask of other regions, counted as if every ball were followed in full. The exchange sends about
 /// half of that, and its prices allow for it.
@@ -101,9 +103,17 @@ pub fn memory_per_point(spec: &JobSpec, segments: u32, parts: u32) -> f64 {
 }
 
 /// The same while a segment holds all its `pairs` with other regions, beside its bare points and one part's lists.
-/// That is more only where most neighbours lie abroad, or lists are long.
-pub fn merging_memory_per_point(spec: &JobSpec, parts: u32, pairs: f64) -> f64 {
-    point_bytes(spec) + spec.list_length() as f64 * 12.0 / f64::from(parts) + PAIR_BYTES * pairs
+/// That is more only where most neighbours lie abroad, or lists are long. So many of the pairs are `tied`.
+pub fn merging_memory_per_point(spec: &JobSpec, parts: u32, pairs: f64, tied: f64) -> f64 {
+    let of_part = spec.list_length() as f64 * 12.0 + TIE_BYTES * tied;
+    point_bytes(spec) + of_part / f64::from(parts) + PAIR_BYTES * pairs
+}
+
+/// The same while a receiver holds an index with its tables, and all that one sender sent: so many `sketches` for each of its own points.
+/// That is more only among a few regions, where a sender may send nearly all that it has to one of them.
+pub fn receiving_memory_per_point(spec: &JobSpec, sketches: f64) -> f64 {
+    let point = point_bytes(spec);
+    2.0 * point + sketches * (point + SKETCH_BYTES_PER_NEIGHBOUR * spec.list_length() as f64)
 }
 
 /// Reading, assigning and packing one point.

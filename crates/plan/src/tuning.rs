@@ -181,10 +181,18 @@ pub const FILL_MAX: f64 = 0.85;
 pub const SHRUNKEN_RADIUS_RATIO: f64 = 1.02;
 /// Up to this many times k points lie within that radius, in 32 dimensions or fewer. More than that are a dense group.
 pub const USUAL_NEAR_TIES: f64 = 2.0;
+/// A point whose list ends among ties is found in reverse about this many times k by each segment that sends it support.
+pub const REVERSE_PAIRS_PER_SENDER: f64 = 3.0;
+/// So many of a region's probes may have such lists by chance. A large job has only about ten in each region.
+pub const TIED_PROBES_IGNORED: usize = 2;
 /// A shorter list says nothing of how many more lie just beyond its end.
 pub const TIES_LISTED_MIN: usize = 8;
 /// A pair with a point of another region: two places and a distance, held both as they are and as a message.
 pub const PAIR_BYTES: f64 = 32.0;
+/// What such a pair takes beyond that while its part is merged, if its distance ties and must be told again exactly.
+pub const TIE_BYTES: f64 = 32.0;
+/// What a receiver holds for a refined sketch, for each of k: its candidates, its levels and its reverse matches.
+pub const SKETCH_BYTES_PER_NEIGHBOUR: f64 = 28.0;
 /// A region's probes are pooled with this many of the job's mean one, to tell its pairs. The largest of all regions counts, so chance must not.
 pub const PAIRS_PRIOR_PROBES: f64 = 16.0;
 /// The standard errors by which a region's sampled size is raised before it is compared with memory.

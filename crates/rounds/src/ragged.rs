@@ -36,6 +36,12 @@ impl<T> Ragged<T> {
         self.starts.push(self.values.len());
     }
 
+    /// Makes room for so many more rows and values, so that appending them copies nothing.
+    pub fn reserve(&mut self, rows: usize, values: usize) {
+        self.starts.reserve_exact(rows);
+        self.values.reserve_exact(values);
+    }
+
     /// All the rows, end to end.
     pub fn into_values(self) -> Vec<T> {
         self.values

@@ -40,9 +40,22 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
 
     /// The blocks under `key` in this task's inputs, each with the index of the task that wrote it, ascending.
     pub fn read(&self, files: &dyn Files, key: u32) -> Result<Vec<(u32, T)>> {
-        let sections = files.read(self.kind, key)?;
-        let blocks = sections.par_chunk_by(|a, b| a.from == b.from);
-        blocks.map(|block| Ok((block[0].from, self.decode(block)?))).collect()
+        let blocks = self.read_encoded(files, key)?;
+        blocks.into_par_iter().map(|block| Ok((block[0].from, self.decode(&block)?))).collect()
+    }
+
+    /// The same blocks, each decoded only when it is reached. A clone goes through them again, without reading again.
+    pub fn read_lazily(
+        &self,
+        files: &dyn Files,
+        key: u32,
+    ) -> Result<impl Iterator<Item = Result<T>> + Clone> {
+        Ok(self.read_encoded(files, key)?.into_iter().map(|block| self.decode(&block)))
+    }
+
+    /// Each block owns its bytes, so that they are freed as soon as it has been decoded.
+    fn read_encoded(&self, files: &dyn Files, key: u32) -> Result<Vec<Vec<Section>>> {
+        Ok(files.read(self.kind, key)?.chunk_by(|a, b| a.from == b.from).map(<[Section]>::to_vec).collect())
     }
 
     /// The block under `key`, where at most one of this task's inputs can hold one.

@@ -2,12 +2,8 @@
 //! `docs/scores.md` defines both.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-
-/// How many groups a job reports.
-const GROUPS_MAX: usize = 200;
 
 /// Which score a job stores with each row. `CONTRIBUTING.md` says how to add one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,7 +49,7 @@ impl DuplicatePart {
     }
 
     /// Those of a segment's parts that the report may need: all that continue elsewhere, however small, and the
-    /// largest whole groups. Any other has as many groups before it as a job reports, in the order of [`DuplicateGroup::largest`].
+    /// largest whole groups. Any other has as many groups before it as a job reports.
     pub fn worth_passing_on(parts: Vec<Self>) -> Vec<Self> {
         let (mut parts, mut whole): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| !part.joins.is_empty());
@@ -62,44 +58,12 @@ impl DuplicatePart {
             part.joins.dedup();
         }
         whole.sort_unstable_by_key(|part| (Reverse(part.points), part.id));
-        parts.extend(whole.into_iter().take(GROUPS_MAX));
+        parts.extend(whole.into_iter().take(DuplicateGroup::REPORTED_MAX));
         parts
     }
 }
 
 impl DuplicateGroup {
-    /// Joins all segments' parts, and returns the largest groups of more than `k` points, largest first, and then by id.
-    pub fn largest(parts: &[DuplicatePart], k: usize) -> Vec<Self> {
-        let mut lower = BTreeMap::new();
-        for part in parts {
-            for &other in &part.joins {
-                let (a, b) = (lowest(&mut lower, part.id), lowest(&mut lower, other));
-                if a != b {
-                    lower.insert(a.max(b), a.min(b));
-                }
-            }
-        }
-        let mut groups = BTreeMap::new();
-        for part in parts {
-            let id = lowest(&mut lower, part.id);
-            let group = groups.entry(id).or_insert(Self { id, points: 0, k_distance: 0.0 });
-            group.points += part.points;
-            group.k_distance = group.k_distance.max(part.k_distance);
-        }
-        let mut groups = Vec::from_iter(groups.into_values().filter(|group| group.points > k as u64));
-        groups.sort_by_key(|group| Reverse(group.points));
-        groups.truncate(GROUPS_MAX);
-        groups
-    }
-}
-
-/// Follows `lower`, which leads from an id to a lower one of the same group, to its end, and shortens the path.
-fn lowest(lower: &mut BTreeMap<u64, u64>, mut id: u64) -> u64 {
-    while let Some(&next) = lower.get(&id) {
-        if let Some(&after) = lower.get(&next) {
-            lower.insert(id, after);
-        }
-        id = next;
-    }
-    id
+    /// How many groups a job reports: the largest, and among equals those with the lowest ids.
+    pub const REPORTED_MAX: usize = 200;
 }

@@ -207,5 +207,6 @@ fn deal(mut tree: Tree, request: &Request) -> Plan {
         cell_regions: order.iter().map(|&cell| homes[cell as usize]).collect(),
         regions,
         cuts: Vec::new(),
+        without_support: Vec::new(),
     }
 }

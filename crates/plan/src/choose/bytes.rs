@@ -127,18 +127,18 @@ impl ByteModel<'_> {
         let (SentPoint { pass_bytes: [sketch, refinement, details], one_way }, id) =
             (self.sent_point, self.id_bytes());
         let answer = shares::NEW_IDS * (id + libm::log2(layout.segments.into()) / 8.0);
-        let share = move |[base, slope]: [f64; 2]| base + slope * one_way;
         let profiled = bytes::PROFILED
             * (bytes::PROFILED_POINTS_MAX * self.regions / self.density.points()).min(1.0 / 32.0);
         let has_scores = self.spec.scores.is_some();
-        move |Counted { neighbours, within_radius, sketches, .. }| {
+        move |&Counted { neighbours, within_radius, sketches, is_unsupported, .. }| {
+            let share = |[base, slope]: [f64; 2]| if is_unsupported { 1.0 } else { base + slope * one_way };
+            let estimates = share([shares::ESTIMATES, 0.0]) * within_radius.points;
             let sketches = SKETCHES_OVER_POOLED * sketches;
             let mut kinds = vec![(Kind::Profiles, profiled * sketches)];
             if layout.exchange == Exchange::Direct {
-                let answers = shares::ESTIMATES * within_radius.points;
                 kinds.extend([
                     (Kind::Support, sketches * (packed + id + bytes::BESIDE_SKETCH)),
-                    (Kind::Answers, answers * (answer + bytes::EXACT_ANSWER)),
+                    (Kind::Answers, estimates * (answer + bytes::EXACT_ANSWER)),
                 ]);
             } else {
                 let survivors = share(shares::SURVIVORS) * within_radius.regions;
@@ -148,7 +148,7 @@ impl ByteModel<'_> {
                     // A cluster stores these twice.
                     (Kind::Survivors, sketches / if self.spec.workers > 1 { 4.0 } else { 8.0 }),
                     (Kind::Refinements, survivors * (refinement + bytes::BESIDE_REFINEMENT)),
-                    (Kind::Estimates, shares::ESTIMATES * within_radius.points * bytes::ESTIMATE),
+                    (Kind::Estimates, estimates * bytes::ESTIMATE),
                     (Kind::Requests, whole * bytes::REQUEST),
                     (Kind::Details, whole * (details + shares::WANTED * id + bytes::BESIDE_DETAILS)),
                     (

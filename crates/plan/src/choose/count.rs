@@ -35,6 +35,10 @@ pub struct Counted {
     pub pairs_abroad: [f64; 2],
     /// The same, if its list ends among very many points that are about equally far off.
     pub tied_pairs: f64,
+    /// How many more points than usual tie so. Zero if its radius is too long for any border's support to serve it.
+    ties_served: f64,
+    /// Whether a border that it crosses has no support, so that it gains nothing from the other end of its pairs.
+    pub is_unsupported: bool,
     /// The regions that its ball touches.
     pub touched: Vec<u32>,
     /// The distance to its k-th neighbour in its own region.
@@ -80,7 +84,8 @@ pub fn count(
         }
         let (home, vector) = (plan.region_of(cell), sample.vector(at));
         let mut counted = search_at_home(spec, density, plan, walk, at, home);
-        let reach = counted.radius.max(SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize]);
+        let support_radius_max = SUPPORT_RADII[SUPPORT_RADII.len() - 1] as f64 * scales[home as usize];
+        let reach = counted.radius.max(support_radius_max);
         for &(region, bound) in walk.reach(vector, reach, &(home..home + 1)) {
             let scale = scales[home as usize].min(scales[region as usize]).max(1e-6 * reach);
             let lengths = [separator(home, region).depth(vector), bound.into(), counted.radius];
@@ -93,6 +98,7 @@ pub fn count(
         let k = spec.list_length() as f64;
         let tied = near_ties(spec, density, at) - USUAL_NEAR_TIES * k;
         counted.tied_pairs = counted.weight * tied.clamp(0.0, k * remote_queries);
+        counted.ties_served = if counted.radius <= support_radius_max { tied.max(0.0) } else { 0.0 };
         let remote_depth = (remote_queries * density.probes[at].candidates).sqrt();
         counted.remote =
             RemoteWork { open: remote_queries.min(1.0), remote_queries, remote_depth } * counted.weight;
@@ -183,6 +189,20 @@ fn is_query(&[_, bound, radius]: &[f32; 3]) -> bool {
 }
 
 impl Counted {
+    /// The pairs that its region would find for it in reverse, if its list ends among ties. Each of the `segments` of each region
+    /// in reach sends its own share of them, so unlike [`Counted::tied_pairs`] they grow with the segments.
+    pub fn reverse_pairs(&self, k: usize, segments: u32) -> f64 {
+        let senders = self.touched.len() as f64 * f64::from(segments);
+        self.weight * self.ties_served.min(REVERSE_PAIRS_PER_SENDER * k as f64 * senders)
+    }
+
+    /// Counts it again, if it lies in one of these `regions` or its ball touches one. They must ascend.
+    pub fn go_without_support(&mut self, regions: &[u32]) {
+        if self.touched.iter().chain([&self.home]).any(|region| regions.binary_search(region).is_ok()) {
+            (self.is_unsupported, self.sketches) = (true, self.sent([0.0; 3]));
+        }
+    }
+
     /// The borders that it crosses under a rule: the support radius and the two depths, as in the exchange itself.
     /// It is as likely to lie on either side.
     fn sent(&self, [support_radius, first, second]: [f32; 3]) -> f64 {

@@ -32,6 +32,8 @@ pub struct Outlook {
     pub sketches: f64,
     /// The points of the region that needs the most memory.
     pub peak_points: f64,
+    /// See [`kestrel_partition::Plan::without_support`].
+    pub without_support: Vec<u32>,
     /// The disk that the fullest host needs.
     pub host_disk_bytes: f64,
     /// The part of replication that exists only because there are several regions.
@@ -67,6 +69,9 @@ struct Totals<'a> {
     moved: f64,
     remote: RemoteWork,
     byte_model: ByteModel<'a>,
+    /// The share of a segment's points that it sends across a usual border, if the border's rule sends them all one way.
+    block_share: f64,
+    without_support: Vec<u32>,
 }
 
 /// The outlooks of the sketch exchange and of the direct one.
@@ -91,7 +96,7 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     if density.lists == Lists::OfPoints {
         count_pairs(&mut loads, &counted);
     }
-    let regions = loads.iter().map(|load| load.points.min(1.0)).sum();
+    let regions: f64 = loads.iter().map(|load| load.points.min(1.0)).sum();
     let byte_model = ByteModel {
         spec,
         density,
@@ -99,22 +104,51 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
         counted,
         regions,
     };
-    let totals = Totals { spec, density, loads, moved: density.points(), remote, byte_model };
+    let moved = density.points();
+    let block_share = match density.lists {
+        Lists::OfPoints => (2.0 * byte_model.sketches() / (moved * (regions - 1.0)).max(1.0)).min(1.0),
+        Lists::OfQueries { .. } => 0.0,
+    };
+    let mut totals =
+        Totals { spec, density, loads, moved, remote, byte_model, block_share, without_support: Vec::new() };
 
-    [Exchange::Sketch, Exchange::Direct].map(|exchange| {
-        let fits = |&segments: &u32| {
-            let merging = totals.merging_bytes(exchange, segments, spec.parts.unwrap_or(PARTS_FOR_MEMORY));
-            totals.peak_points(segments) <= capacity(spec) && merging <= costs::task_memory(spec)
-        };
-        let segments =
-            spec.segments.or_else(|| (1..segments_max(spec)).find(fits)).unwrap_or(segments_max(spec));
-        let layout =
-            Layout { regions: plan.regions(), segments, parts: totals.parts(exchange, segments), exchange };
-        totals.outlook(layout, packed_bytes(spec, density, &members, segments))
-    })
+    let layouts = [Exchange::Sketch, Exchange::Direct].map(|exchange| totals.layout(exchange));
+    if density.lists == Lists::OfPoints {
+        totals.withhold_support(&layouts);
+    }
+    layouts.map(|layout| totals.outlook(layout, packed_bytes(spec, density, &members, layout.segments)))
 }
 
 impl Totals<'_> {
+    /// The fewest segments and parts that fit memory.
+    fn layout(&self, exchange: Exchange) -> Layout {
+        let spec = self.spec;
+        let fits = |&segments: &u32| {
+            let exchanging = self.exchange_bytes(exchange, segments, spec.parts.unwrap_or(PARTS_FOR_MEMORY));
+            self.peak_points(segments) <= capacity(spec) && exchanging <= costs::task_memory(spec)
+        };
+        let segments =
+            spec.segments.or_else(|| (1..segments_max(spec)).find(fits)).unwrap_or(segments_max(spec));
+        Layout { regions: self.loads.len() as u32, segments, parts: self.parts(exchange, segments), exchange }
+    }
+
+    /// Leaves without support the regions whose reverse matches would not fit memory, as when a whole cloud lists one dense group.
+    /// More segments would not help, since every sender brings its own. Their points go as queries instead, and are told k by each region.
+    fn withhold_support(&mut self, layouts: &[Layout]) {
+        let (spec, probes) = (self.spec, &self.byte_model.counted);
+        let by_region = grouped(self.loads.len(), probes.iter().map(|probe| (probe.home, probe)));
+        let overflows = |region: usize, &Layout { segments, parts, .. }: &Layout| {
+            let pairs = reverse_pairs(&by_region[region], spec.list_length(), segments);
+            let each = costs::merging_memory_per_point(spec, parts, pairs, 0.0);
+            pairs > 0.0
+                && self.segment_points(&self.loads[region], segments) * each > costs::task_memory(spec)
+        };
+        let crowded =
+            (0..self.loads.len()).filter(|&region| layouts.iter().any(|layout| overflows(region, layout)));
+        self.without_support = crowded.map(|region| region as u32).collect();
+        self.byte_model.counted.iter_mut().for_each(|probe| probe.go_without_support(&self.without_support));
+    }
+
     fn outlook(&self, layout: Layout, packed: f64) -> Outlook {
         let (Self { spec, loads, .. }, Layout { regions, segments, parts, exchange }) = (self, layout);
         let Bytes { kinds, crossing, error } = self.byte_model.bytes(layout, packed);
@@ -143,6 +177,7 @@ impl Totals<'_> {
             replication_error: error / input_bytes,
             sketches: self.byte_model.sketches(),
             peak_points,
+            without_support: self.without_support.clone(),
             boundary_replication: crossing / input_bytes,
             boundary_share: later / (later + home).max(f64::MIN_POSITIVE),
             quantities: self.quantities(),
@@ -164,13 +199,15 @@ impl Totals<'_> {
         self.loads.iter().map(|load| self.segment_points(load, segments)).fold(0.0, f64::max)
     }
 
-    /// The most memory that any segment needs for merging what other regions found.
-    fn merging_bytes(&self, exchange: Exchange, segments: u32, parts: u32) -> f64 {
+    /// The most memory that any segment needs for receiving other regions' points, or for merging what those found.
+    fn exchange_bytes(&self, exchange: Exchange, segments: u32, parts: u32) -> f64 {
+        let receiving = costs::receiving_memory_per_point(self.spec, self.block_share);
         let bytes = |load: &Load| {
             // Points whose lists end in ties lie together, so one segment may hold all of its region's.
             let tied = (load.tied_pairs[0] * f64::from(segments)).min(load.tied_pairs[1]);
             let pairs = load.pairs_abroad[usize::from(exchange == Exchange::Direct)].max(tied);
-            self.segment_points(load, segments) * costs::merging_memory_per_point(self.spec, parts, pairs)
+            let merging = costs::merging_memory_per_point(self.spec, parts, pairs, tied);
+            self.segment_points(load, segments) * merging.max(receiving)
         };
         self.loads.iter().map(bytes).fold(0.0, f64::max)
     }
@@ -178,7 +215,7 @@ impl Totals<'_> {
     /// The most that any task needs.
     fn task_bytes(&self, exchange: Exchange, segments: u32, parts: u32) -> f64 {
         let searching = self.peak_points(segments) * costs::memory_per_point(self.spec, segments, parts);
-        searching.max(self.merging_bytes(exchange, segments, parts))
+        searching.max(self.exchange_bytes(exchange, segments, parts))
     }
 
     /// A node with one large region cuts its searches into parts, which idle nodes can steal. Many small regions even
@@ -297,6 +334,15 @@ fn count_pairs(loads: &mut [Load], probes: &[Counted]) {
     for (at, load) in loads.iter_mut().enumerate() {
         (load.pairs_abroad, load.tied_pairs) = ([sketch[at], direct[at]], [tied[at], most]);
     }
+}
+
+/// The [`Counted::reverse_pairs`] of a point in the worst of a region's segments, which may hold all its points that have any.
+fn reverse_pairs(probes: &[&Counted], k: usize, segments: u32) -> f64 {
+    let mut pairs = Vec::from_iter(probes.iter().map(|probe| probe.reverse_pairs(k, segments)));
+    pairs.sort_unstable_by(f64::total_cmp);
+    pairs.truncate(pairs.len().saturating_sub(TIED_PROBES_IGNORED));
+    let mean = pairs.iter().sum::<f64>() / probes.len().max(1) as f64;
+    pairs.last().map_or(0.0, |most| most.min(mean * f64::from(segments)))
 }
 
 /// The bytes of one vector on its way home, from packing each region's sampled rows as one shard's block would be.

@@ -101,6 +101,7 @@ fn choose_under_limit(
     }
     let Trial { mut plan, outlook, .. } = planner.tried.swap_remove(chosen);
     plan.cuts = cut_regions(density, &plan, outlook.forecast.layout.segments);
+    plan.without_support.clone_from(&outlook.without_support);
     let mut alternatives = vec![outlook.forecast.clone()];
     alternatives.extend(planner.tried.into_iter().map(|tried| tried.outlook.forecast));
     alternatives.sort_by_key(|forecast| forecast.layout.regions);

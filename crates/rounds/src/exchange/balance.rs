@@ -84,8 +84,7 @@ impl<'a> SearchModel<'a> {
     fn seconds(&self, balls: &[(&[f32], f64)]) -> Result<Vec<f64>> {
         let (spec, radii) = (self.context.spec, vec![length(FINAL) as f32; self.sample.points().len()]);
         let mut seconds = Vec::with_capacity(balls.len());
-        // Each may match the whole sample.
-        for balls in balls.chunks(256) {
+        for balls in balls.chunks(tuning::PROBES_AT_ONCE) {
             let queries = Vec::from_iter(balls.iter().flat_map(|ball| ball.0).copied());
             let wide = |&(_, radius): &(_, f64)| Ball {
                 radius: tuning::SEARCHED_RADII * radius,

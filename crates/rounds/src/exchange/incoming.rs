@@ -73,6 +73,11 @@ impl Incoming {
         self.lanes.get(lane as usize)?.of(at)
     }
 
+    /// Frees the candidates in one segment, once a pass has tested them.
+    pub fn forget_candidates(&mut self, lane: u32) {
+        drop(self.lanes.get_mut(lane as usize).map(std::mem::take));
+    }
+
     /// Whether each point has a candidate in some segment, or may have one.
     pub fn survivors(&self) -> Vec<bool> {
         let survives = |at| self.lanes.iter().any(|lists| lists.of(at).is_none_or(|list| !list.is_empty()));
@@ -107,15 +112,29 @@ impl Incoming {
         }
     }
 
-    /// Appends what [`Incoming::store`] made. `None` if it is malformed.
-    pub fn load(&mut self, dim: usize, stored: RemotePoints) -> Option<()> {
+    /// Joins what [`Incoming::store`] made of some parts. `None` if one is malformed.
+    ///
+    /// One sender's candidates can be the largest thing that a task holds, so their room is made at once, and never copied.
+    pub fn load(dim: usize, parts: Vec<RemotePoints>) -> Option<Self> {
+        let (count, mut incoming) = (parts.iter().map(|part| part.points.len()).sum(), Self::default());
+        incoming.coords.reserve_exact(count * dim);
+        incoming.points.reserve_exact(count);
+        incoming.lanes.resize_with(parts.first().map_or(0, |part| part.lanes.len()), Shortlists::default);
+        for (lane, lists) in incoming.lanes.iter_mut().enumerate() {
+            let stored = parts.iter().filter_map(|part| part.lanes.get(lane));
+            lists.positions.reserve(count, stored.map(|stored| stored.positions.len()).sum());
+        }
+        parts.into_iter().try_for_each(|part| incoming.append(dim, part)).map(|()| incoming)
+    }
+
+    fn append(&mut self, dim: usize, stored: RemotePoints) -> Option<()> {
+        (stored.lanes.len() == self.lanes.len()).then_some(())?;
         let mut vectors = stored.vectors.iter();
         for run in stored.points.chunk_by(|a, b| a.grid == b.grid) {
             let start = self.coords.len();
             self.coords.resize(start + run.len() * dim, 0.0);
             read_vectors(vectors.next()?, dim, run[0].grid, &mut self.coords[start..])?;
         }
-        self.lanes.resize_with(stored.lanes.len(), Shortlists::default);
         for (lists, lane) in self.lanes.iter_mut().zip(&stored.lanes) {
             lists.load(lane, stored.points.len())?;
         }

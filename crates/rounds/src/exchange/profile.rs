@@ -31,8 +31,11 @@ pub fn profile_rows(points: &Points, stride: usize) -> Vec<u32> {
     (0..points.len()).step_by(stride).filter(|&row| points.is_first_copy(row)).map(|row| row as u32).collect()
 }
 
-/// Sends a profile to each region that a sampled point is near.
+/// Sends a profile to each region that a sampled point is near. A border gets a rule only if both its sides did so.
 pub fn send_profiles(context: Context, plan: &Plan, sample: &RegionSample, with_probes: bool) -> Result<()> {
+    if plan.without_support.contains(&context.index) {
+        return Ok(());
+    }
     let radii = &sample.radii.0;
     let points =
         Points { dim: context.spec.dim, ids: vec![0; radii.len()], coords: sample.vectors.0.clone() };

@@ -63,10 +63,8 @@ pub fn match_sketches(context: Context) -> Result<TaskOutput> {
 pub fn measure(context: Context) -> Result<TaskOutput> {
     let (files, dim, segment) = (context.files, context.spec.dim, Segment::of(context)?);
     let open = |sender, _, message: &Refinements| {
-        let mut incoming = Incoming::default();
-        for (_, part) in MATCHED.read(files, sender)? {
-            incoming.load(dim, part).ok_or_else(|| MATCHED.malformed())?;
-        }
+        let parts = MATCHED.read(files, sender)?.into_iter().map(|(_, part)| part).collect();
+        let mut incoming = Incoming::load(dim, parts).ok_or_else(|| MATCHED.malformed())?;
         apply_refinements(dim, &mut incoming, message).ok_or_else(|| REFINEMENTS.malformed())?;
         Ok(incoming)
     };
@@ -89,8 +87,9 @@ pub fn measure(context: Context) -> Result<TaskOutput> {
 pub fn answer(context: Context) -> Result<TaskOutput> {
     let (files, dim) = (context.files, context.spec.dim);
     let open = |sender, _, message: &Details| {
-        let (stored, mut measured) = (MEASURED.read_one(files, sender)?, Incoming::default());
-        stored.and_then(|stored| measured.load(dim, stored)).ok_or_else(|| MEASURED.malformed())?;
+        let stored = MEASURED.read_one(files, sender)?;
+        let measured = stored.and_then(|stored| Incoming::load(dim, vec![stored]));
+        let measured = measured.ok_or_else(|| MEASURED.malformed())?;
         apply_details(dim, &measured, message).ok_or_else(|| DETAILS.malformed())
     };
     let mut messages = DETAILS.read(files, context.index)?;
@@ -150,7 +149,7 @@ fn receive<M: Send + Sync, C: Collector, T: Send>(
     };
     let run_waves = |_| {
         let mut closed = Vec::new();
-        while let Some(blocks) = next_wave()? {
+        while let Some(mut blocks) = next_wave()? {
             let mut found = Vec::from_iter(blocks.iter().map(|_| Vec::new()));
             for segment in segment.siblings() {
                 let next = found
@@ -161,6 +160,7 @@ fn receive<M: Send + Sync, C: Collector, T: Send>(
                     None => Receiver::load(segment, pass)?.find(&blocks, next.collect(), threads)?,
                 };
                 found.iter_mut().zip(collected).for_each(|(lanes, collected)| lanes.push(collected));
+                blocks.iter_mut().for_each(|block| block.incoming.forget_candidates(segment.lane));
             }
             let blocks = blocks.into_par_iter().zip(found).with_max_len(1);
             closed.par_extend(blocks.map(|(block, lanes)| (block.sender, close(block, lanes))));

@@ -18,6 +18,8 @@ pub const PROBE_STRIDE: usize = 48;
 pub const PRIOR_PROBES: f64 = 3.0;
 /// The most points of its own from which a region estimates its home search.
 pub const HOME_PROBES_MAX: usize = 1024;
+/// The probes that are searched for together. Each may match the region's whole sample, which takes about 400 KB.
+pub const PROBES_AT_ONCE: usize = 16;
 /// What a sketch that a rule adds or removes costs, as a share of the border's usual one.
 pub const MARGINAL_SKETCH_SHARE: f64 = 0.7;
 /// A region's timed parts are pooled with this share of a home search at its host's pace, and a host's likewise

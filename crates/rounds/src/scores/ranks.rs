@@ -2,13 +2,11 @@
 //! neither depends on how the points were divided.
 
 use kestrel_tables::{Reason, Score};
-use kestrel_task::messages::{
-    GROUP_PARTS, Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE,
-};
-use kestrel_task::{DuplicateGroup, Kind, Result, Scoring, TaskError, TaskOutput};
+use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASURE_TOTALS, MEASURES, SCALE};
+use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 
-use super::duplicates::send_excess;
+use super::duplicates::{largest_groups, send_excess};
 use super::{ROWS, read_state, scoring};
 use crate::Context;
 
@@ -85,9 +83,7 @@ pub fn rank(context: Context) -> Result<TaskOutput> {
     let parts = MEASURE_COUNTS.read(context.files, 0)?;
     let totals = [0, 1].map(|measure| sum(parts.iter().map(|(_, part)| &part[measure])));
     MEASURE_TOTALS.write(context.files, [(0, totals)])?;
-    let parts = Vec::from_iter(GROUP_PARTS.read(context.files, 0)?.into_iter().flat_map(|(_, parts)| parts));
-    let duplicate_groups = DuplicateGroup::largest(&parts, context.spec.list_length());
-    Ok(TaskOutput { duplicate_groups, ..TaskOutput::default() })
+    Ok(TaskOutput { duplicate_groups: largest_groups(context)?, ..TaskOutput::default() })
 }
 
 /// The `Scores` stage.

@@ -94,6 +94,8 @@ pub enum PlanBlock {
     },
     /// How the work is divided.
     Layout(Layout),
+    /// The regions whose borders get no support, ascending. The block is absent if there are none.
+    WithoutSupport(Vec<u32>),
 }
 
 impl PlanBlock {
@@ -101,6 +103,8 @@ impl PlanBlock {
     pub const TREE: u32 = 0;
     /// The key of [`PlanBlock::Layout`].
     pub const LAYOUT: u32 = 1;
+    /// The key of [`PlanBlock::WithoutSupport`].
+    pub const WITHOUT_SUPPORT: u32 = 2;
 }
 
 /// How a node of the plan's tree chooses a child for a vector `x`.
