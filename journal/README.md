@@ -221,6 +221,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A bot across a border took four times `--memory`](bug-bot-across-a-border.md)
 - [Millions of tiny groups of near-duplicates can outgrow `--memory` (open)](bug-cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
+- [On whole numbers and categories, a job copied three times its forecast](bug-forecast-missed-exact-ties.md)
 - [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
 - [Long kept text overran `--memory`, and beyond 2 GiB failed the job](bug-long-kept-text.md)
 - [One lost node made every region fetch its points twice](bug-one-loss-doubled-the-shuffle.md)

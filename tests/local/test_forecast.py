@@ -42,3 +42,22 @@ def test_one_process_packs_points_only_if_the_limit_needs_it(tmp_path):
     roomy, tight = run(2.0), run(1.0)
     assert tight["replication"] < 1.0 < roomy["replication"] < 2.0
     assert tight["digest"] == roomy["digest"]
+
+
+def lattice():
+    return np.indices((6,) * 6).reshape(6, -1).T
+
+
+def pairs_of_categories():
+    first, second = np.triu_indices(60, 1)
+    return np.eye(60)[first] + np.eye(60)[second]
+
+
+@pytest.mark.parametrize(("make", "k"), [(lattice, 20), (pairs_of_categories, 150)])
+def test_the_forecast_holds_where_distances_tie_exactly(tmp_path, make, k):
+    np.save(tmp_path / "in.npy", np.random.default_rng(0).permutation(make()).astype(np.float32))
+    command = ["knn", tmp_path / "in.npy", tmp_path / "out", f"--k={k}", "--regions=4", "--quiet"]
+    subprocess.run([sys.executable, "-m", "kestrel", *command, "--threads=2"], check=True)
+
+    report = json.loads((tmp_path / "out/_report.json").read_text())
+    assert report["forecast_replication"] == pytest.approx(report["replication"], rel=0.3)

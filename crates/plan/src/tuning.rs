@@ -185,6 +185,10 @@ pub const USUAL_NEAR_TIES: f64 = 2.0;
 pub const REVERSE_PAIRS_PER_SENDER: f64 = 3.0;
 /// So many of a region's probes may have such lists by chance. A large job has only about ten in each region.
 pub const TIED_PROBES_IGNORED: usize = 2;
+/// Listed distances that differ by less than this share are taken to be equal.
+pub const EQUAL_DISTANCE_SHARE: f64 = 4e-6;
+/// Fewer equal distances than this may be chance. More are those of whole numbers or of categories.
+pub const EQUAL_DISTANCES_MIN: usize = 3;
 /// A shorter list says nothing of how many more lie just beyond its end.
 pub const TIES_LISTED_MIN: usize = 8;
 /// A pair with a point of another region: two places and a distance, held both as they are and as a message.
@@ -341,6 +345,8 @@ pub mod bytes {
     pub const ROUNDED_ANSWER: f64 = 4.0;
     /// The same with a float64 distance.
     pub const EXACT_ANSWER: f64 = 7.6;
+    /// The request for the exact distance of an answer that ties, and the reply.
+    pub const TIE: [f64; 2] = [0.3, 8.0];
     /// Of the scores' fingerprints, k-distances and sightings, for each neighbour in another region.
     pub const SCORING: [f64; 3] = [0.28, 0.21, 0.03];
 }

@@ -130,9 +130,9 @@ impl ByteModel<'_> {
         let profiled = bytes::PROFILED
             * (bytes::PROFILED_POINTS_MAX * self.regions / self.density.points()).min(1.0 / 32.0);
         let has_scores = self.spec.scores.is_some();
-        move |&Counted { neighbours, within_radius, sketches, is_unsupported, .. }| {
+        move |&Counted { neighbours, within_radius, sketches, is_unsupported, exact_ties, .. }| {
             let share = |[base, slope]: [f64; 2]| if is_unsupported { 1.0 } else { base + slope * one_way };
-            let estimates = share([shares::ESTIMATES, 0.0]) * within_radius.points;
+            let estimates = share([shares::ESTIMATES, 0.0]) * within_radius.points.max(exact_ties);
             let sketches = SKETCHES_OVER_POOLED * sketches;
             let mut kinds = vec![(Kind::Profiles, profiled * sketches)];
             if layout.exchange == Exchange::Direct {
@@ -153,9 +153,14 @@ impl ByteModel<'_> {
                     (Kind::Details, whole * (details + shares::WANTED * id + bytes::BESIDE_DETAILS)),
                     (
                         Kind::Answers,
-                        share(shares::ANSWERS) * neighbours.points * (answer + bytes::ROUNDED_ANSWER),
+                        share(shares::ANSWERS)
+                            * neighbours.points.max(exact_ties)
+                            * (answer + bytes::ROUNDED_ANSWER),
                     ),
                 ]);
+                let ties =
+                    [Kind::Ties, Kind::TieBreaks].into_iter().zip(bytes::TIE).filter(|_| exact_ties > 0.0);
+                kinds.extend(ties.map(|(kind, each)| (kind, share(shares::ANSWERS) * exact_ties * each)));
             }
             let scoring =
                 [Kind::Fingerprints, Kind::KDistances, Kind::Sightings].into_iter().zip(bytes::SCORING);

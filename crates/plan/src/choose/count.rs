@@ -35,6 +35,10 @@ pub struct Counted {
     pub pairs_abroad: [f64; 2],
     /// The same, if its list ends among very many points that are about equally far off.
     pub tied_pairs: f64,
+    /// Those of its pairs whose distances equal some of another region's, so that they must be told again exactly.
+    pub exact_ties: f64,
+    /// The share of such pairs among the ties beyond the end of its list.
+    unlisted_exact_share: f64,
     /// How many more points than usual tie so. Zero if its radius is too long for any border's support to serve it.
     ties_served: f64,
     /// Whether a border that it crosses has no support, so that it gains nothing from the other end of its pairs.
@@ -98,6 +102,7 @@ pub fn count(
         let k = spec.list_length() as f64;
         let tied = near_ties(spec, density, at) - USUAL_NEAR_TIES * k;
         counted.tied_pairs = counted.weight * tied.clamp(0.0, k * remote_queries);
+        counted.exact_ties = counted.exact_ties.max(counted.unlisted_exact_share * counted.tied_pairs);
         counted.ties_served = if counted.radius <= support_radius_max { tied.max(0.0) } else { 0.0 };
         let remote_depth = (remote_queries * density.probes[at].candidates).sqrt();
         counted.remote =
@@ -117,7 +122,7 @@ pub fn count(
     counted
 }
 
-/// Assigns a probe's listed points to regions, nearest first, until k of them lie at home.
+/// Assigns a probe's listed points to regions, nearest first, until k of them lie at home and the rest would be ruled out.
 fn search_at_home(
     spec: &JobSpec,
     density: &DensityModel,
@@ -136,7 +141,8 @@ fn search_at_home(
     }
     let (k, mut regions) = (scanned_k(spec), Vec::new());
     let kth_at_home = |regions: &[u32]| (0..regions.len()).filter(|&rank| regions[rank] == home).nth(k - 1);
-    while regions.len() < listed.distances.len() && kth_at_home(&regions).is_none() {
+    let told = within_shrunken_radius(density, at);
+    while regions.len() < told || regions.len() < listed.distances.len() && kth_at_home(&regions).is_none() {
         let mut points = Points::with_capacity(spec.dim, 0);
         let ranks = (regions.len()..listed.distances.len()).take(regions.len().max(k).next_multiple_of(32));
         ranks.for_each(|rank| listed.push_point(rank, vector, &mut points));
@@ -161,8 +167,27 @@ fn search_at_home(
         weight * (holders.iter().map(held).sum::<usize>() * stride) as f64
     };
     let at_home = last.unwrap_or(usize::MAX);
-    let pairs_abroad = [pairs(within_shrunken_radius(density, at).min(at_home)), pairs(at_home)];
-    Counted { neighbours: abroad(k).0, within_radius, holders, pairs_abroad, ..counted }
+    let pairs_abroad = [pairs(told.min(at_home)), pairs(at_home)];
+    let tied = count_exact_ties(&listed.distances[..told], &regions, home) as f64;
+    let exact_ties = (weight * tied * stride as f64).min(pairs(told));
+    Counted {
+        neighbours: abroad(k).0,
+        within_radius,
+        holders,
+        pairs_abroad,
+        exact_ties,
+        unlisted_exact_share: if told == listed.distances.len() { tied / told.max(1) as f64 } else { 0.0 },
+        ..counted
+    }
+}
+
+/// How many points outside `home` are exactly as far off as one of another region. The `distances` ascend, and each has its region.
+fn count_exact_ties(distances: &[f64], mut regions: &[u32], home: u32) -> usize {
+    let runs = distances.chunk_by(|near, far| far - near <= EQUAL_DISTANCE_SHARE * far);
+    let runs = runs.filter_map(|run| regions.split_off(..run.len()));
+    let mixed =
+        runs.filter(|run| run.len() >= EQUAL_DISTANCES_MIN && run.iter().any(|&region| region != run[0]));
+    mixed.flatten().filter(|&&region| region != home).count()
 }
 
 /// How many of a probe's listed points rough distances cannot rule out.
