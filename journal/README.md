@@ -148,7 +148,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 ### Wrong answers
 
-- [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
+- [Members that were only cut off went on with the old catalog (partly open)](bug-cut-off-members-acknowledge.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
@@ -257,7 +257,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)
 - [A job ran again and again if no disk could sync](bug-failed-fsync-repeated-the-job.md)
 - [The marker of a folder in a bucket was taken for a Parquet file](bug-folder-markers.md)
-- [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
+- [Another cluster's folder passed for a restore (partly open)](bug-foreign-etcd-folder.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)

@@ -9,3 +9,5 @@
 **Test.** `test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know`, in `tests/cluster/test_half_alive.py`.
 
 **Cost.** Appending one of the first five hosts now takes a rolling restart before it can be a member. A host of an earlier release cannot be asked, and is not refused.
+Nor can one that is paused or cut off, and a member that hangs must be replaceable. If the manual's restart was skipped, such a host does not know the new member until it is restarted.
+That can keep its own nodes out, but it loses no data and starts no second catalog.

@@ -17,10 +17,13 @@ That left out old members with half of the hosts, and the time before the leases
 
 - The hosts are asked directly, before an ingest is recorded and again before it is acknowledged, and before and after a commit's label is stored.
   A catalog that begins after the last look finds the label, and refuses the id.
+- They are asked before and after a `drop`, `delete` or `orphans discard` too. The old side's nodes would delete files that the restored catalog lists, and may hold their only copies.
 - A control host *writes off* another that is silent or drained: first on its own disk, and then in the catalog. A restored catalog does not begin on
   those two, so the old one need not fear them, and hosts can be lost one after another. A host that has lost that note writes off itself.
+  So does one that was appended and has never started, since it has none: at first, two such stopped every ingest of a cluster that was growing from three hosts.
 - With six hosts or fewer, a restored catalog has too few to go on, so it writes off those that it left out. A second restore, on those, would then begin
   beside it. So there a restore begins by itself only if it leaves out nothing but members: any two such have the spare hosts in common.
+  It may also leave out just those that a working catalog already goes on without, or a restore could not be repeated.
 - Where the hosts cannot settle it, a person does, with `kestrel etcd write-off HOST...`.
 
 **What no rule can do.** Three members of five that hear nothing from the other two see the same whether those are dead or run a restored catalog. The two see the same
@@ -30,19 +33,22 @@ whether the three are dead or cut off. So one side must stop although the other 
 - A false `etcd write-off`.
 - A false `orphans write-off` of both hosts with a commit's label, while that commit stands still between its last look and its transaction.
 - A host of the restore whose disk is then emptied or set back. If there were only two, the old side sees one silent host, which must not stop it.
-- Two sides whose `cluster.toml` lists different hosts, or an old side that runs an earlier release.
+  The same goes for old members whose `etcd/data` is gone when a second restore is made on them, since nothing then says who the members were.
+- Two sides whose `cluster.toml` lists different hosts, or a side that runs an earlier release.
 
-Cut-off members still answer reads, and take drops and deletions, from clients that have seen nothing newer.
+**Still open.** The emptied disk, and that cut-off members answer reads and take a `cancel` from clients that have seen nothing newer. The first looks just like one dead host and one new disk.
+To refuse reads would take `status` and every export away whenever two hosts are down. `tests/cluster/test_cut_off_members.py` shows both, as expected to fail.
 
 **Test.** `tests/cluster/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
 is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/test_replaced_catalog.py` stages five hosts before and after the
-leases end, seven hosts split either way, a second restore, and two hosts lost in turn.
+leases end, seven hosts split either way, a second restore, a repeated one, and two hosts lost in turn. `test_cut_off_members.py` has the deletions, and `test_half_alive.py`
+the appended hosts and a stuck disk.
 
 **Cost.**
 
-- Four or five hosts take no batch and commit no job after losing two control hosts *within one lease*, nor do six after losing three, until one returns or is written off.
-  On one machine that is so only if their folders are gone too, since a stopped host is read from its disk.
+- Four or five hosts take no batch, commit no job and delete nothing after losing two control hosts *within one lease*, nor do six after losing three, until one returns or is written off.
+  On one machine that is so only if their folders are gone too, since a stopped host is read from its disk. That is done only when the others are not enough, as the disk may be stuck.
 - Some restores that leave out two or more hosts acknowledge nothing until all of those have returned or are written off: see [the manual](../docs/operations.md#when-hosts-may-be-running-another-catalog).
-  A small cluster that an earlier release restored without hosts that are still gone needs that command once, too.
-- With four hosts or more, each ingest and commit asks the control hosts twice, and each control host reads a few keys twice a second. `etcd replace` of a dead host waits for its lease to end.
-- There are new keys under `etcd/written-off/` and `etcd/left-out/`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.
+- With four hosts or more, each ingest, commit and deletion asks the control hosts twice, and each control host reads a few keys twice a second. While one is paused or cut off, such a command
+  takes up to two seconds longer to exit. `etcd replace` of a dead host waits for its lease to end.
+- There are new keys under `etcd/written-off/` and `etcd/left-out/`, the key `etcd/hosts-at-restore`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.

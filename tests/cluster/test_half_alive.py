@@ -14,8 +14,9 @@ import kestrel
 import numpy as np
 import pytest
 from kestrel import errors
+from kestrel.cli import main
 from kestrel.cluster import web
-from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Host
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config, Host
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Session, connect, connect_to, disk, generation
 from kestrel.cluster.etcd.fence import Fence
@@ -91,13 +92,46 @@ def test_the_folder_of_another_cluster_is_not_taken_for_a_restore(
     assert not any(kept_aside(cluster, host) for host in ("host0", "host1", "host2"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells whose the marker is")
+def test_an_empty_marker_from_another_cluster_is_not_taken_for_a_restore(tmp_path):
+    """The folder is that of a spare host of the other cluster, on which an earlier release saw a restore."""
+    main(["init", str(tmp_path / "ours"), "--host", "127.0.0.1", f"--data={tmp_path}"])
+    config = Config.load(tmp_path / "ours/cluster.toml")
+    (host,) = config.hosts.values()
+    host.dir.mkdir(parents=True)
+    (host.dir / f"restored-{int(time.time())}").touch()
+    spare = disk.EtcdDisk(config, host.name)
+    spare.disown_foreign_markers()
+    assert not spare.report().seen
+
+
+def test_an_ingest_ends_although_the_disk_of_a_spare_host_is_stuck(start_cluster, tmp_path):
+    cluster = start_cluster(4)
+    np.save(tmp_path / "points.npy", POINTS)
+    os.mkfifo(cluster.dir / "host3/restored-0")  # Whoever asks this disk what it has seen waits for ever.
+    cluster.kestrel("ingest", "d", tmp_path / "points.npy")
+
+
+def append_host(cluster, tmp_path):
+    """Adds a host with one node to the cluster's file, and does not start it."""
+    config, port = cluster.config, layout.reserve_ports(HOST_PORTS + NODE_PORTS, tmp_path)
+    host, node = f"host{len(config.hosts)}", f"node{len(config.nodes)}"
+    config.hosts[host] = Host(host, "127.0.0.1", port, cluster.dir / host)
+    place = {"name": node, "host": host, "port": port + HOST_PORTS, "dir": cluster.dir / node}
+    config.nodes[node] = dataclasses.replace(config.nodes["node0"], **place)
+    config.save()
+
+
+def test_hosts_that_were_appended_and_have_never_started_hold_nothing_up(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    for _ in range(2):
+        append_host(cluster, tmp_path)
+    kestrel.connect(cluster.file).ingest("d", POINTS)
+
+
 def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cluster, tmp_path):
     cluster = start_cluster(3)
-    config, port = cluster.config, layout.reserve_ports(HOST_PORTS + NODE_PORTS, tmp_path)
-    config.hosts["host3"] = Host("host3", "127.0.0.1", port, cluster.dir / "host3")
-    place = {"name": "node3", "host": "host3", "port": port + HOST_PORTS, "dir": cluster.dir / "node3"}
-    config.nodes["node3"] = dataclasses.replace(config.nodes["node0"], **place)
-    config.save()
+    append_host(cluster, tmp_path)
     cluster.up()
     client = kestrel.connect(cluster.file)
     for first in range(0, 12_000, 3000):
@@ -121,7 +155,7 @@ def test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know(start_cl
         crash(cluster, host)
         cluster.up()
     cluster.kestrel("etcd", "replace", "host2", "host3")
-    crash(cluster, *config.hosts)
+    crash(cluster, *cluster.config.hosts)
     cluster.up()
     assert voters(cluster.status()) == ["host0", "host1", "host3"]
 

@@ -122,6 +122,12 @@ def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_acknowledges_no
     assert try_ingest(restored, tmp_path, TOO_FEW).returncode == 7
 
 
+def test_a_restore_can_be_repeated_while_the_same_hosts_are_off(restored, tmp_path):
+    restored.kestrel("restore", tmp_path / "backup", "--overwrite", "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(restored, [*NEW, "host5"])
+    ingest(restored, "again", 200)
+
+
 def test_a_host_that_has_heard_of_a_restore_tells_the_old_members_even_after_a_restart(restored):
     start_hosts(restored, "host0")
     until(lambda: kept_aside(restored, "host0"))
@@ -179,8 +185,8 @@ def try_ingest(cluster, tmp_path, refusal):
     return replies[-1]
 
 
-def ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases=True):
-    """They wake while the restored catalog's hosts are out of reach, and a client asks them that never saw it."""
+def wake_members_that_were_only_cut_off(cluster, tmp_path):
+    """The restored catalog's hosts are then out of reach, and commands come from a client that never saw it."""
     others = [host for host in cluster.config.hosts if host not in OLD]
     catalog = connect(cluster.config, patience=120)
     for host in others:  # For a moment, so that the old members' side has all of this batch.
@@ -195,6 +201,10 @@ def ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases=Tru
         ingest(cluster, "after", 100)
         take_away(cluster, *others)
     cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+
+
+def ingest_on_members_that_were_only_cut_off(cluster, tmp_path, after_leases=True):
+    wake_members_that_were_only_cut_off(cluster, tmp_path)
     if after_leases:
         wait_for_nodes_on(cluster, OLD)
     return try_ingest(cluster, tmp_path, OUT_OF_REACH)

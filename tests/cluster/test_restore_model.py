@@ -8,8 +8,8 @@ functions of `kestrel.cluster.etcd.quorum`. The model supplies the world around 
 - A catalog acknowledges whenever two of its voters run, which is the most that etcd and the nodes would allow.
 - The operator restores at any moment, on any host, and names in `--without` the hosts that are off.
   They may return at once from the first restore. During a second they stay off, as docs/operations.md demands.
-- Spare hosts may be retired. A catalog that is restored with no pair of other hosts is held until the hosts that it
-  left out have given up the old one. `test_exclusion_model.py` has the rest of that rule, which is not needed here.
+- Spare hosts may be retired. A catalog that is then restored with no pair of other hosts is held until the hosts that it
+  left out have given up the old one. If none is retired, none is held: a cold start must be safe without that rule.
 - Logs all end at the same place: `test_quorum.py` varies those. States that differ only in names count as one.
 """
 
@@ -165,7 +165,8 @@ def restore(world: World, index: int, reports: dict[str, Report]) -> World:
     founder = Host(hosts[index].member_of, hosts[index].left_out_of, new, is_unstarted=True, seen=new)
     founder = founder._replace(is_retired=hosts[index].is_retired)
     has_pair = exclusion.has_pair(reports, {name: [name] for name in world.retired})
-    held = world.held | {new} if exclusion.could_run_a_catalog(without) and not has_pair else world.held
+    is_held = world.retired and exclusion.could_run_a_catalog(without) and not has_pair
+    held = world.held | {new} if is_held else world.held
     return world._replace(hosts=hosts, latest=new, held=held).with_host(index, **founder._asdict())
 
 

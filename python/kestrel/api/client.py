@@ -7,7 +7,7 @@ from kestrel.cluster import etcd
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs import client as jobs
 from kestrel.cluster.jobs import records
-from kestrel.cluster.storage import datasets, ingest
+from kestrel.cluster.storage import datasets, gate, ingest
 from kestrel.cluster.storage.manifest import Batch
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
@@ -78,7 +78,8 @@ class Client:
 
     def drop(self, dataset: str, *batches: str) -> None:
         """Leaves these batches out of all jobs submitted from now on."""
-        datasets.drop(self._etcd, dataset, batches)
+        with gate.around(self._config, self._etcd):
+            datasets.drop(self._etcd, dataset, batches)
 
     def run(self, dataset: str, job: str, k: int = 20, **options) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
@@ -108,7 +109,8 @@ class Client:
 
     def delete(self, job: str) -> None:
         """Removes a job and its result, and frees its id."""
-        jobs.delete(self._etcd, job)
+        with gate.around(self._config, self._etcd):
+            jobs.delete(self._etcd, job)
 
 
 def _ignore(_: object) -> None:

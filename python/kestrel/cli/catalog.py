@@ -170,7 +170,7 @@ def _ctl(arguments: argparse.Namespace) -> int:
 
 
 def _orphans(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.storage import orphans
+    from kestrel.cluster.storage import gate, orphans
 
     config, etcd = connect(arguments)
     action, names = arguments.action, arguments.folders
@@ -191,7 +191,8 @@ def _orphans(arguments: argparse.Namespace) -> None:
     if action == "list":
         _list(chosen, arguments.json)
     elif action == "discard":
-        _discard(config, etcd, chosen, arguments.last_copy)
+        with gate.around(config, etcd):
+            _discard(config, etcd, chosen, arguments.last_copy)
     else:
         _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names], arguments.as_dropped)
 

@@ -125,14 +125,16 @@ def _batches(arguments) -> None:
 
 
 def _drop(arguments) -> None:
-    from kestrel.cluster.storage import datasets
+    from kestrel.cluster.storage import datasets, gate
     from kestrel.errors import InputError
 
     if bool(arguments.names) == arguments.all:
         raise InputError("name the batches to drop, or give --all, but not both")
-    _, etcd = shared.connect(arguments)
-    names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
-    for batch in datasets.drop(etcd, arguments.dataset, names):
+    config, etcd = shared.connect(arguments)
+    with gate.around(config, etcd):
+        names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
+        dropped = datasets.drop(etcd, arguments.dataset, names)
+    for batch in dropped:
         print(f"{arguments.dataset}: dropped batch {batch.name}, {batch.points:,} points")
 
 

@@ -134,6 +134,9 @@ def _cancel(arguments) -> None:
 
 def _delete(arguments) -> None:
     from kestrel.cluster.jobs import client
+    from kestrel.cluster.storage import gate
 
-    client.delete(_connect(arguments)[0], arguments.job)
+    config, etcd = shared.connect(arguments)
+    with gate.around(config, etcd):
+        client.delete(etcd, arguments.job)
     print(f"job {arguments.job} is deleted")

@@ -8,22 +8,28 @@ from typing import NamedTuple
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import exclusion
-from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Put
+from kestrel.cluster.etcd.client import Clause, Delete, Entry, Etcd, Get, Put
+from kestrel.cluster.etcd.connection import connect
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.core.files import sync, write_durably
 from kestrel.core.parallel import in_parallel
-from kestrel.errors import ConflictError, InputError, KestrelError
+from kestrel.errors import ConflictError, InputError, KestrelError, UnavailableError
 
 #: For each control host, the hosts that it has written off. Never more than its disk says, but for a person's word.
 WRITTEN_OFF = "etcd/written-off/"
 #: The hosts that a restore went ahead without, if they could run the old catalog. It acknowledges nothing meanwhile.
 LEFT_OUT = "etcd/left-out/"
+#: The control hosts that there were at the restore. Their disks may hold notes that they gave to another catalog.
+AT_RESTORE = "etcd/hosts-at-restore"
 #: Where a host supervisor serves its `Note`.
 PATH = "/write-offs"
 #: Beyond a lease, how long a command waits for the hosts to take note. Those of an earlier release never do.
 _NOTING_SECONDS = 10
+#: How long a restore waits for the catalog that it replaces, which may be dead.
+_REPLACED_SECONDS = 5
 
 
 class Note(NamedTuple):
@@ -77,6 +83,12 @@ def by_host(entries: Iterable[Entry]) -> dict:
     return {entry.key.rpartition("/")[2]: entry.value for entry in entries}
 
 
+def of_newcomers(config: Config, at_restore: Iterable[Entry]) -> dict[str, list[str]]:
+    """A host that was appended has no note until it has told the catalog of one, and so has written off itself."""
+    older = {host for entry in at_restore for host in entry.value}
+    return {host.name: [host.name] for host in config.control_hosts if host.name not in older}
+
+
 def ask_notes(config: Config, hosts: Iterable[str]) -> dict[str, Note]:
     """The notes of those of `hosts` that answer."""
 
@@ -97,12 +109,31 @@ def retired_by_all(config: Config, hosts: Iterable[str]) -> set[str]:
 
 def leave_out(config: Config, catalog: Etcd, without: Sequence[str], reports: dict[str, Report]) -> None:
     """Prepares a restored catalog, which counts on nothing that its backup knew of the hosts."""
-    catalog.txn(then=[Delete(WRITTEN_OFF, True), Delete(LEFT_OUT, True)], idempotent=True)
-    left_out = [host.name for host in config.control_hosts if host.name in without]
+    hosts = [host.name for host in config.control_hosts]
+    catalog.txn(
+        then=[Delete(WRITTEN_OFF, True), Delete(LEFT_OUT, True), Put(AT_RESTORE, hosts)], idempotent=True
+    )
+    if not exclusion.could_run_a_catalog(left_out := {*hosts} & {*without}):
+        return
     rosters = [report.members for report in reports.values() if report.generation]
-    terms = {"needs_a_person": exclusion.needs_a_person(left_out, rosters, len(config.hosts))}
-    if exclusion.could_run_a_catalog(left_out):
-        catalog.txn(then=[Put(LEFT_OUT + host, terms) for host in left_out], idempotent=True)
+    is_doubtful = exclusion.needs_a_person(left_out, rosters, len(config.hosts))
+    terms = {"needs_a_person": is_doubtful and not left_out <= _already_left_out(config)}
+    catalog.txn(then=[Put(LEFT_OUT + host, terms) for host in left_out], idempotent=True)
+
+
+def _already_left_out(config: Config) -> set[str]:
+    """The hosts without which the catalog that is being replaced goes on, or will, if it still works.
+
+    A restore that leaves out only those, such as one that is repeated, takes no risk that was not taken before.
+    """
+    try:
+        gets = [Get(LEFT_OUT, True), Get(WRITTEN_OFF, True)]
+        left_out, published = map(by_host, connect(config, patience=_REPLACED_SECONDS).txn(then=gets).reads)
+    except (UnavailableError, Rejected):
+        return set()
+    if any(terms["needs_a_person"] for terms in left_out.values()):
+        return set()
+    return {*left_out, *(host for host, written_off in published.items() if host in written_off)}
 
 
 def give_up(host: str) -> list[Clause]:
