@@ -255,3 +255,23 @@ def test_readers_of_one_folder_do_not_wait_out_an_outage_one_after_another(start
 
     list(in_parallel(read, range(readers), readers))
     assert 0 < look_up.call_count < readers / 2
+
+
+def test_a_lookup_does_not_wait_out_a_silent_node_once_for_each_of_its_files(start_rig, monkeypatch):
+    # The lease outlasts the test, so that the catalog goes on naming the nodes, as it does without a quorum.
+    rig = start_rig(2, lease_seconds=3600)
+    rig.client.ingest("cards", rig.points(COUNT))
+    record = rig.client.run("cards", "nightly", K, regions=12).record
+    catalog_client = etcd.connect(rig.config)
+    folder = SealedFolder(rig.config, catalog_client, record.folder, "the result", "run it again")
+    files = [file for file in folder.files if file.rows]
+    catalog_client.patience = 1
+    monkeypatch.setattr(folder, "_find_on", ask := mock.Mock(wraps=folder._find_on))
+    groups = [rig.cluster.signal(node, signal.SIGSTOP) for node in rig.config.nodes]
+    try:
+        with pytest.raises(errors.UnavailableError):  # Not "no such id".
+            folder.find_row(files, 7)
+    finally:
+        for group in groups:
+            os.killpg(group, signal.SIGCONT)
+    assert 0 < ask.call_count < len(files)

@@ -82,12 +82,26 @@ class SealedFolder:
         for file in files:
             shares[next(iter(self._peers(self._located[file.name])), None)].append(file)
 
+        # A node that has missed a last try gets no other, or the wait would grow with the number of its files.
+        given_up: dict[Peer, _native.StoreError] = {}
+
+        def ask(files: list[DurableFile], peer: Peer) -> Place | None:
+            if peer in given_up:
+                raise given_up[peer]
+            is_last_try = time.monotonic() > deadline
+            try:
+                return self._find_on(files, point, peer)
+            except _native.StoreError as error:
+                if is_last_try and error.kind == "unreachable":
+                    given_up[peer] = error
+                raise
+
         def search(peer: Peer | None) -> list[Place | KestrelError | None]:
             if peer is not None:
                 # If this fails, each file has its own other holder.
                 with contextlib.suppress(_native.StoreError):
-                    return [self._find_on(shares[peer], point, peer)]
-            return [self._find_in(file, point, deadline) for file in shares[peer]]
+                    return [ask(shares[peer], peer)]
+            return [self._find_in(file, partial(ask, [file]), deadline) for file in shares[peer]]
 
         failure = None
         # Files that no live node holds come last: they take long, and matter only if the row is not found.
@@ -104,11 +118,11 @@ class SealedFolder:
         found = self._client.find_row(peer, [self._named(file) for file in files], point)
         return found and (files[found[0]], found[1])
 
-    def _find_in(self, file: DurableFile, point: int, deadline: float) -> Place | KestrelError | None:
+    def _find_in(
+        self, file: DurableFile, ask: Callable[[Peer], Place | None], deadline: float
+    ) -> Place | KestrelError | None:
         try:
-            return self._from_any(
-                file, partial(_first_answer, partial(self._find_on, [file], point)), deadline
-            )
+            return self._from_any(file, partial(_first_answer, ask), deadline)
         except (DataLostError, UnavailableError) as error:
             return error
 
