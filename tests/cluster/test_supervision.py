@@ -1,5 +1,6 @@
 """What starts, what stops, and what a death costs."""
 
+import contextlib
 import os
 import signal
 import time
@@ -23,6 +24,19 @@ def wait_for_new_workers(cluster, before, names):
         return all(now.values()) and all(now[name] != before[name] for name in names) and now
 
     return {name for name, pid in cluster.wait_for(replaced).items() if pid != before[name]}
+
+
+def away_from_the_head(status):
+    """A node whose lack of a worker, among three hosts, does not make the head give up and restart every raylet."""
+    return next(node for node in status["nodes"] if node["host"] != status["ray"]["head"])
+
+
+def children_of(pid: int) -> set[int]:
+    found = set()
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread has just ended.
+            found.update(map(int, (thread / "children").read_text().split()))
+    return found
 
 
 def processes_in_sessions(pids):
@@ -67,6 +81,48 @@ def test_a_killed_worker_is_replaced(cluster):
     os.kill(workers(before)["node1"], signal.SIGKILL)
     assert wait_for_new_workers(cluster, workers(before), ["node1"]) == {"node1"}
     assert cluster.node("node1")["pid"] == before["nodes"][1]["pid"]
+
+
+def test_a_worker_that_is_killed_before_ray_knows_it_is_replaced(start_cluster):
+    cluster = start_cluster(3)
+    before = cluster.status()
+    node = away_from_the_head(before)
+    raylet = next(host["raylet_pid"] for host in before["hosts"] if host["name"] == node["host"])
+    known = children_of(raylet)
+    os.kill(node["worker_pid"], signal.SIGKILL)
+    while not (successors := children_of(raylet) - known):
+        time.sleep(0.01)
+    for pid in successors:
+        os.kill(pid, signal.SIGKILL)
+    cluster.wait_for(lambda status: workers(status)[node["name"]] not in {None, *successors, *known})
+
+
+def test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports(start_cluster, tmp_path):
+    search_path = os.pathsep.join([str(tmp_path), *filter(None, [os.environ.get("PYTHONPATH")])])
+    cluster = start_cluster(3, env={"PYTHONPATH": search_path}, lease_seconds=3600)
+    before = cluster.status()
+    node = away_from_the_head(before)
+    log = ProcessRegistry(cluster.config, before["ray"]["head"]).log_path("launcher")
+
+    def failures() -> int:
+        return log.read_text().count("giving up a new worker")
+
+    # New processes lack a module, like those of a host that has yet to be upgraded.
+    (breakage := tmp_path / "sitecustomize.py").write_text(
+        "import sys; sys.modules['kestrel.runtime'] = None"
+    )
+    earlier, began = failures(), time.monotonic()
+    try:
+        os.kill(node["worker_pid"], signal.SIGKILL)
+        while failures() < earlier + 4:
+            time.sleep(0.1)
+        time.sleep(10)
+        attempts, minutes = failures() - earlier, (time.monotonic() - began) / 60
+    finally:
+        breakage.unlink()
+    # A port is free again after a minute, and a host has four for each node. A slow machine makes fewer attempts.
+    assert attempts <= 4 + 3 * minutes
+    wait_for_new_workers(cluster, workers(before), [node["name"]])
 
 
 def test_a_killed_raylet_costs_only_the_workers_of_its_host(cluster):
@@ -141,10 +197,7 @@ def test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it(st
     os.kill(host["etcd_pid"], signal.SIGKILL)
     while not (tmp_path / f"host.before_record.{host['pid']}").exists():
         time.sleep(0.05)
-    threads = Path(f"/proc/{host['pid']}/task").iterdir()
-    children = [
-        Process.of(int(pid)) for thread in threads for pid in (thread / "children").read_text().split()
-    ]
+    children = [Process.of(pid) for pid in children_of(host["pid"])]
     recorded = [process for _, process in ProcessRegistry(cluster.config, "host0").running()]
     unrecorded = [child for child in children if child.alive and child not in recorded]
     os.kill(host["pid"], signal.SIGKILL)

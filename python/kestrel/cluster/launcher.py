@@ -29,7 +29,9 @@ log = logging.getLogger("kestrel.cluster.launcher")
 #: An actor that has not joined by then is given up: Ray can lose one whose host has only just come back.
 #: Each node's next try gets as long again, so that a start that is merely slow ends up with time enough.
 START_SECONDS = 30
-RETRY_SECONDS = 0.5
+#: The pauses after a node's failures in a row; the last repeats. A worker's port stays taken for a minute after
+#: its death and a host has four for each node, so a node whose workers cannot join must not be given many.
+RETRY_SECONDS = (0.5, 1.5, 5, 15, 20)
 
 
 class _Starting(NamedTuple):
@@ -37,6 +39,14 @@ class _Starting(NamedTuple):
     actor: ray.actor.ActorHandle
     joined: ray.ObjectRef
     since: float
+
+
+class _Failures(NamedTuple):
+    """How many actors in a row have failed to join one stay of a node, and when it may be given another."""
+
+    incarnation: int
+    count: int
+    retry_at: float
 
 
 def _open_head(etcd: Etcd, head: Entry) -> None:
@@ -61,8 +71,7 @@ class ActorLauncher:
         self._changed = threading.Event()
         self._membership = Membership(etcd, self._changed.set)
         self._starting: dict[str, _Starting] = {}
-        #: When each node whose last actor failed may be given another.
-        self._retry_at: dict[str, float] = {}
+        self._failures: dict[str, _Failures] = {}
         #: How many of each node's actors in a row have been too slow to join.
         self._overdue: Counter[str] = Counter()
 
@@ -72,11 +81,19 @@ class ActorLauncher:
             self._changed.clear()
             members = self._membership.members()
             self._review(members)
-            self._retry_at = {name: at for name, at in self._retry_at.items() if at > time.monotonic()}
+            # A node that has been restarted, as by an upgrade, may well be mended.
+            self._failures = {
+                name: failures
+                for name, failures in self._failures.items()
+                if name in members and members[name].incarnation == failures.incarnation
+            }
+            paused = {
+                name for name, failures in self._failures.items() if failures.retry_at > time.monotonic()
+            }
             for member in members.values():
-                if not (member.worker or member.name in self._starting or member.name in self._retry_at):
+                if not (member.worker or member.name in self._starting or member.name in paused):
                     self._starting[member.name] = self._start(member)
-            self._changed.wait(0.25 if self._starting or self._retry_at else None)
+            self._changed.wait(0.25 if self._starting or paused else None)
             time.sleep(0.01)  # Gathers the changes when hundreds of nodes start at once.
 
     def _start(self, member: Member) -> _Starting:
@@ -92,6 +109,11 @@ class ActorLauncher:
     def _patience(self, name: str) -> float:
         return START_SECONDS * (1 + self._overdue[name]) * self._config.oversubscription
 
+    def _count_failure(self, member: Member) -> None:
+        count = self._failures[member.name].count if member.name in self._failures else 0
+        pause = RETRY_SECONDS[min(count, len(RETRY_SECONDS) - 1)]
+        self._failures[member.name] = _Failures(member.incarnation, count + 1, time.monotonic() + pause)
+
     def _review(self, members: dict[str, Member]) -> None:
         """Forgets the actors that have joined, and ends those that have failed to."""
         for name, start in list(self._starting.items()):
@@ -103,10 +125,11 @@ class ActorLauncher:
                     revision = ray.get(start.joined)
                 except ray.exceptions.RayError as error:
                     problem = str(error)
-                    self._retry_at[name] = time.monotonic() + RETRY_SECONDS
+                    self._count_failure(member)
                 else:
                     if self._membership.revision >= revision and members is self._membership.members():
                         del self._starting[name], self._overdue[name]
+                        self._failures.pop(name, None)
             elif time.monotonic() - start.since > self._patience(name):
                 self._overdue[name] += 1
                 problem = "it is taking too long"

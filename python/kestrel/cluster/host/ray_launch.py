@@ -30,6 +30,9 @@ OBJECT_STORE_BYTES = 80 << 20
 #: A raylet insists on two agents that live as long as it does. This one reads the raylet's pipe to its end.
 NO_AGENT = "sh -c 'exec cat'"
 NO_PORT = -1
+#: A worker that dies before it has registered counts as starting until `worker_register_timeout_seconds` have
+#: passed. So the raylet's limit must be out of reach: the launcher already starts one for each node at a time.
+STARTING_WORKERS_MAX = 10_000
 
 #: The head hands these to every raylet and worker.
 SYSTEM_CONFIG = {
@@ -185,7 +188,7 @@ def start_raylet(registry: ProcessRegistry, epoch: int, head: dict, env: dict[st
         "raylet_socket_name": raylet_socket,
         "store_socket_name": store_socket,
         "static_resource_list": f"CPU,{nodes},object_store_memory,{OBJECT_STORE_BYTES},{host_resource(host.name)},1",
-        "maximum_startup_concurrency": max(1, nodes),
+        "maximum_startup_concurrency": STARTING_WORKERS_MAX,
         "num_prestart_python_workers": 0,
         "python_worker_command": shlex.join(worker),
         "dashboard_agent_command": NO_AGENT,
