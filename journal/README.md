@@ -278,6 +278,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [SIGTERM gave a Ray driver exit 15 and a native stack](bug-ray-sigterm.md)
 - [A stuck task on Ray outlasted `--wait`](bug-ray-stuck-task.md)
 - [An export took minutes to say that the cluster was down](bug-readers-waited-in-turn.md)
+- [An orphan that was a second copy stopped every job once its twin was dropped](bug-second-copy-stopped-jobs.md)
 - [A worker that died while it started left its node without one for five minutes](bug-worker-died-while-starting.md)
 - [A lookup waited out silent nodes one file after another](bug-lookup-waited-file-by-file.md)
 - [Two drains that were both refused stopped every ingest](bug-refused-drains.md)

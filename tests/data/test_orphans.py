@@ -279,3 +279,58 @@ def test_a_drop_spares_kept_columns_until_the_nodes_have_told_of_their_orphans(s
     assert story.reads_as_before("hasty-1") and reply.returncode == 7
     assert rig.config.nodes[min(holders)].host in reply.stderr
     rig.until(lambda: not rig.etcd.list(keys.UNHEARD))
+
+
+@pytest.fixture(scope="module")
+def twins(start_module_rig):
+    """Each dataset has a batch `a`, and an orphan of a batch `b`. In two, the backup has an earlier copy of `b`."""
+    rig, names = start_module_rig(3), ("repeated", "damaged", "left", "revived")
+    story, backup = Story(rig), rig.folder / "backup"
+    for dataset in names:
+        story.ingest(dataset, "base", name="a", first_id=1000, card="c")
+    for dataset in ("left", "revived"):
+        story.ingest(dataset, "old", card="c")
+    story.run("left", "left-1")  # Its kept columns hold that copy on the disks.
+    rig.kestrel("backup", backup)
+    for dataset in ("left", "revived"):
+        story.drop(dataset)
+    for dataset in names:
+        story.ingest(dataset, "orphan", card="c")
+    rig.kestrel("restore", backup, "--overwrite")
+    rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD) and len(rig.etcd.list(keys.LABELS)) == len(names))
+    return story
+
+
+@pytest.mark.parametrize("dataset", ["revived", "damaged"])
+def test_an_orphan_is_still_wanted_after_the_drop_of_a_copy_that_could_not_stand_for_it(twins, dataset):
+    """One copy was dropped before the orphan was ingested. The other is dropped because `adopt` asks for that."""
+    rig, orphan = twins.rig, twins.folders[f"{dataset} orphan"]
+    if dataset == "damaged":
+        twins.ingest(dataset, "twin", card="c")
+        for path, nodes in rig.listed(twins.folders["damaged twin"]).items():
+            for node in nodes:
+                rig.path(node, path).unlink()
+        rig.kill("node2")
+        reply = twins.orphans("adopt", orphan, check=False)
+        rig.cluster.up()
+        assert "`kestrel drop damaged b`, and adopt again" in reply.stderr
+    twins.drop(dataset)
+    reply = twins.kestrel("run", dataset, "--job", f"{dataset}-1", "--k", 3, check=False)
+    assert reply.returncode == 4 and orphan in reply.stderr
+    twins.orphans("adopt", orphan)
+
+
+@pytest.mark.parametrize("dataset", ["repeated", "left"])
+def test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back(twins, dataset):
+    orphan = twins.folders[f"{dataset} orphan"]
+    if dataset == "repeated":
+        twins.ingest(dataset, "twin", card="c")
+    else:
+        assert "whole copy" in twins.orphans("adopt", orphan).stdout
+    twins.drop(dataset)
+    assert len(twins.rig.client.run(dataset, f"{dataset}-2", 3)) == 200
+    twins.orphans("adopt", "--all")
+    assert twins.live(dataset).keys() == {"a"}
+    twins.orphans("adopt", orphan)  # Its files were kept, for one who asks for it by name.
+    assert len(twins.rig.client.run(dataset, f"{dataset}-3", 3)) == 400

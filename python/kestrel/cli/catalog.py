@@ -194,7 +194,8 @@ def _orphans(arguments: argparse.Namespace) -> None:
         with gate.around(config, etcd):
             _discard(config, etcd, chosen, arguments.last_copy)
     else:
-        _adopt(config, etcd, [orphan for orphan in chosen if orphan.owner or names], arguments.as_dropped)
+        chosen = [orphan for orphan in chosen if orphan.owner or names]
+        _adopt(config, etcd, chosen, as_dropped=arguments.as_dropped, is_named=bool(names))
 
 
 def _write_off(config, etcd, hosts: list[str]) -> None:
@@ -223,14 +224,14 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
         print(f"Discarded {orphan.folder}, {f'the last copy of {loss}' if loss else 'a second copy'}.")
 
 
-def _adopt(config, etcd, chosen: list, as_dropped: bool) -> None:
+def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> None:
     """One that cannot be adopted does not hold up the others."""
     from kestrel.cluster.storage import orphans
 
     failures = []
     for orphan in chosen:
         try:
-            print(orphans.adopt(config, etcd, orphan, as_dropped=as_dropped))
+            print(orphans.adopt(config, etcd, orphan, as_dropped=as_dropped, is_named=is_named))
         except KestrelError as error:
             failures.append(error)
     if failures:

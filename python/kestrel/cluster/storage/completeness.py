@@ -6,7 +6,7 @@ orphans. A job that ran before then could leave out a batch, or give an id other
 
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Etcd, Get
-from kestrel.cluster.storage import catalog, keys, orphans, witness
+from kestrel.cluster.storage import catalog, keys, orphans, twins, witness
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
 
@@ -47,6 +47,7 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
         for folder in sorted(labelled.keys() | orphans.once_sealed(shares))
         if catalog.dataset_of(folder) == dataset
         and not (folder in labelled and orphans.is_second_copy(etcd, labelled[folder]))
+        and not twins.was_dropped(etcd, dataset, folder)
     ]
     if left_out:
         raise ConflictError(

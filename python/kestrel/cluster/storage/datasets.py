@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
 from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
-from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage import catalog, keys, twins
 from kestrel.cluster.storage.manifest import Batch, Manifest
 from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
 
@@ -156,7 +156,9 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     names = list(dict.fromkeys(names))
     if unknown := [name for name in names if name not in live]:
         raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
-    return drop_exactly(etcd, dataset, [live[name] for name in names])
+    chosen = [live[name] for name in names]
+    twins.note_later_ingests(etcd, dataset, chosen)
+    return drop_exactly(etcd, dataset, chosen)
 
 
 def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:

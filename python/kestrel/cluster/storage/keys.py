@@ -29,6 +29,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     orphans/FOLDER/NODE         how much of an orphan that node holds
     strays/FOLDER               kept for ever: a node had the folder while `known/FOLDER` did not exist
     labels/FOLDER               the records that an orphan had, as a node saved them
+    twins/FOLDER                the folder of the batch that stands for this orphan, or nothing; see `twins`
     adopted/DATASET             written whenever a batch of the dataset is adopted
     unheard/NODE                the node has not reported its orphans since the catalog was restored;
                                 its host, or nothing once a person has written it off
@@ -54,6 +55,7 @@ DRAINING = membership.DRAINING
 ORPHANS = "orphans/"
 STRAYS = "strays/"
 LABELS = "labels/"
+TWINS = "twins/"
 ADOPTED = "adopted/"
 UNHEARD = "unheard/"
 SET_BACK = "set-back"
@@ -81,6 +83,11 @@ def stray(folder: str) -> str:
 def label(folder: str) -> str:
     """The key of the records that an orphan had."""
     return LABELS + folder
+
+
+def twin(folder: str) -> str:
+    """The key that names the batch whose drop is the drop of this orphan too."""
+    return TWINS + folder
 
 
 def adopted(dataset: str) -> str:

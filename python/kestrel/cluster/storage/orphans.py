@@ -17,10 +17,10 @@ from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
-from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.cluster.storage import catalog, datasets, keys, twins
 from kestrel.cluster.storage.failures import explain, is_loss
 from kestrel.cluster.storage.labels import batch_in, job_in
-from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, Result, is_shard
+from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, Result
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
@@ -69,17 +69,27 @@ def describe(etcd: Etcd, folder: str) -> Orphan:
     return Orphan(folder, owner, nodes, sum(entry.value["bytes"] for entry in reports))
 
 
-def adopt(config: Config, etcd: Etcd, orphan: Orphan, *, as_dropped: bool = False) -> str:
+def adopt(
+    config: Config, etcd: Etcd, orphan: Orphan, *, as_dropped: bool = False, is_named: bool = True
+) -> str:
     """Makes it the batch or the committed job that it was, and returns what to tell the operator.
 
     It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
     a batch joins no dataset, and serves only the results whose kept columns lie in it.
+    A copy of a batch that has since been dropped joins its dataset only if it `is_named` by the operator.
     Repair then sees to its second copies.
     """
     folder = orphan.folder
     if not (label := etcd.get(keys.label(folder))):
         remedy = f"if it is a batch, `kestrel orphans copy {folder} OUT` gives its points, to ingest again"
         raise NotFoundError(f"{folder} has no label, and may never have been finished: {remedy}")
+    if not is_named and _is_dropped_copy(etcd, folder, label.value):
+        if not _readers(etcd, folder):
+            return (
+                f"Left {folder}: it is a copy of {orphan.owner}, which has since been dropped. "
+                "Name it to adopt it all the same, or discard it with --last-copy."
+            )
+        as_dropped = True
     manifest = Manifest.decode(label.value["manifest"])
     held = _holders(config, membership.members(etcd), folder, orphan.nodes)
     files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in manifest.files]
@@ -109,6 +119,7 @@ def _adopt_batch(
     if as_dropped:
         raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
     if twin:
+        twins.note_whole(etcd, folder, twin)
         if unseen := _unseen_readers(config, etcd, batch):
             raise UnavailableError(
                 f"{folder} is the last copy of {unseen}: start every host, and adopt again"
@@ -116,11 +127,12 @@ def _adopt_batch(
         return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
 
     conflicts = [other for other in _live(etcd, dataset) if _excludes(other, batch)]
+    twins.note_unfit(etcd, dataset, conflicts)
     for conflict in conflicts:
         # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
         # columns are read by folder, perhaps by a result that is on the very nodes that are down.
         is_in_sight = not _unseen_readers(config, etcd, conflict)
-        is_spare = is_in_sight and _is_copy(etcd, conflict, batch, manifest)
+        is_spare = is_in_sight and twins.is_copy(etcd, conflict, batch, manifest)
         if is_spare or _is_gone(config, etcd, conflict.folder, _drop(dataset, conflict)):
             continue
         keep_both = f"; `--as-dropped` keeps that one, and this one for {readers}" if readers else ""
@@ -178,7 +190,7 @@ def _record(etcd: Etcd, folder: str, manifest: Manifest, when: list[Clause], the
     # Its files are where `manifest` says, wherever repair may once have moved them.
     # They are deleted by their initials, since a transaction may not both delete the tripwire and write it.
     moves = [Delete(keys.copies(folder, initial), True) for initial in {f.name[0] for f in manifest.files}]
-    stale = [*catalog.forget_orphan(folder), *moves]
+    stale = [*catalog.forget_orphan(folder), Delete(keys.twin(folder)), *moves]
     if not etcd.txn([*catalog.is_unclaimed(folder), *when], then + stale).succeeded:
         raise _overtaken(manifest)
 
@@ -243,7 +255,13 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
 def is_second_copy(etcd: Etcd, label: dict) -> bool:
     """Whether, by the records alone, the dataset has a batch with the name and the contents of this orphan."""
     (dataset, batch), manifest = batch_in(label), Manifest.decode(label["manifest"])
-    return any(_is_copy(etcd, live, batch, manifest) for live in _live(etcd, dataset))
+    return any(twins.is_copy(etcd, live, batch, manifest) for live in _live(etcd, dataset))
+
+
+def _is_dropped_copy(etcd: Etcd, folder: str, label: dict) -> bool:
+    """Whether this orphan's twin has been dropped, and its points have not been ingested once more."""
+    dataset = catalog.dataset_of(folder)
+    return bool(dataset) and twins.was_dropped(etcd, dataset, folder) and not is_second_copy(etcd, label)
 
 
 def _live(etcd: Etcd, dataset: str) -> list[Batch]:
@@ -281,24 +299,9 @@ def _excludes(one: Batch, other: Batch) -> bool:
     return one.name == other.name or one.digest == other.digest or not is_alike
 
 
-def _is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
-    """Whether `live` was stored with the same name and contents.
-
-    One of another name may be about to be dropped again. The digest leaves out kept values, so their files are compared.
-    """
-
-    def contents(batch: Batch, files: list[DurableFile]) -> tuple:
-        kept = sorted(file.checksum for file in files if not is_shard(file))
-        return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
-
-    return (live.digest == batch.digest and live.folder != batch.folder) and (
-        contents(live, catalog.locate(etcd, live.folder)) == contents(batch, manifest.files)
-    )
-
-
 def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch | None:
     """The live batch that has the same name and contents, if all of it can be read now."""
-    twin = next((live for live in _live(etcd, dataset) if _is_copy(etcd, live, batch, manifest)), None)
+    twin = next((live for live in _live(etcd, dataset) if twins.is_copy(etcd, live, batch, manifest)), None)
     if twin and _is_whole(config, membership.members(etcd), twin.folder, catalog.locate(etcd, twin.folder)):
         return twin
     return None
