@@ -151,6 +151,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Members that were only cut off went on with the old catalog (partly open)](bug-cut-off-members-acknowledge.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
+- [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
 - [A kept time of 9999-12-31 became one of 1816](bug-far-int96-times.md)

@@ -24,4 +24,4 @@ That remedy had a fault of its own: `restore` failed on a database that held thi
 
 **Cost.** Availability. Damage to one member while another is away for minutes, or is filled, now stops the cluster until a person acts. That is so even if the
 good member did the filling, since one against one has no verdict. A damaged member still answers until it is found: up to two minutes, and two more while the third is awaited.
-If a damaged leader fills both of the others before any comparison, nothing is left to differ.
+If a damaged leader fills both of the others before any comparison, nothing is left to differ. Either way, a job [checks the records against each other](bug-damaged-record-believed.md).

@@ -4,6 +4,7 @@ Functions that change something return a few operations for the caller's own tra
 submission or a commit stays one step however many files it covers. `keys` has the layout.
 """
 
+import math
 import secrets
 from collections import defaultdict
 from collections.abc import Iterable
@@ -23,7 +24,7 @@ from kestrel.cluster.storage.manifest import (
     unpack,
     with_current_copies,
 )
-from kestrel.errors import NotCommittedError, NotFoundError
+from kestrel.errors import JobFailedError, NotCommittedError, NotFoundError
 
 
 def new_folder(purpose: str) -> str:
@@ -140,11 +141,15 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     """The batches that `job` pinned, or else those live now, with their current copies."""
     folders = batch_purpose(dataset) + "-"
     ranges = [keys.batch(dataset), keys.dropped(dataset), keys.MANIFESTS + folders, keys.COPIES + folders]
-    outcome = read(etcd, [Get(keys.pin(dataset, job or "")), *(Get(key, prefix=True) for key in ranges)])
-    pins, live, dropped, manifests, copies = outcome.reads
+    gets = [Get(keys.pin(dataset, job or "")), Get(keys.JOBS + (job or ""), keys_only=True)]
+    outcome = read(etcd, gets + [Get(key, prefix=True) for key in ranges])
+    pins, jobs, live, dropped, manifests, copies = outcome.reads
     if job is not None and not pins:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
     revision = pins[0].created if pins else outcome.revision
+    if jobs and revision < jobs[0].created:
+        raise _damaged(f"job {job}")
+    _check_batches(dataset, manifests, live, dropped)
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
     for entry in dropped:
@@ -163,6 +168,28 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]
     return Snapshot(dataset, revision, batches, shards)
+
+
+def _check_batches(dataset: str, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> None:
+    """A damaged record could hide its batch, or make it seem to be later than a job. Its manifest shows that up.
+
+    A batch has a manifest only while it is live or dropped, and is never recorded later than its manifest.
+    """
+    if garbled := [entry.key for entry in live if Batch.is_garbled(entry.value)]:
+        raise _damaged(garbled[0])
+    recorded = {entry.value["folder"]: entry.created for entry in live}
+    recorded |= {entry.value["folder"]: 0 for entry in dropped}
+    for manifest in manifests:
+        folder = manifest.key.removeprefix(keys.MANIFESTS)
+        if dataset_of(folder) == dataset and recorded.get(folder, math.inf) > manifest.created:
+            raise _damaged(folder)
+
+
+def _damaged(subject: str) -> JobFailedError:
+    return JobFailedError(
+        f"etcd is damaged: what it holds of {subject} does not add up, so the job might be wrong. Run the job again in "
+        "five minutes, by when a damaged member has been replaced; if this stays, restore etcd from a backup"
+    )
 
 
 def locate(etcd: Etcd, folder: str) -> list[DurableFile]:

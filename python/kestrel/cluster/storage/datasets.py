@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 
 from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.cluster.storage import catalog, keys, twins
-from kestrel.cluster.storage.manifest import Batch, Manifest
+from kestrel.cluster.storage.manifest import Batch, Manifest, Result, unpack
 from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -203,13 +203,24 @@ def purge_dropped(etcd: Etcd) -> None:
     outcome = catalog.read(etcd, gets)
     dropped, pins, unheard = outcome.reads
     for entry in dropped:
-        batch, of_dataset = Batch.decode(entry.value), keys.pin(entry.key.split("/")[1])
+        batch, dataset = Batch.decode(entry.value), entry.key.split("/")[1]
         if batch.kept and catalog.unheard_hosts(unheard):
             continue
         if not _is_held(entry, pins):
+            if batch.kept:
+                _pin_again(etcd, dataset, batch.folder)
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
-            unchanged = [Modified(entry.key, entry.modified), Unchanged(of_dataset, outcome.revision)]
+            unchanged = [Modified(entry.key, entry.modified), Unchanged(keys.pin(dataset), outcome.revision)]
             etcd.txn(unchanged, writes, idempotent=True)
+
+
+def _pin_again(etcd: Etcd, dataset: str, folder: str) -> None:
+    """Has any result whose report names `folder` hold it. One damaged pin must not cost a result its kept columns."""
+    for result in (Result.decode(entry.value) for entry in etcd.list(keys.RESULTS)):
+        stored = etcd.get(keys.report(result.job)) if result.dataset == dataset else None
+        if stored and folder in (report := unpack(stored.value)).get("batch_folders", ()):
+            pin = catalog.pin_kept_columns(keys.pin(dataset, result.job), report)
+            etcd.txn([Modified(stored.key, stored.modified)], pin, idempotent=True)
 
 
 def check_retry(etcd: Etcd, dataset: str, job: str) -> None:

@@ -110,6 +110,15 @@ class Batch(_Record):
     #: With a key, `digest` depends on the order of the rows, as their numbers do. This one does not.
     keyed_digest: str = ""
 
+    @classmethod
+    def is_garbled(cls, value: dict) -> bool:
+        """Whether damage to the name of a field would have a job take its default.
+
+        An earlier release's record may lack such a field, and a later one's have others, but none does both.
+        """
+        known, unknown = schema.split(cls, _checked(value))
+        return bool(unknown) and not known.keys() >= {"id_type", "kept_order", "metric"}
+
 
 @dataclass(frozen=True)
 class Result(_Record):
