@@ -224,7 +224,11 @@ fn scales_that_span_many_decades_are_cut_as_cheaply_as_one_scale() {
 
 /// Plans a job that is said to be 32 times as large as these points, which round 0 then reads in full.
 fn plan_larger(spec: JobSpec, points: &Points) -> Planned {
-    let spec = JobSpec { points: 32 * points.len() as u64, ..spec };
+    plan_times_larger(32, spec, points)
+}
+
+fn plan_times_larger(times: u64, spec: JobSpec, points: &Points) -> Planned {
+    let spec = JobSpec { points: times * points.len() as u64, ..spec };
     let presample = |shard: u32| {
         points.select(&Vec::from_iter((shard..points.len() as u32).step_by(spec.shards as usize)))
     };
@@ -372,6 +376,21 @@ fn a_retry_keeps_to_what_is_left_of_the_limit_or_says_that_it_cannot() {
     let hopeless = summary(2.9);
     assert_eq!(hopeless.chosen.layout, first.layout);
     assert!(hopeless.warning.is_some_and(|warning| warning.contains("have spent 2.90")));
+}
+
+#[test]
+fn a_large_retry_keeps_to_its_limit_only_if_that_does_not_take_many_times_as_long() {
+    let points = points(200_000, |_, dice| cloud(9, dice));
+    let cluster = JobSpec { shards: 400, hosts: 80, host_workers_max: 5, ..job(&points, 400) };
+    let summary = |spent: f64| {
+        let earlier_bytes = (spent * 6000.0 * cluster.input_bytes() as f64) as u64;
+        let spec = JobSpec { earlier_bytes, worker_memory_bytes: 32 << 30, ..cluster.clone() };
+        plan_times_larger(6000, spec, &points).summary
+    };
+    let (first, early, late) = (summary(0.0).chosen, summary(0.5).chosen, summary(1.4));
+    assert!(early.replication <= 1.5 && first.replication > 1.5, "{first:?} {early:?}");
+    assert!(late.chosen.seconds <= 3.0 * first.seconds, "{first:?} {:?}", late.chosen);
+    assert!(late.warning.is_some_and(|warning| warning.contains("have spent 1.40")));
 }
 
 #[test]

@@ -44,20 +44,34 @@ struct Planner<'a> {
     tried: Vec<Trial>,
 }
 
-/// The best plan, or the reason why the job is refused. A retry keeps to what earlier runs have left of the limit, if any
-/// plan can. If none can, a slow plan would be of no use.
+/// The best plan, or the reason why the job is refused.
+///
+/// A retry keeps to what earlier runs have left of the limit, if a plan can that is not much slower. Any job can be made
+/// to copy next to nothing, by giving all of it to one machine, but its answer is worth more than the bytes.
 pub fn choose(spec: &JobSpec, density: &DensityModel, cancelled: Cancelled) -> Result<(Plan, PlanSummary)> {
-    if let Some(limit) = spec.max_replication.filter(|_| spec.earlier_bytes > 0 && spec.regions.is_none()) {
-        let left = (100.0 * (limit - earlier_replication(spec))).floor() / 100.0;
-        let rest = JobSpec { max_replication: Some(left), earlier_bytes: 0, ..spec.clone() };
-        if left > 0.0
-            && let Ok((plan, summary)) = choose_under_limit(&rest, density, cancelled)
-            && summary.chosen.replication <= left
-        {
-            return Ok((plan, summary));
-        }
+    let usual = choose_under_limit(spec, density, cancelled)?;
+    let Some(left) = replication_left(spec) else { return Ok(usual) };
+    let seconds = usual.1.chosen.seconds;
+    let seconds_max = (RETRY_SLOWDOWN_MAX * seconds).max(seconds + RETRY_DELAY_SECONDS);
+    let rest = JobSpec {
+        max_replication: Some(left),
+        earlier_bytes: 0,
+        deadline_seconds: Some(spec.deadline_seconds.map_or(seconds_max, |own| own.min(seconds_max))),
+        ..spec.clone()
+    };
+    let will_do = |chosen: &Forecast| chosen.replication <= left && chosen.seconds <= seconds_max;
+    match choose_under_limit(&rest, density, cancelled) {
+        Ok(lean) if will_do(&lean.1.chosen) => Ok(lean),
+        // Every attempt that ends must make the same plan.
+        Err(TaskError::Cancelled) => Err(TaskError::Cancelled),
+        _ => Ok(usual),
     }
-    choose_under_limit(spec, density, cancelled)
+}
+
+/// What a retry has left of its limit, if anything. It is rounded down, as warnings show it.
+fn replication_left(spec: &JobSpec) -> Option<f64> {
+    let limit = spec.max_replication.filter(|_| spec.earlier_bytes > 0 && spec.regions.is_none())?;
+    Some((100.0 * (limit - earlier_replication(spec))).floor() / 100.0).filter(|left| *left > 0.0)
 }
 
 fn earlier_replication(spec: &JobSpec) -> f64 {
@@ -430,7 +444,8 @@ fn verdict(spec: &JobSpec, outlook: &Outlook, alternatives: &[Forecast]) -> Resu
         ));
     } else if chosen.replication + earlier_replication(spec) > limit {
         problems.push(format!(
-            "runs that failed or were cancelled have spent {:.2}, and no plan stays under a replication of {limit} with that",
+            "runs that failed or were cancelled have spent {:.2}, and no plan that is quick enough \
+             stays under a replication of {limit} with that",
             earlier_replication(spec)
         ));
     } else if after_loss > limit && spec.queries.is_none() {
