@@ -265,6 +265,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)
 - [A job began again from round 0 if the plan's receipt was lost](bug-lost-plan-receipt.md)
+- [A job went on beside the files of another plan](bug-second-plan-in-one-folder.md)
+- [A task that hung on every worker gave no reason, and took hours to fail](bug-task-hung-on-every-worker.md)
 - [The nightly script never recovered from full disks](bug-nightly-script-never-frees-disks.md)
 - [NumPy's numbers and unaligned ids raised bare errors](bug-numbers-of-other-types.md)
 - [One cut link or full disk failed a job, if its host had several nodes](bug-one-sick-host-failed-the-job.md)

@@ -152,6 +152,15 @@ def test_a_job_that_cannot_go_on_says_why_and_can_be_retried(cluster, failpoints
     assert job(cluster, "stuck")["digest"] == points.digest
 
 
+def test_a_job_whose_tasks_hang_on_every_worker_says_so_and_goes_on_if_they_do(cluster, failpoints, points):
+    failpoints.arm("task.home.start", "always hold")
+    cluster.kestrel("run", "cards", "--job=hanging", "--detach", *points.options)
+    cluster.wait_for(lambda status: "seems to hang" in (status["jobs"][-1]["stalled"] or ""))
+    failpoints.release()
+    cluster.kestrel("run", "cards", "--job=hanging", *points.options)
+    assert job(cluster, "hanging")["digest"] == points.digest
+
+
 def test_plan_forecasts_without_making_a_job(cluster):
     before = cluster.kestrel("jobs").stdout
     plan = json.loads(cluster.kestrel("plan", "cards", "--regions=12", "--json").stdout)

@@ -76,6 +76,7 @@ pub struct Attempts {
     /// Likewise, how often each task's worker or node has been lost.
     crashes: BTreeMap<TaskId, u32>,
     failed_hosts: HashMap<TaskId, Vec<u32>>,
+    hangs: HashMap<TaskId, i32>,
 }
 
 impl Attempts {
@@ -143,6 +144,11 @@ impl Attempts {
         self.running.contains_key(&id) || self.lost.contains_key(&id)
     }
 
+    /// Takes note that a running attempt has been told to stop.
+    pub fn cancel(&mut self, id: AttemptId, now: f64) {
+        self.running.entry(id).and_modify(|attempt| attempt.cancelled = Some(now));
+    }
+
     /// Gives up a running attempt for lost.
     pub fn give_up(&mut self, id: AttemptId, now: f64) -> Option<Attempt> {
         let attempt = self.running.remove(&id)?;
@@ -171,6 +177,16 @@ impl Attempts {
     /// Counts a lost worker or node, and returns how many the task has had under all coordinators.
     pub fn count_crash(&mut self, task: TaskId) -> u32 {
         *self.crashes.entry(task).and_modify(|count| *count += 1).or_insert(1)
+    }
+
+    /// Counts an attempt that hung, and returns how many the task has had under this coordinator.
+    pub fn count_hang(&mut self, task: TaskId) -> i32 {
+        *self.hangs.entry(task).and_modify(|count| *count += 1).or_insert(1)
+    }
+
+    /// How many of those there have been.
+    pub fn hangs(&self, task: TaskId) -> i32 {
+        self.hangs.get(&task).copied().unwrap_or(0)
     }
 
     /// The host of each of the task's failures.

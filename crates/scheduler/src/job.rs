@@ -11,8 +11,8 @@ use crate::metrics::Metrics;
 use crate::needs::Needs;
 use crate::nodes::Nodes;
 use crate::policy::{
-    ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, SHARD_COPIES_IN_MEMORY, UNSEEN_PART_STATE_SHARE,
-    UNSEEN_STATE_SHARE,
+    ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_LATENESS, HUNG_SECONDS, SHARD_COPIES_IN_MEMORY,
+    UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
 };
 use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
@@ -97,6 +97,20 @@ impl Job {
             || self.idle_seconds >= patience && !self.is_worth_waiting_for(node)
             || self.stragglers[node].lateness >= HOPELESS_LATENESS
                 && self.stragglers[node].service >= patience
+    }
+
+    /// For how long the attempt's worker has got nothing done. A job on the user's Ray may spend any time on reading its
+    /// input, and has its own watch for that.
+    pub fn seconds_at_rest(&self, attempt: &Attempt) -> f64 {
+        let seconds = attempt.service(self.now).min(self.now - self.stragglers[attempt.node].worked_at);
+        if self.setup.is_external { 0.0 } else { seconds }
+    }
+
+    /// Whether the attempt is to be stopped and counted as a failure of its task.
+    pub fn is_hung(&self, attempt: &Attempt) -> bool {
+        let patience = HUNG_SECONDS * 2f64.powi(self.attempts.hangs(attempt.need.task));
+        self.now - attempt.start > patience && attempt.lateness > HUNG_LATENESS
+            || self.seconds_at_rest(attempt) > patience.max(self.setup.stall_seconds)
     }
 
     /// Whether the task has failed on the node's host, and a host where it has not is fit.

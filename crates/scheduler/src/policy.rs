@@ -181,9 +181,12 @@ pub const COMPUTING_SHARE_MIN: f64 = 0.05;
 pub const OWN_PAUSE_SECONDS: f64 = 1.0;
 /// A worker that has not obeyed a cancellation after this long is not to be waited for. Chosen.
 pub const CANCEL_SECONDS: f64 = 1.0;
-/// An attempt this old and this late is stopped, even if no node is free for a speculative attempt. Chosen.
+/// An attempt that is this old and this late, or whose worker has done nothing for this long, is stopped, even if no
+/// node is free for a speculative attempt. The time doubles whenever the task has hung. Chosen.
 pub const HUNG_SECONDS: f64 = 600.0;
 pub const HUNG_LATENESS: f64 = 50.0;
+/// A task that hangs this often fails its job. Chosen, so that this takes about an hour at most.
+pub const HANGS_MAX: i32 = 3;
 /// A task that fails this often fails its job. Simulated: single faults come nowhere near it.
 pub const FAILURES_MAX: u32 = 16;
 /// How many tasks' crashes the next coordinator is told of, those with most first. Chosen, to keep the message small.

@@ -37,7 +37,7 @@ pub struct Progress {
     pub waiting_for: Option<Bottleneck>,
     /// Slowest first.
     pub slowest_nodes: Vec<String>,
-    /// Why nothing is running, if that has lasted.
+    /// Why nothing is running or getting on, if that has lasted.
     pub stalled: Option<String>,
     /// For the next coordinator.
     pub history: History,
@@ -149,6 +149,15 @@ pub fn bottleneck(job: &Job, regions: &Regions) -> Option<Bottleneck> {
         region_count: late.len(),
         nodes: names(job, owners.chain(running.map(|attempt| attempt.node))),
         regions: shown,
+    })
+}
+
+/// What to say if attempts are running, but none has done anything for as long as a job may stand still.
+pub fn hang(job: &Job) -> Option<String> {
+    let (task, seconds) = (job.attempts.wanted().next()?.need.task, job.setup.stall_seconds);
+    job.attempts.wanted().all(|attempt| job.seconds_at_rest(attempt) > seconds).then(|| {
+        let nodes = names(job, job.attempts.wanted().map(|attempt| attempt.node)).join(", ");
+        format!("no task has computed or fetched for {seconds:.0} s: {task} seems to hang; see {nodes}")
     })
 }
 

@@ -18,8 +18,8 @@ use crate::needs::Need;
 use crate::nodes::Node;
 use crate::placement::{self, Placement, Start};
 use crate::policy::{
-    CRASH_SPELL_SECONDS, FAILURES_MAX, HUNG_LATENESS, HUNG_SECONDS, LOST_FILE_SPELL_SECONDS,
-    OWN_PAUSE_SECONDS, PLANNING_INTERVAL_SECONDS, WARNED_BYTES_MIN,
+    CRASH_SPELL_SECONDS, FAILURES_MAX, HANGS_MAX, LOST_FILE_SPELL_SECONDS, OWN_PAUSE_SECONDS,
+    PLANNING_INTERVAL_SECONDS, WARNED_BYTES_MIN,
 };
 use crate::progress::{self, Progress};
 use crate::protocol::{self, AttemptId, NodeId, Receipt, Unfinished};
@@ -124,7 +124,7 @@ impl Schedule {
                 && self.budget.expected > WARNED_BYTES_MIN,
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
-            stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()),
+            stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()).or_else(|| progress::hang(job)),
             history: self.history(),
         }
     }
@@ -231,16 +231,25 @@ impl Schedule {
 
     /// Stops attempts whose outputs nobody needs any more, and those that hang.
     fn cancel_useless_attempts(&mut self) {
-        let (job, mut hung) = (&mut self.job, Vec::new());
-        for (id, attempt) in job.attempts.running_mut().filter(|(_, attempt)| attempt.cancelled.is_none()) {
-            let is_hung = job.now - attempt.start > HUNG_SECONDS && attempt.lateness > HUNG_LATENESS;
-            if is_hung || job.needs.get(attempt.need.task).is_none() {
-                attempt.cancelled = Some(job.now);
-                self.actions.push(Action::Cancel { node: job.nodes[attempt.node].name.clone(), attempt: id });
-                hung.extend(is_hung.then_some(id));
+        let running = Vec::from_iter(self.job.attempts.running_mut().map(|(id, attempt)| (id, *attempt)));
+        for (id, attempt) in running.into_iter().filter(|(_, attempt)| attempt.cancelled.is_none()) {
+            let (job, task) = (&mut self.job, attempt.need.task);
+            let is_hung = job.is_hung(&attempt);
+            if !is_hung && job.needs.get(task).is_some() {
+                continue;
+            }
+            let node = job.nodes[attempt.node].name.clone();
+            job.attempts.cancel(id, job.now);
+            self.actions.push(Action::Cancel { node: node.clone(), attempt: id });
+            if is_hung {
+                self.crash(id, "it hung");
+                if self.job.attempts.count_hang(task) >= HANGS_MAX {
+                    self.fail(Failure::Stuck(format!(
+                        "{task} hung {HANGS_MAX} times, the last on {node}; check the disks and the workers' logs"
+                    )));
+                }
             }
         }
-        hung.into_iter().for_each(|id| self.crash(id, "it hung"));
     }
 
     fn update_budget(&mut self) {
@@ -525,15 +534,25 @@ impl Schedule {
         let Some((receipts, files)) = self.awaiting_plan.take_if(|_| self.job.plan().is_some()) else {
             return;
         };
-        let plan = self.job.lineage.file(PLAN).map(|file| (self.job.path(PLAN), file.checksum.clone()));
-        let was_read = |plan: (String, String)| {
-            self.job.setup.history.plan_checksum.as_ref() == Some(&plan.1)
-                || files.iter().any(|(_, held)| held.contains(&plan))
-        };
-        if plan.is_some_and(was_read) {
+        let path = self.job.path(PLAN);
+        let stored =
+            files.iter().flat_map(|(_, held)| held).filter(|file| file.0 == path).map(|file| &file.1);
+        let earlier = Vec::from_iter(stored.chain(&self.job.setup.history.plan_checksum).cloned());
+        earlier.iter().for_each(|checksum| self.expect_plan(checksum));
+        if !earlier.is_empty() && !self.is_over {
             return self.learn_inheritance(receipts, files);
         }
         receipts.iter().for_each(|receipt| self.job.metrics.add_unheard(receipt.task.stage, 1));
+    }
+
+    /// Fails the job if its plan is not the one that had this checksum. The files of two plans have the same names, and
+    /// a worker may still have the first in its cache, so no task of the second may run in this folder.
+    fn expect_plan(&mut self, checksum: &str) {
+        if self.job.lineage.file(PLAN).is_some_and(|plan| plan.checksum != checksum) {
+            let why = "the job's plan was lost, and round 0 has made another plan; \
+                       check that all hosts run one version, and run the job again";
+            self.fail(Failure::Stuck(why.to_owned()));
+        }
     }
 
     /// `receipts` are in the order of their stages.
@@ -647,6 +666,9 @@ impl Schedule {
                 "{file} is addressed to a task that does not expect it; this is a bug"
             ))),
             Ok(()) => {}
+        }
+        if let Some(first) = self.job.setup.history.plan_checksum.clone() {
+            self.expect_plan(&first);
         }
     }
 

@@ -44,6 +44,9 @@ pub struct Speed {
     active_at: f64,
     /// When it was last seen to wait for one.
     waited_at: f64,
+    /// When a task there last waited for a peer, or had the core and used it. Unlike `active_at`, this does not rest on
+    /// what other workers do, which may all hang alike.
+    pub worked_at: f64,
 }
 
 impl Speed {
@@ -119,7 +122,7 @@ impl Stragglers {
 
     /// After a pause of the coordinator's own, nobody is to blame for the silence.
     pub fn excuse_silence(&mut self, now: f64) {
-        self.speeds.iter_mut().for_each(|speed| speed.active_at = now);
+        self.speeds.iter_mut().for_each(|speed| (speed.active_at, speed.worked_at) = (now, now));
     }
 
     /// Sets each attempt's lateness, and decides which nodes are stuck and which are fit.
@@ -248,6 +251,9 @@ impl Stragglers {
         if meters.is_waiting || cpu < 0.0 || cpu / seconds.max(1e-3) > COMPUTING_SHARE_MIN * self.usual_share
         {
             speed.active_at = now;
+        }
+        if meters.is_waiting || cpu < 0.0 || cpu.min(computing) > COMPUTING_SHARE_MIN * seconds {
+            speed.worked_at = now;
         }
         // A worker that mostly waited for peers, or has been replaced, has shown nothing.
         let mut is_starved = false;

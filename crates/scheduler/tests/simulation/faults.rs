@@ -29,6 +29,8 @@ pub enum Trouble {
     OneLink,
     Unheard,
     NewCoordinator,
+    /// See [`crate::machines::Machines::plans_differently`]. It is not among those that are drawn.
+    NewPlanner,
 }
 
 impl Trouble {
@@ -97,6 +99,7 @@ impl World<'_> {
             Trouble::FullDisk => machine.is_full = is_on,
             Trouble::Unheard => machine.is_unheard = is_on,
             Trouble::Deaf | Trouble::Mute | Trouble::OneLink => self.cut(fault.trouble, host, is_on),
+            Trouble::NewPlanner => self.machines.plans_differently = is_on,
             _ if !is_on => {}
             Trouble::WorkerDies => self.kill_worker(fault.node),
             Trouble::LoseAFile => {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kestrel_scheduler::protocol::{Assignment, AttemptId, NodeId, Read, Receipt, Waits, Written};
-use kestrel_task::{Class, FileId, Input, Kind, TaskError, TaskId, Width};
+use kestrel_task::{Class, FileId, Input, Kind, Stage, TaskError, TaskId, Width};
 
 use crate::model::Model;
 
@@ -49,6 +49,8 @@ pub struct Machine {
     pub disk_bytes: Option<u64>,
     pub receipts: Vec<Receipt>,
     pub running: Vec<Running>,
+    /// The attempts of [`Machines::hanging_stage`] that it was given.
+    pub hanging: Vec<AttemptId>,
     /// What failed attempts have fetched, in a lifelike cluster.
     pub kept: BTreeMap<TaskId, (AttemptId, Fetched)>,
     /// The threads that it may borrow.
@@ -103,6 +105,10 @@ pub struct Machines {
     /// Fetches take time, go on past a lost file and are kept; silence is waited out for as long as it really is; and a
     /// new coordinator has the last one's history, and lets its attempts go on.
     pub is_lifelike: bool,
+    /// Tasks of this stage use no CPU and never end, while their workers answer.
+    pub hanging_stage: Option<Stage>,
+    /// The plan comes out as other bytes than before, as under another release's planner.
+    pub plans_differently: bool,
 }
 
 impl Machines {
@@ -153,6 +159,9 @@ impl Machines {
             read: Ok(0),
             receipt,
         };
+        if self.hanging_stage == Some(task.assignment.task.stage) {
+            return self.all[node].hanging.push(task.assignment.attempt);
+        }
         if self.is_lifelike {
             let mut trial = task.receipt.clone();
             let _ = self.read_inputs(node, &task.assignment, model, &mut trial, &mut Fetched::new());
@@ -326,7 +335,8 @@ impl Machines {
             for &kind in &assignment.wanted {
                 let id = FileId { kind, index: assignment.task.index };
                 let Some(truth) = model.truth.get(&id) else { continue };
-                let content = Model::content(id, read) ^ u64::from(self.all[node].is_faulty);
+                let differs = self.all[node].is_faulty || self.plans_differently && kind == Kind::Plan;
+                let content = Model::content(id, read) ^ u64::from(differs);
                 let mirror =
                     mirror.filter(|_| kind.is_durable() || truth.bytes <= assignment.spare_bytes_max);
                 for holder in [node].into_iter().chain(mirror) {

@@ -59,6 +59,46 @@ fn repeats_only_round_zero(mut world: World) {
 }
 
 #[test]
+fn a_job_does_not_go_on_beside_the_files_of_another_plan() {
+    let model = Model::new(0, 8, 16, 16);
+    // The first plan is known by the history alone, and then by a store's copy alone.
+    let mut worlds = [World::lifelike(&model, 1, 0), World::new(&model, 1, 0)];
+    worlds[0].forgotten_kind = Some(Kind::Plan);
+    for mut world in worlds {
+        (world.fault_round, world.forgotten_stage) = (3, Some(Stage::Plan));
+        let ending = world.run(&[forever(Trouble::NewPlanner, 0), forever(Trouble::NewCoordinator, 0)]);
+        assert!(
+            matches!(&ending, Err(Failure::Stuck(why)) if why.contains("another plan")),
+            "{:?}",
+            ending.err()
+        );
+    }
+}
+
+#[test]
+fn a_task_that_hangs_on_every_worker_is_named_and_fails_its_job() {
+    for (regions, parts, stage) in [(1, 1, Stage::Home), (6, 1, Stage::Home), (6, 16, Stage::Search)] {
+        let mut model = Model::with_parts(0, 6, 6, regions, parts);
+        (model.hardness, model.spec.max_replication) = (40.0, Some(2.0));
+        let mut world = World::lifelike(&model, 1, 0);
+        world.machines.hanging_stage = Some(stage);
+        let ending = world.run(&[]);
+        assert!(matches!(&ending, Err(Failure::Stuck(why)) if why.contains("hung")), "{:?}", ending.err());
+        let (told_at, _) = world.progress.iter().find(|(_, progress)| progress.stalled.is_some()).unwrap();
+        assert!(*told_at < 240.0, "{told_at}");
+    }
+}
+
+#[test]
+fn a_task_that_computes_for_far_longer_than_its_forecast_is_not_said_to_hang() {
+    let mut model = Model::with_parts(0, 4, 4, 4, 1);
+    model.surprises.insert(1, 200.0);
+    let mut world = World::lifelike(&model, 1, 0);
+    assert!(world.run(&[]).unwrap().seconds > 180.0);
+    assert!(world.progress.iter().all(|(_, progress)| progress.stalled.is_none()));
+}
+
+#[test]
 fn a_job_that_stands_still_fails_though_no_coordinator_lasts_for_the_time_allowed() {
     let model = Model::new(0, 4, 8, 8);
     let takeover = |turn| Fault { start: 20.0 * f64::from(turn), ..forever(Trouble::NewCoordinator, 0) };

@@ -79,6 +79,8 @@ impl<'a> World<'a> {
                 all: (0..count).map(machine).collect(),
                 cuts: BTreeSet::new(),
                 is_lifelike: false,
+                hanging_stage: None,
+                plans_differently: false,
             },
             dice: Dice(seed),
             now: 0.0,
@@ -332,7 +334,8 @@ impl<'a> World<'a> {
 
     fn poll_cpu(&mut self) {
         for (node, machine) in self.machines.all.iter().enumerate() {
-            if machine.answers() && !machine.is_hung && !machine.running.is_empty() {
+            let is_busy = !machine.running.is_empty() || !machine.hanging.is_empty();
+            if machine.answers() && !machine.is_hung && is_busy {
                 self.events.push(Event::Cpu(Meters {
                     node: name(node),
                     cpu_seconds: machine.cpu_seconds,
