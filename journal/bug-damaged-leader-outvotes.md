@@ -16,6 +16,9 @@ a leader's snapshot, unlike a member's own, is ahead of the entry before it. A m
 | differs from two that differ too, or of which one was filled | It raises etcd's alarm CORRUPT at the second such comparison. |
 | differs from the only other that answers, or cannot ask a host | It logs that, and raises the alarm after two minutes, unless the third has decided by then. |
 
+A comparison follows any change of the members. At first that went by their hosts, so a member that was replaced between two looks, ten seconds apart, was not compared
+for two minutes, and the first test below failed now and then. It now goes by their ids.
+
 Under the alarm etcd refuses whatever goes through its log, so nothing is acknowledged, committed or collected, and `status` gives the remedy.
 That remedy had a fault of its own: `restore` failed on a database that held this alarm, since it read the revision through the log.
 

@@ -51,6 +51,12 @@ def value_on(cluster, host: str) -> str:
     return connect_to(cluster.config, [host], patience=120).get("test").value
 
 
+def wait_until_all_have_agreed(cluster) -> None:
+    """With host0, whose next comparison is then two minutes away, unless the members change."""
+    note = cluster.dir / "host0/etcd/data/agreed.json"
+    until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == 3)
+
+
 @contextlib.contextmanager
 def starting(cluster):
     """`up` itself would wait for nodes that cannot join under an alarm."""
@@ -70,6 +76,7 @@ def test_a_damaged_leader_and_the_member_that_it_fills_do_not_outvote_the_good_o
     cluster.kestrel("backup", tmp_path / "backup")
     cluster.kestrel("restore", tmp_path / "backup", "--overwrite")
     cluster.wait_for(lambda status: len(voters(status)) == 3)
+    wait_until_all_have_agreed(cluster)
     crash(cluster, "host2")
     shutil.rmtree(cluster.dir / "host2")
     earlier = kept_aside(cluster, "host0")
@@ -114,9 +121,8 @@ def test_a_member_that_was_filled_is_a_witness_again_once_it_has_agreed(start_cl
     cluster = start_cluster(3)
     connect(cluster.config, patience=120).put("test", GOOD)
     cluster.kestrel("backup", tmp_path / "backup")
-    agreed = cluster.dir / "host0/etcd/data/agreed.json"
     cluster.kestrel("restore", tmp_path / "backup", "--overwrite")  # host0 fills the other two.
-    until(lambda: agreed.exists() and len(json.loads(agreed.read_text())["indexes"]) == 3)
+    wait_until_all_have_agreed(cluster)
     earlier, registry = kept_aside(cluster, "host0"), ProcessRegistry(cluster.config, "host0")
     damage(cluster, "host0")
 

@@ -32,7 +32,7 @@ log = logging.getLogger(__name__)
 
 #: Where a host supervisor serves `answer`.
 FILL_PATH = "/etcd-fill"
-#: Between two comparisons that agree. There is also one whenever a member has started, left or returned.
+#: Between two comparisons that agree. There is also one whenever a member has started, left, returned or been replaced.
 _PERIOD_SECONDS = 120
 #: Between two looks at who answers, and after a comparison that differed or failed.
 _RETRY_SECONDS = 10
@@ -44,6 +44,8 @@ _SLOW_SECONDS = 60
 class _Progress(NamedTuple):
     """How far a member had come, before it was compared."""
 
+    #: A host whose member is replaced between two looks shows that only by a new id.
+    member_id: int
     revision: int
     #: Of Raft's log.
     index: int
@@ -72,8 +74,8 @@ class CorruptionCheck:
         #: For each host, the index that its member had reached when it last agreed with this one.
         self._note = self._disk.data / "agreed.json"
         self._pid, self._due = 0, 0.0
-        #: The hosts of the last comparison, if they all agreed, and until when that will do.
-        self._agreement: tuple[set[str], float] = set(), 0.0
+        #: The ids of the members in the last comparison, if they all agreed, and until when that will do.
+        self._agreement: tuple[set[int], float] = set(), 0.0
         #: Since when every comparison has found this member alone.
         self._alone_since: float | None = None
 
@@ -82,16 +84,17 @@ class CorruptionCheck:
         process = self._registry.find("etcd")
         if not process or (process.pid == self._pid and time.monotonic() < self._due):
             return
-        hosts, until = self._agreement if process.pid == self._pid else (set(), 0.0)
+        compared, until = self._agreement if process.pid == self._pid else (set(), 0.0)
         self._pid, self._due = process.pid, time.monotonic() + _RETRY_SECONDS
         progress = self._progress()
-        if progress.keys() == hosts and time.monotonic() < until:
+        present = {each.member_id for each in progress.values()}
+        if present == compared and time.monotonic() < until:
             return
         self._agreement = set(), 0.0
         if found := self._compare(progress):
             self._note_agreement(found, progress)
             if len(set(found.hashes.values())) == 1:
-                self._agreement = set(progress), time.monotonic() + _PERIOD_SECONDS
+                self._agreement = present, time.monotonic() + _PERIOD_SECONDS
         if found and self._is_alone(found):
             self._settle(found, process)
         else:
@@ -155,15 +158,16 @@ class CorruptionCheck:
 
     def _progress(self) -> dict[str, _Progress]:
         """Of each voter that answers through the log, and so has caught up."""
-        voters, progress = [], {}
+        voters, progress = {}, {}
         with contextlib.suppress(UnavailableError, Rejected):
-            voters = [host for host, each in members(self._config, self._own).items() if not each.is_learner]
+            listed = members(self._config, self._own)
+            voters = {host: each.id for host, each in listed.items() if not each.is_learner}
         for host in self._config.hosts.keys() & voters:
             with contextlib.suppress(UnavailableError, Rejected):
                 member = connect_to(self._config, [host], 0)
                 revision = member.txn(then=[Get(DESIRED_MEMBERS)]).revision
                 if status := member.client.status(_RETRY_SECONDS):
-                    progress[host] = _Progress(revision, status[2])
+                    progress[host] = _Progress(voters[host], revision, status[2])
         return progress
 
     def _compare(self, progress: dict[str, _Progress]) -> _Comparison | None:
