@@ -14,9 +14,17 @@ turn.
 
 **Cost.** A few more requests for each commit. The store must now honour `If-Match` for every commit, and not only to mend a result.
 
-**Still open.** Someone who deletes both the paused run's probe and the winner's report, while both runs are paused, still defeats this. The run
-then finds its own manifest, all its rows and no probe, which is just what it finds when a rival has kept its result and tidied up, so no rule
-can fail it in the one case and not in the other. The sweeper's deletion cannot be made conditional on another object. Telling the two apart needs a
-mark that outlives the tidying. A file beside the result breaks the promise that only the result is left, and can be deleted too. A second
-write of the manifest breaks the promise that a report never changes. Readers refuse such a result with exit 12, and running the job again mends it.
-`test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` is expected to fail.
+**Later.** Removing the `_` files while both runs were paused, and so the probe with the report, still gave exit 0 over rows that were then deleted.
+The run found its own manifest, all its rows and no probe, which is also what it finds when a rival has kept its result and tidied up. So the sweeper now also puts a
+tombstone among the rows, `run-<run>-swept-by-<sweeper>.parquet`, before its last look at the report, and deletes it after them. A manifest without a probe does not count while another
+run's tombstone lies beside it. If that last look finds the run's own manifest, the sweeper takes its tombstone back; since someone may have relied on the manifest
+just before the tombstone came, the run leaves its rows to the sweeper. `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` and
+`test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_removed` show this. It costs a write for each rival that left rows, and one or two listings.
+Where the credential may not delete, the tombstones stay with those rows.
+
+**Why not otherwise.** A rival could leave a kept probe to its owner, but a killed owner's would stay for good, and a rerun could still not tell a removed probe from a tidied one.
+The sweeper could empty a row file by compare-and-swap first, but may be paused before that too, and a commit does not change the file's version.
+
+**The limit.** Someone who also picks the tombstone out of the run's Parquet files has removed every trace of the sweeper. Once the paused write lands, the store holds
+a report and its rows and nothing else, just as after any commit, so no rule can refuse the one and take the other, as long as a commit is one write and a dead run's rows are swept.
+Whoever deletes a run's Parquet files can ruin any result in any case. Readers refuse it with exit 12, and running the job again mends it.

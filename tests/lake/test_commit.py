@@ -215,9 +215,6 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
     assert names(out) == {"_report.json", *sizes}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a probe that was removed looks like one that a rival has kept"
-)
 def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(tmp_path, monkeypatch):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
     winner, its_sizes = upload(out := str(tmp_path / "out"))
@@ -237,3 +234,58 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(t
         for url in put_off:
             delete(url)
         assert report["files"].keys() <= names(out)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize("requests_before_the_pause", range(10))
+def test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_removed(
+    tmp_path, monkeypatch, requests_before_the_pause, is_killed
+):
+    """The late run then writes its manifest, and a rerun comes before it goes on, if it ever does."""
+    winner, its_sizes = upload(out := str(tmp_path / "out"))
+    late, sizes = upload(out)
+    is_paused, may_go_on, requests, reported = threading.Event(), threading.Event(), itertools.count(), []
+    create, delete = store.create, store.delete
+
+    def create_late(url, data):
+        is_paused.set()
+        may_go_on.wait()
+        is_created = create(url, data)
+        reported.append(Output(out).committed("same"))
+        if is_killed:
+            monkeypatch.setattr(late, "_withdraw", lambda: None)
+            raise errors.UnavailableError("killed")
+        return is_created
+
+    def commit_late():
+        with contextlib.suppress(errors.UnavailableError):
+            reported.append(late.commit({"job_key": "same"}, sizes))
+
+    def interpose(change):
+        def wrapped(*arguments, **options):
+            if not may_go_on.is_set() and next(requests) == requests_before_the_pause:
+                for name in names(out):
+                    if not name.endswith(".parquet"):
+                        delete(f"{out}/{name}")
+                may_go_on.set()
+                thread.join()
+            return change(*arguments, **options)
+
+        return wrapped
+
+    monkeypatch.setattr(store, "create", create_late)
+    (thread := threading.Thread(target=commit_late)).start()
+    is_paused.wait()
+    monkeypatch.setattr(store, "create", create)
+    monkeypatch.setattr(manifest, "in_parallel", map)
+    for name in ("delete", "replace", "put"):
+        monkeypatch.setattr(store, name, interpose(getattr(store, name)))
+    try:
+        with contextlib.suppress(errors.UnavailableError):
+            winner.commit({"job_key": "same"}, its_sizes)
+    finally:
+        may_go_on.set()
+        thread.join()
+    last = Output(out).committed("same") or commit(out, "same")
+    assert names(out) == {"_report.json", *last["files"]}
+    assert all(report == last for report in reported if report)

@@ -12,6 +12,9 @@ A sweeper may be paused for any time, while the result goes and a run whose file
 each run has a probe, which is empty at first and is settled once, by compare-and-swap. A sweeper settles it as swept
 before it deletes any of the run's files, and whoever relies on the run's manifest first settles it as kept. A run whose
 probe is settled or gone writes no further manifest, and one that was swept has none that counts. The probe is deleted last.
+
+A probe that someone has removed looks like one that was kept and tidied away. So a sweeper also puts a tombstone among the
+rows that it means to delete, named like them, so that no pattern removes it and spares them. It counts as the verdict swept.
 """
 
 from __future__ import annotations
@@ -43,6 +46,8 @@ log = logging.getLogger(__name__)
 
 #: Matches the name of anything that a run writes, but for the report. The group is the run.
 _RUN_FILE = re.compile(r"[._]*run-([0-9a-f]{16})-[^/]+")
+#: Matches the name of a tombstone. The groups are the run that is being swept, and the sweeper's.
+_TOMBSTONE = re.compile(r"run-([0-9a-f]{16})-swept-by-([0-9a-f]{16})\.parquet")
 #: How often a run writes its manifest. Each try after the first needs another run to have left a broken one.
 _COMMIT_TRIES_MAX = 4
 #: What a run's probe may hold.
@@ -118,6 +123,8 @@ class Standing(NamedTuple):
     is_whole: bool
     #: Whether any job may replace it: nothing of its result is left to lose, or nothing says whose that is.
     is_void: bool
+    #: Whether another run has put a tombstone among its rows, which are then that run's to delete or to spare.
+    is_condemned: bool = False
 
 
 def _damaged(found: store.Object, data: bytes, others: list[re.Match]) -> Standing:
@@ -129,6 +136,11 @@ def _damaged(found: store.Object, data: bytes, others: list[re.Match]) -> Standi
 def _listing(url: str) -> dict[str, store.Object]:
     url = store.locate(url)
     return {each.url[len(url) + 1 :]: each for each in store.below(url)}
+
+
+def _is_in_view(name: str) -> bool:
+    """Whether a reader that lists the folder takes this file for rows."""
+    return name[0] not in "._"
 
 
 def _lost(sizes: dict[str, int], found: dict[str, store.Object]) -> list[str]:
@@ -204,6 +216,8 @@ class Output:
             standing = self._inspect(report["job_key"])
             if standing and standing.is_whole:
                 return standing.report
+            if standing and standing.is_condemned and standing.report["run"] == self.run:
+                raise self.removed()
             if has_written or not is_able or not tries_left:
                 break
             if self._probe(self.run)[1] != _OPEN:
@@ -257,15 +271,21 @@ class Output:
                 report = integrity.parse_report(found.url, data)
             except WrongResultError:
                 return _damaged(found, data, [file for file in self._run_files() if file[1] != self.run])
-            is_swept = "run" in report and self._settle(report["run"], _KEPT) == _SWEPT
+            verdict = self._settle(report["run"], _KEPT) if "run" in report else _KEPT
+            is_condemned = verdict is None and self._is_condemned(report["run"])
             # Files are written before their manifest and swept before their probe, so they are listed after both.
             sizes, listing = report.get("files", {}), _listing(self.url)
             lost = _lost(sizes, listing)
-            is_whole = not (is_swept or lost) and self._is_intact(
+            is_whole = not (verdict == _SWEPT or is_condemned or lost) and self._is_intact(
                 found, report, [listing[name] for name in sizes]
             )
-            return Standing(found, report, is_whole, bool(sizes) and len(lost) == len(sizes))
+            return Standing(found, report, is_whole, bool(sizes) and len(lost) == len(sizes), is_condemned)
         return None
+
+    def _is_condemned(self, run: str) -> bool:
+        """This run's own tombstone does not count, since it looks at the report again before it deletes."""
+        tombstones = filter(None, map(_TOMBSTONE.fullmatch, _listing(self.url)))
+        return any(each[1] == run and each[2] != self.run for each in tombstones)
 
     def _is_intact(self, found: store.Object, report: dict, files: list[store.Object]) -> bool:
         """Reads another run's result through, once for each version of it."""
@@ -292,7 +312,7 @@ class Output:
         if standing and standing.is_whole:
             files = standing.report.get("files", {})
             if runs := {file[1] for file in listed if file[0] not in files}:
-                standing = self._sweep(runs)
+                standing = self._sweep(runs, standing.report.get("run"))
         if standing and standing.report.get("job_key") != job_key and not standing.is_void:
             # Releases that listed no checksums knew an input by its sizes and times, which prove too little.
             is_earlier = "files" in standing.report and "checksums" not in standing.report
@@ -302,19 +322,28 @@ class Output:
             )
         return standing
 
-    def _sweep(self, runs: set[str]) -> Standing | None:
-        """Deletes what these runs have written beside a whole result. Returns the report that stands by then."""
-        settled = set()
+    def _sweep(self, runs: set[str], winner: str | None) -> Standing | None:
+        """Deletes what these runs have written beside the `winner`'s result. Returns the report that stands by then."""
+        settled, rivals, tombstones = set(), set(), []
         for run in runs:
             with contextlib.suppress(KestrelError):
-                self._settle(run, _SWEPT)
+                if self._settle(run, _SWEPT) != _KEPT and run not in (winner, self.run):
+                    rivals.add(run)
                 settled.add(run)
+        for run in rivals and rivals & {file[1] for file in self._run_files() if _is_in_view(file[0])}:
+            tombstones.append(f"run-{run}-swept-by-{self.run}.parquet")
+            try:
+                store.put(f"{self.url}/{tombstones[-1]}", b"")
+            except KestrelError:
+                settled.remove(run)
         # A run that was kept may have committed since the last look, but cannot after this one.
         listed, standing = self._run_files(), self.standing()
         if standing and standing.is_whole:
             losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
             self._delete(file[0] for file in losers if file[1] in settled)
             self._complain_of([file[0] for file in losers if file[1] in runs - settled])
+        else:
+            self._delete(tombstones)
         return standing
 
     def _probe(self, run: str) -> tuple[store.Object | None, bytes | None]:
@@ -342,11 +371,12 @@ class Output:
         return list(filter(None, map(_RUN_FILE.fullmatch, _listing(self.url))))
 
     def _delete(self, names: Iterable[str]) -> None:
-        """Deletes files of runs, and only then their probes."""
+        """Deletes files of runs, and only then their probes and tombstones."""
         names = set(names)
         probes = names & {self._probe_name(_RUN_FILE.fullmatch(name)[1]) for name in names}
+        last = probes | set(filter(_TOMBSTONE.fullmatch, names))
         try:
-            for some in (names - probes, probes):
+            for some in (names - last, last):
                 list(in_parallel(store.delete, [f"{self.url}/{name}" for name in some]))
         except KestrelError:
             # A credential that may write need not be allowed to delete, so this does not fail the run.
@@ -354,7 +384,7 @@ class Output:
 
     def _complain_of(self, names: Iterable[str]) -> None:
         """Says so if rows stay behind, since a reader that lists the folder would take them for the result's."""
-        if rows := [name for name in names if name[0] not in "._"]:
+        if rows := list(filter(_is_in_view, names)):
             log.error(
                 "%s has files that are no part of a result and could not be deleted, such as %s; "
                 "read only those that %s lists, or delete the others",
