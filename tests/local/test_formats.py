@@ -1,6 +1,8 @@
 """The formats, types and metrics of input files, from `kestrel knn` through `verify` and `neighbors`."""
 
 import json
+import subprocess
+import sys
 
 import numpy as np
 import pyarrow as pa
@@ -117,3 +119,12 @@ def test_verify_follows_the_metric_and_the_queries(metric, has_queries, tmp_path
         9
     ]
     assert kestrel("verify", write(points, moved), out, *asked) == 12
+
+
+def test_an_input_may_have_more_files_than_a_process_may_hold_open(tmp_path):
+    (given := tmp_path / "in").mkdir()
+    for number, matrix in enumerate(np.split(VECTORS, ROWS // 2)):
+        write(given / f"{number:03}.npy", matrix)
+    for command in ("knn", "verify"):
+        limited = ["bash", "-c", 'ulimit -n 256 && exec "$@"', "-", sys.executable, "-m", "kestrel"]
+        subprocess.run([*limited, command, given, tmp_path / "out"], check=True)

@@ -4,6 +4,7 @@ import dataclasses
 import json
 import os
 import tempfile
+import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -27,6 +28,8 @@ from kestrel.verify.shuffle import LocalScratch
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
+#: `np.load` is not safe for threads in Python 3.11.
+_MAPPING = threading.Lock()
 
 
 @dataclass(frozen=True)
@@ -86,17 +89,19 @@ class _KeptValues:
 
 @dataclass(frozen=True)
 class _MatrixRows:
-    matrix: np.ndarray
+    """The file is mapped anew for each read, since a map holds it open, and an input may have very many."""
+
+    path: Path
+    start: int
+    rows: int
     first_id: int
     #: Row numbers came in no type.
     id_type = None
 
-    @property
-    def rows(self) -> int:
-        return len(self.matrix)
-
     def batches(self) -> Iterator[pa.RecordBatch]:
-        yield _batch(np.arange(self.first_id, self.first_id + self.rows, dtype=np.uint64), self.matrix)
+        with _MAPPING:
+            matrix = _mapped(self.path)[self.start : self.start + self.rows]
+        yield _batch(np.arange(self.first_id, self.first_id + self.rows, dtype=np.uint64), matrix)
 
 
 @dataclass(frozen=True)
@@ -272,17 +277,20 @@ def _files(path: Path) -> Iterator[Path]:
             yield from _files(child)
 
 
-def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
+def _mapped(path: Path) -> np.ndarray:
     if (dtype := RAW_TYPES.get(path.suffix.lower())) is None:
-        matrix = np.load(path, mmap_mode="r")
-    elif path.suffix.lower().endswith("vecs"):
+        return np.load(path, mmap_mode="r")
+    if path.suffix.lower().endswith("vecs"):
         (dim,) = np.fromfile(path, "<u4", 1).tolist()
-        matrix = np.memmap(path, [("dim", "<u4"), ("vector", dtype, (dim,))], "r")["vector"]
-    else:
-        matrix = np.memmap(path, dtype, "r", 8, tuple(np.fromfile(path, "<u4", 2).tolist()))
+        return np.memmap(path, [("dim", "<u4"), ("vector", dtype, (dim,))], "r")["vector"]
+    return np.memmap(path, dtype, "r", 8, tuple(np.fromfile(path, "<u4", 2).tolist()))
+
+
+def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
+    matrix = _mapped(path)
     step = min(_PIECE_ROWS, 1 + _BATCH_VALUES // max(matrix.shape[-1], 1))
     for start in range(0, len(matrix), step):
-        yield _MatrixRows(matrix[start : start + step], first_id + start)
+        yield _MatrixRows(path, start, min(step, len(matrix) - start), first_id + start)
 
 
 def _parquet_pieces(
