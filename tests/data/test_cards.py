@@ -115,3 +115,16 @@ def test_corrected_kept_values_are_no_repeat_but_the_same_ones_in_other_files_ar
     corrected = table.set_column(2, "card", pa.array(["other", *table["card"].to_pylist()[1:]]))
     with pytest.raises(errors.ConflictError, match="other values of card.*kestrel drop mended"):
         rig.client.ingest("mended", corrected, keep=["card", "amount"])
+
+
+def test_narrow_dictionaries_of_several_batches_are_joined(rig, tmp_path):
+    for number in range(2):
+        table = night(number)[:100]
+        tags = pa.DictionaryArray.from_arrays(
+            np.arange(100, dtype="i1"), table["id"].chunk(0).cast(pa.string())
+        )
+        tags = pa.ListArray.from_arrays(np.arange(101, dtype="i4"), tags)
+        rig.client.ingest("narrow", table.append_column("tags", tags), keep="tags")
+    (result := rig.client.run("narrow", "narrow", K, scores=True)).export(tmp_path / "out")
+    for found in (result.outliers(200), pq.read_table(tmp_path / "out")):
+        assert [row["tags"] == [str(row["id"])] for row in found.to_pylist()] == [True] * 200

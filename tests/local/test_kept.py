@@ -337,3 +337,27 @@ def test_sparks_times_are_kept_as_they_are_or_refused(tmp_path, nest, year):
     else:
         with pytest.raises(errors.InputError, match="column 'valid' has a time outside"):
             kestrel.knn(path, keep="valid")
+
+
+@pytest.mark.parametrize("nesting", ["struct", "list", "map"])
+def test_narrow_dictionaries_of_several_files_are_joined(tmp_path, nesting):
+    (given := tmp_path / "in").mkdir()
+    for start in (0, 100):
+        ids, offsets = range(start, start + 100), np.arange(101, dtype="i4")
+        tags = pa.DictionaryArray.from_arrays(np.arange(100, dtype="i1"), list(map(str, ids)))
+        nested = {
+            "struct": pa.StructArray.from_arrays([tags], ["a"]),
+            "list": pa.ListArray.from_arrays(offsets, tags),
+            "map": pa.MapArray.from_arrays(offsets, pa.array(ids), tags),
+        }
+        table = pa.table({"id": ids, "vector": [[float(at**2)] for at in ids], "tags": nested[nesting]})
+        pq.write_table(table, given / f"{start}.parquet")
+    out = str(tmp_path / "out")
+    assert not cli.main(["knn", str(given), out, "--keep", "tags", "--scores", "--regions", "2"])
+    assert not cli.main(["verify", str(given), out])
+    for found in (
+        kestrel.outliers(out, top=200),
+        kestrel.knn(given, keep=["tags"], scores=True).outliers(200),
+    ):
+        assert len(found) == 200
+        assert all(f"'{row['id']}'" in repr(row["tags"]) for row in found.to_pylist())

@@ -15,7 +15,7 @@ from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
 from kestrel.io import inputs
-from kestrel.io.kept import types_of
+from kestrel.io.kept import joinable, types_of
 from kestrel.results.neighbors import Neighbors, gather
 from kestrel.runtime import local
 
@@ -118,7 +118,7 @@ def knn(
         else:
             found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
         if kept:
-            columns = pa.concat_tables(kept.pieces()).drop_columns("id")
+            columns = pa.concat_tables(map(joinable, kept.pieces())).drop_columns("id")
             (source if queries is None else queries).check_unchanged()
             found = replace(found, kept=columns, report=found.report | {"kept": types_of(kept.schema)})
     for warning in filter(None, [found.report["plan"]["warning"], found.report.get("warning")]):

@@ -232,6 +232,22 @@ def without_dictionaries(kind: pa.DataType) -> pa.DataType:
     return kind.value_type if pa.types.is_dictionary(kind) else _with_children(kind, without_dictionaries)
 
 
+def joinable(piece: pa.Table) -> pa.Table:
+    """The same values. A dictionary inside a list or a struct gets indices that can count those of all pieces."""
+
+    def widened(kind: pa.DataType) -> pa.DataType:
+        if pa.types.is_map(kind):
+            return pa.map_(
+                *(f.with_type(widened(f.type)) for f in (kind.key_field, kind.item_field)), kind.keys_sorted
+            )
+        if pa.types.is_dictionary(kind) and kind.index_type.bit_width < 32:
+            return pa.dictionary(pa.int32(), kind.value_type, kind.ordered)
+        return _with_children(kind, widened)
+
+    schema = pa.schema(field.with_type(widened(field.type)) for field in piece.schema)
+    return piece if schema == piece.schema else piece.cast(schema)
+
+
 def _with_children(kind: pa.DataType, change: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
     plain = lambda field: field.with_type(change(field.type))
     if pa.types.is_struct(kind):
@@ -310,7 +326,7 @@ class Aligned:
             return (ids * np.uint64(0xD6E8FEB86659FD93) >> np.uint64(32)).astype(np.int64)
 
         parts = -(-count // JOIN_ROWS)
-        sides = {folder / "rows": numbered(), folder / "kept": pieces}
+        sides = {folder / "rows": numbered(), folder / "kept": map(joinable, pieces)}
         buckets = dealer.deal(sides, hashed, range(1 << 32), parts)
         joined = in_parallel(join, buckets, dealer.threads)
         windows = dealer.deal({folder / "window": joined}, np.asarray, range(count), len(buckets))

@@ -65,7 +65,9 @@ def join_kept(
         Aligned(in_parallel(ids_of, files), kept.pieces(), count) as aligned,
     ):
         for file in files:
-            with pa.ipc.new_stream(sink := pa.BufferOutputStream(), kept.schema, options=options) as stream:
+            with pa.ipc.new_stream(
+                sink := pa.BufferOutputStream(), aligned.table.schema, options=options
+            ) as stream:
                 stream.write_table(aligned.table.slice(start, file["rows"]))
             joined[file["path"]], start = ray.put(sink.getvalue().to_pybytes()), start + file["rows"]
         return joined

@@ -13,6 +13,7 @@ from kestrel.cluster.storage.manifest import DurableFile, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import NotFoundError
+from kestrel.io.kept import joinable
 from kestrel.results.ranking import row_schema
 
 # For more of a file's rows than this, fetching all of it is quicker than asking its node for each.
@@ -62,7 +63,7 @@ class StoredRows:
             folder, file = piece
             if is_shard(file):
                 return pa.table({"id": _ids_at(folder, file, np.arange(file.rows))})
-            return _table(folder.fetch(file), ["id", *names])
+            return joinable(_table(folder.fetch(file), ["id", *names]))
 
         folders = (self._batch(name) for name in ([batch] if batch else self.report["batches"]))
         from_shards = not self.report.get("kept")
