@@ -191,7 +191,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
 - [Two nodes could be given one folder](bug-shared-node-folder.md)
-- [A paused sweeper deleted a committed result (partly open)](bug-sweeper-deleted-commit.md)
+- [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
 - [A job committed files that had vanished since they were confirmed](bug-vanished-before-commit.md)
@@ -250,6 +250,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
+- [Narrow dictionaries inside a kept column failed the job](bug-narrow-dictionaries.md)
+- [`verify` held every matrix file open](bug-verify-open-matrices.md)
 - [After a restore, a dropped batch stayed short of copies](bug-dropped-batch-short-after-restore.md)
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
 - [After a restore, a dropped batch stays short of copies (open)](bug-dropped-batch-short-after-restore.md)

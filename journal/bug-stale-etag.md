@@ -4,11 +4,15 @@
 
 **Cause.** The gateway keeps the ETag of the last upload, and a file with an ETag was known by that and its size alone.
 
-**Fix.** Each such file's time is noted when the input is pinned, and must be the same before the commit, or once a local copy is made. The report's `input_times` is a digest of those times.
-A rerun that finds other times reads the input through, and takes the old result only if every ETag is its file's MD5, as when the same bytes were uploaded again.
+**Fix.** Such a file is now known by what is read from it. Each worker keeps a digest of every shard that it loads, and loads them all again before the commit. The driver reads those that no worker
+answers for, and hashes the bytes of the kept columns at the start and at the end. The report's `input_digest` covers both, and a driver that finds a report of its job,
+at the start or by losing a race, takes it only if its own input has that digest. The file's time must hold still too, which also catches a change that only a lost worker could have noticed.
+Without `--ray`, the files are hashed before they are copied, and the copy is checked against those hashes.
 
-**Test.** `test_an_input_that_changes_under_its_etag_fails_the_job` and `test_an_input_that_has_changed_under_its_etag_does_not_get_the_old_result`.
+A first fix went by the times alone, and where they differed required each ETag to be its file's MD5. That refused the same bytes if they were uploaded again in parts, believed a store that kept the time,
+and gave the result of overwritten bytes to the original ones once they were uploaded again.
 
-**Cost.** Two more requests for each file. Uploading the same bytes again now fails a job that is running, and after a multipart upload makes a rerun exit with a conflict.
-The store is still believed if it keeps size, ETag and time to the second, or if a result was computed from overwritten bytes and the first ones are then uploaded again.
-Only hashing every file on the driver would see that, which would send all of a bucket's input through one machine twice.
+**Test.** In `tests/lake/test_ray.py`, `test_an_input_that_changes_under_its_etag_fails_the_job` and all after it; `test_a_copy_never_mixes_two_versions_that_share_their_size_etag_and_time`.
+
+**Cost.** Input in a bucket is read once more: by the workers on Ray, and otherwise by the one process, which for a table includes the columns that it does not need. The driver reads kept columns two more times.
+A rerun reads the input through the driver, as it already does the result. Uploading the same bytes again fails a job on Ray that is running.

@@ -5,11 +5,12 @@ import os
 import re
 
 import kestrel
+import numpy as np
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from kestrel import cli, errors
-from kestrel.io.lake import manifest, store
+from kestrel.io.lake import copies, manifest, store
 from kestrel.io.shards import PinnedInput
 from kestrel.io.source import Reading
 
@@ -209,3 +210,28 @@ def test_committed_files_can_be_named_where_the_log_cannot_be_honoured(databrick
 def test_another_writers_file_counts_beside_those_of_databricks(databricks, publish):  # noqa: F811
     write(databricks / "from-pandas.parquet", 200)
     assert_reads(publish(databricks.parent), range(300))
+
+
+def test_a_partition_that_has_no_file_left_counts_as_dropped(sink, publish):  # noqa: F811
+    """That is how old days are cleared away, and Spark's log never learns of it."""
+    (sink / "a.parquet").unlink()
+    assert_reads(publish(sink.parent), range(100, 200))
+
+
+def test_a_copy_never_mixes_two_versions_that_share_their_size_etag_and_time(tmp_path, s3, monkeypatch):
+    def put(value: float) -> None:
+        np.save(path, np.full((1 << 16, 1), value, np.float32))
+        os.utime(path, (0, 0))
+
+    def read_and_change(self, size, read=store.Reader.read):
+        data = read(self, size)
+        put(2)
+        return data
+
+    np.save(tmp_path / "a.npy", np.ones((1 << 16, 1), np.float32))
+    s3.bucket().put_object(Key="a.npy", Body=(tmp_path / "a.npy").read_bytes())
+    os.utime(path := s3.folder / "lake/a.npy", (0, 0))
+    monkeypatch.setattr(copies, "_COPY_BYTES", 1 << 16)
+    monkeypatch.setattr(store.Reader, "read", read_and_change)
+    with pytest.raises(errors.InputError, match="was changed"):
+        kestrel.knn("s3://lake/a.npy", 1)

@@ -223,3 +223,59 @@ def test_an_input_that_has_changed_under_its_etag_does_not_get_the_old_result(sa
     assert "already committed" in sandbox.run("knn", url, out, *ON_RAY).stderr
     overwrite_behind_the_gateway(sandbox, url)
     assert "written since" in refusal(sandbox, errors.ConflictError, url, out)
+
+
+def two_payments(ids: list[int], amounts: list[int]) -> bytes:
+    table = pa.table({"id": ids, "vector": [[0.0], [1.0]], "amount": amounts})
+    pq.write_table(table, data := io.BytesIO(), compression="none")
+    return data.getvalue()
+
+
+def test_a_rerun_goes_by_what_the_input_holds_whatever_its_etags_and_times_say(sandbox):
+    def upload_in_parts(data: bytes) -> None:
+        upload = sandbox.s3.bucket().Object("parts/a.parquet").initiate_multipart_upload()
+        part = {"PartNumber": 1, "ETag": upload.Part(1).upload(Body=data)["ETag"]}
+        upload.complete(MultipartUpload={"Parts": [part]})
+
+    job = "s3://lake/parts", "s3://lake/of-parts", "--keep", "amount"
+    upload_in_parts(first := two_payments([1, 2], [5, 6]))
+    os.utime(path := sandbox.s3.folder / "lake/parts/a.parquet", (0, 0))
+    sandbox.run("knn", *job, *ON_RAY, "--workers", 2)
+    upload_in_parts(first)
+    assert "already committed" in sandbox.run("knn", *job, *ON_RAY).stderr
+    for other in (two_payments([2, 1], [5, 6]), two_payments([1, 2], [6, 5])):
+        path.write_bytes(other)
+        os.utime(path, (0, 0))
+        assert "written since" in refusal(sandbox, errors.ConflictError, *job)
+
+
+def test_an_input_that_was_restored_does_not_get_the_result_of_what_had_overwritten_it(sandbox):
+    url, out = "s3://lake/restored/a.parquet", "s3://lake/of-restored"
+    sandbox.s3.bucket().put_object(Key="restored/a.parquet", Body=two_points([1, 2]))
+    overwrite_behind_the_gateway(sandbox, url)
+    sandbox.hold("commit.before")
+    first = sandbox.popen("knn", url, out, *ON_RAY, "--workers", 1)
+    held = sandbox.wait_until_held("commit.before")
+    sandbox.s3.bucket().put_object(Key="restored/a.parquet", Body=two_points([1, 2]))
+    sandbox.hold("commit.before")
+    loser = sandbox.popen("knn", url, out, *ON_RAY, "--workers", 1)
+    sandbox.wait_until_held("commit.before", others=(held,))
+    held.unlink()
+    finish(first)
+    sandbox.release()
+    assert finish(loser, check=False).returncode == errors.ConflictError.exit_code
+    assert "written since" in refusal(sandbox, errors.ConflictError, url, out)
+
+
+@pytest.mark.parametrize("other", [([2, 1], [5, 6]), ([1, 2], [6, 5])], ids=["points", "kept"])
+def test_an_input_that_changes_under_its_size_etag_and_time_fails_the_job(sandbox, other):
+    sandbox.s3.bucket().put_object(Key="silent/a.parquet", Body=two_payments([1, 2], [5, 6]))
+    os.utime(path := sandbox.s3.folder / "lake/silent/a.parquet", (0, 0))
+    sandbox.hold("upload.before")
+    out = f"s3://lake/of-silent-{other[0][0]}"
+    job = sandbox.popen("knn", "s3://lake/silent", out, *ON_RAY, "--workers", 1, "--keep", "amount")
+    sandbox.wait_until_held("upload.before")
+    path.write_bytes(two_payments(*other))
+    os.utime(path, (0, 0))
+    sandbox.release()
+    assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)

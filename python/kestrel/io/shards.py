@@ -1,4 +1,4 @@
-"""Cuts a pinned input into shards, which workers read straight from the store. The driver decodes no vector but the first."""
+"""Cuts a pinned input into shards, which workers read straight from the store. As a rule, the driver decodes only the first vector."""
 
 from __future__ import annotations
 
@@ -28,6 +28,9 @@ from kestrel.io.lake.listing import RAW_TYPES, REQUESTS_AT_ONCE
 from kestrel.io.lake.pinning import PinnedFile
 from kestrel.io.sharding import shard_bounds
 from kestrel.io.source import Reading, keeps_any
+
+#: How many shards the driver holds, if it has to read them itself.
+_SHARDS_AT_ONCE = 4
 
 
 class _MatrixRows:
@@ -176,6 +179,12 @@ class PinnedInput:
         ids = self._columns[0], self.is_numbered, self._has_key
         return KeptColumns.of_pinned(self.files, self._file_edges[:-1], *ids, keep)
 
+    def kept_digests(self, keep: Sequence[str]) -> list[str]:
+        """For each file whose bytes are not in the fingerprint, a digest of its key and its columns to `keep`."""
+        names = [*self._columns[: self._has_key], *(name for name in keep if name != self._columns[0])]
+        files = [file for file in self.files if names and file.blocks is None]
+        return list(in_parallel(lambda file: pinning.ParquetRows(file).digest(names), files))
+
     def cut(self, workers: int) -> list[int]:
         """Cuts the rows as an ingest on so many nodes would, and returns the size of each shard."""
         self._shard_edges = shard_bounds(self.rows, self._shard_rows_max, self.rows, workers)
@@ -251,6 +260,8 @@ class JobInput:
         self._shards: list[tuple[PinnedInput, int]] = []
         #: The size of each shard.
         self.shard_rows: list[int] = []
+        #: By shard, a digest of the rows that were loaded, if only an ETag vouches for some file of their input.
+        self.digests: dict[int, int] = {}
 
     def cut(self, workers: int) -> None:
         """Chooses the shards. Call it once, before the input is sent to the workers."""
@@ -268,7 +279,28 @@ class JobInput:
 
     def load(self, shard: int) -> _native.Blob:
         """See `PinnedInput.load`."""
-        return PinnedInput.load(*self._shards[shard])
+        owner, number = self._shards[shard]
+        data = owner.load(number)
+        if not owner.contents.has_all:
+            self.record(shard, _native.shard_digest(data, 0))
+        return data
+
+    def record(self, shard: int, digest: int) -> None:
+        """Adds to `digests`. Raises `InputError` if the shard had other rows at another time."""
+        if self.digests.setdefault(shard, digest) != digest:
+            raise InputError(f"{self.describe(shard)} was changed while it was in use; start again")
+
+    def row_digests(self) -> list[int]:
+        """The sum of the `digests` of each input, however it was cut. It loads the shards that lack theirs."""
+        if not self._shards:
+            self.cut(1)
+        owners = {shard: owner for shard, (owner, _) in enumerate(self._shards) if not owner.contents.has_all}
+        for _ in in_parallel(self.load, sorted(owners.keys() - self.digests.keys()), _SHARDS_AT_ONCE):
+            pass
+        return [
+            sum(self.digests[shard] for shard, owner in owners.items() if owner is each) % 2**128
+            for each in self.inputs
+        ]
 
     def describe(self, shard: int) -> str:
         """See `PinnedInput.describe`."""

@@ -143,6 +143,13 @@ class JobWorker(TaskRunner):
         """How its threads have fared, by which the driver tells a starved worker from a hung one."""
         return thread_times()
 
+    def reread_input(self) -> dict[int, int]:
+        """The digests of the shards that it has loaded. Raises `InputError` if one has other rows by now."""
+        digests = self._config.input.digests.copy()
+        for shard in digests:
+            self._config.input.load(shard)
+        return digests
+
     @ray.method(concurrency_group="uploads")
     def upload(self, name: str, rows: ScratchFile, scores: ScratchFile | None, kept: bytes | None) -> Stored:
         """Writes a file of the result to the store, as its readers want it.

@@ -9,6 +9,7 @@ import json
 import os
 import time
 from collections.abc import Callable, Sequence
+from concurrent import futures
 
 from kestrel import _native
 from kestrel.core.options import JobOptions
@@ -68,15 +69,23 @@ def run_job(
     # Only what decides the answer is part of the key. The plan and the number of workers do not.
     answer = [[each.fingerprint() for each in source.inputs], options.k, options.scores]
     answer += [kept.schema.names] if kept else []
-    job_key, times = _digest(answer), _digest([each.contents.times for each in source.inputs])
-    if report := output.committed(job_key):
-        # An ETag can outlive its bytes, so one whose file has been written since has to be proved.
-        if report.get("input_times", times) != times and not all(
-            each.contents.are_etags_true() for each in source.inputs
-        ):
+    job_key = _digest(answer)
+    read_kept_digests = lambda: source.inputs[-1].kept_digests(keep) if kept else []
+    kept_digests = read_kept_digests()
+
+    def input_digest() -> str:
+        """Of what the key leaves to ETags, which can outlive their bytes."""
+        return _digest([source.row_digests(), kept_digests])
+
+    def of_this_input(report: dict) -> dict:
+        if "input_digest" in report and report["input_digest"] != input_digest():
             raise ConflictError(
                 f"{destination} holds the result of input that has been written since; remove it, or choose another name"
             )
+        return report
+
+    if report := output.committed(job_key):
+        of_this_input(report)
         observe({"note": "this job had already committed"})
         return report
     try:
@@ -91,6 +100,9 @@ def run_job(
                 # Leaving a Ray that has lost its head may end this process.
                 output.abandon()
                 raise
+        digest = finished and input_digest()
+        if read_kept_digests() != kept_digests:
+            raise InputError("the input's kept columns were changed while they were in use; start again")
         for each in source.inputs:
             each.require_unchanged()
     except BaseException:
@@ -98,7 +110,7 @@ def run_job(
         raise
     if not finished:
         if report := output.committed(job_key):
-            return report
+            return of_this_input(report)
         output.abandon()
         raise output.removed()
     report, stored = finished
@@ -106,13 +118,13 @@ def run_job(
     details = {
         "job_key": job_key,
         "inputs": [name for each in source.inputs for name in each.names],
-        "input_times": times,
+        "input_digest": digest,
         "id_type": source.id_type,
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},
     } | ({"kept": types_of(kept.schema)} if kept else {})
-    return output.commit(report | details | {"seconds": time.monotonic() - started}, sizes)
+    return of_this_input(output.commit(report | details | {"seconds": time.monotonic() - started}, sizes))
 
 
 def _digest(value: list) -> str:
@@ -201,8 +213,31 @@ class _Run:
             if stored := upload_results(
                 detector, self.head, self.output, files, uploaded, self.resources.wait_seconds, kept
             ):
+                self._reread_input(pool, detector)
                 return json.loads(driver.schedule.report(driver.now())), stored
         raise JobFailedError(f"workers were lost {_TURNS_MAX} times as they stored the result; run it again")
+
+    def _reread_input(self, pool: Pool, detector: FailureDetector) -> None:
+        """Has the workers read their shards again, and takes in the digests of those that answer."""
+        if all(each.contents.has_all for each in self.source.inputs):
+            return
+        replies = {name: actor.reread_input.remote().future() for name, (_, actor) in pool.current().items()}
+        deadline = time.monotonic() + self.resources.wait_seconds
+
+        def awaited() -> list[futures.Future]:
+            live = (name for name, node in detector.live_nodes().items() if node.actor and name in replies)
+            return [replies[name] for name in live if not replies[name].done()]
+
+        with detector.listening(lambda: None):
+            while (waiting := awaited()) and time.monotonic() < deadline:
+                futures.wait(waiting, _PROGRESS_SECONDS)
+                self.head.require()
+        for reply in filter(futures.Future.done, replies.values()):
+            if not (error := reply.exception()):
+                for shard, digest in reply.result().items():
+                    self.source.record(shard, digest)
+            elif isinstance(cause := getattr(error, "cause", None), InputError):
+                raise cause
 
     def _drive(self, driver: Driver, detector: FailureDetector, stalls: Stalls) -> list[dict]:
         """The files of the result, once the schedule has them all."""

@@ -6,7 +6,6 @@ A change may also be undone before the end, so each read in between is checked a
 """
 
 import contextlib
-import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -28,14 +27,15 @@ _BUCKET_READ_BYTES = 16 << 20
 class Contents:
     """A digest of each of these files that is on a disk, or has no ETag. Making or checking it reads them whole.
 
-    Of the others it has the times.
+    Of the others it has the times, unless it is told to read all.
     """
 
-    def __init__(self, files: Iterable[store.Object]):
+    def __init__(self, files: Iterable[store.Object], reads_all: bool = False):
         self._tagged, self._files = [], []
         for file in files:
-            (self._tagged if store.is_url(file.url) and file.version else self._files).append(file)
-        self.times = self._times_now()
+            is_tagged = store.is_url(file.url) and file.version and not reads_all
+            (self._tagged if is_tagged else self._files).append(file)
+        self._times = self._times_now()
         # Times still catch a change that is undone. A write through a memory map sets them only if its page was clean.
         for file in self._files:
             if not store.is_url(file.url):
@@ -45,31 +45,21 @@ class Contents:
         #: By URL, the hashes of each file's blocks, for `store.read` and for the engine.
         self.blocks = {file.url: hashes for file, hashes in zip(self._files, blocks, strict=True)}
 
+    @property
+    def has_all(self) -> bool:
+        """Whether it knows every file by its bytes."""
+        return not self._tagged
+
     def require_unchanged(self) -> None:
         """Raises `InputError` if any file has other bytes now, or has been written under its ETag."""
-        self.require_same_times()
+        for file, before, now in zip(self._tagged, self._times, self._times_now(), strict=True):
+            if before != now:
+                raise file.changed()
         for file, before, now in zip(self._files, self.digests, _hashed(self._files)[0], strict=True):
             if before != now:
                 raise InputError(
                     f"{file.url} was changed or removed while it was in use; start again once nothing writes to it"
                 )
-
-    def require_same_times(self) -> None:
-        """Raises `InputError` if a file that has an ETag has been written since."""
-        for file, before, now in zip(self._tagged, self.times, self._times_now(), strict=True):
-            if before != now:
-                raise file.changed()
-
-    def are_etags_true(self) -> bool:
-        """Whether each ETag is the MD5 of its file, as after a plain upload to S3. It reads them whole."""
-
-        def is_true(file: store.Object) -> bool:
-            digest = hashlib.md5(usedforsecurity=False)
-            for start in range(0, file.size, _BUCKET_READ_BYTES):
-                digest.update(store.read(file, start, start + _BUCKET_READ_BYTES))
-            return digest.hexdigest() == file.version
-
-        return all(in_parallel(is_true, self._tagged))
 
     def _times_now(self) -> list[float | None]:
         return list(in_parallel(store.written_at, [file.url for file in self._tagged], REQUESTS_AT_ONCE))

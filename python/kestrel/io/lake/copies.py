@@ -133,11 +133,10 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
     if not pinned.is_table and not store.is_url(pinned.name):
         return [Path(file.object.url) for file in pinned.files]
     id_column, *vector_columns = pinning.column_names(columns)
-    contents = Contents(file.object for file in pinned.files)
+    contents = Contents((file.object for file in pinned.files), reads_all=True)
     files = [file.checked_by(contents) for file in pinned.files]
     if not (copies := list(filter(None, in_parallel(copy, files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
-    contents.require_same_times()
     return copies
 
 

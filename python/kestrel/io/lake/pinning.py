@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+import xxhash
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError, NotFoundError
@@ -231,14 +232,28 @@ class ParquetRows:
                 if at != end:
                     raise OSError("a column ends early")
 
-    def _batch_rows(self, number: int, stored: Sequence[str]) -> int:
-        group = self._file.metadata.row_group(number)
-        chunks = map(group.column, range(group.num_columns))
-        paths = tuple(f"{name}." for name in stored)
-        size = sum(
-            each.total_uncompressed_size for each in chunks if f"{each.path_in_schema}.".startswith(paths)
+    def digest(self, names: Sequence[str]) -> str:
+        """Of the bytes in which the file holds any of these columns."""
+        digest, stored = (
+            xxhash.xxh3_128(),
+            [self._stored[name].name for name in names if name in self._stored],
         )
-        return 1 + _BATCH_BYTES * group.num_rows // max(size, 1)
+        for group in range(self._file.num_row_groups):
+            for chunk in self._chunks(group, stored):
+                start = min(filter(None, [chunk.dictionary_page_offset, chunk.data_page_offset]), default=0)
+                stop = start + chunk.total_compressed_size
+                for at in range(start, stop, _BUFFER_BYTES):
+                    digest.update(store.read(self._pinned.object, at, min(stop, at + _BUFFER_BYTES)))
+        return digest.hexdigest()
+
+    def _chunks(self, number: int, stored: Sequence[str]) -> list[pq.ColumnChunkMetaData]:
+        group, paths = self._file.metadata.row_group(number), tuple(f"{name}." for name in stored)
+        chunks = map(group.column, range(group.num_columns))
+        return [each for each in chunks if f"{each.path_in_schema}.".startswith(paths)]
+
+    def _batch_rows(self, number: int, stored: Sequence[str]) -> int:
+        size = sum(each.total_uncompressed_size for each in self._chunks(number, stored))
+        return 1 + _BATCH_BYTES * self._file.metadata.row_group(number).num_rows // max(size, 1)
 
     def _live(self, batch: pa.RecordBatch, names: Sequence[str], position: int) -> pa.RecordBatch:
         columns = [
