@@ -237,11 +237,17 @@ def test_two_hosts_keep_their_very_last_write_when_one_disk_is_lost(start_cluste
 def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
-    wait_until_applied(cluster, "host2")
-    crash(cluster, "host2")
-    etcd.put("test", "kept")
-    wait_until_applied(cluster, "host0", "host1")
-    crash(cluster, "host0", "host1")
+    logs = [cluster.dir / host / "etcd/data/member/wal" for host in ("host0", "host1")]
+    while True:
+        wait_until_applied(cluster, "host2")
+        crash(cluster, "host2")
+        etcd.put("test", "kept")
+        wait_until_applied(cluster, "host0", "host1")
+        crash(cluster, "host0", "host1")
+        if last_position(logs[0]) == last_position(logs[1]):
+            break
+        # The crash caught an entry on its way. The members rightly wait for a broken log that ends elsewhere.
+        cluster.up()
     (cluster.dir / "host0/etcd/data/member/snap/db").write_bytes(b"garbage" * 10_000)
     cluster.up()
     assert etcd.get("test").value == "kept"

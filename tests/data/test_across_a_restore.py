@@ -295,9 +295,9 @@ def test_a_restore_leaves_no_dropped_batch_short_of_copies(start_rig):
         rig.client.ingest("cards", rig.points(100, 100 * number), batch=name)
         for number, name in enumerate(("early", "late", "live"))
     )
-    rig.arm("task.route.start")
+    held = rig.arm("task.route.start", "always hold")  # Or a second attempt at the task would finish the job.
     rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--detach")
-    held = rig.caught("task.route.start")
+    rig.until(lambda: any(job["state"] == "running" for job in rig.client.jobs()))
     rig.client.drop("cards", "early")
     rig.kestrel("backup", rig.folder / "backup")
     rig.client.cancel("night")
