@@ -8,7 +8,8 @@ which was the host's number of nodes, so the launcher's retries got no process. 
 
 **Fix.** The raylet's limit is out of reach, since the launcher starts only one worker for each node at a time. And the launcher's pause grows to 20 s while a node's workers fail to join.
 It begins afresh when one joins, or the node restarts.
+The launcher's own timeout grew by 30 s with each such death, so the fifth in a row left a node without a worker for 150 s. It now stops at 90 s.
 
-**Test.** `test_a_worker_that_is_killed_before_ray_knows_it_is_replaced` and `test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports` in `tests/cluster/test_supervision.py`.
+**Test.** `test_a_worker_that_is_killed_before_ray_knows_it_is_replaced` and `test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports` in `tests/cluster/test_supervision.py`, and the test between them.
 
-**Cost.** A node whose workers have failed to join several times waits up to 20 s for the next. A death before registering still costs the launcher's own timeout: 30 s, and 60 s more if it happens again.
+**Cost.** A node whose workers have failed to join several times waits up to 20 s for the next. A death before registering still costs the launcher's own timeout: 30 s, then 60 s, and 90 s for each further one.

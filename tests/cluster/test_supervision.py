@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from kestrel.cluster.etcd import connect
+from kestrel.cluster.launcher import ActorLauncher
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
 
@@ -95,6 +96,14 @@ def test_a_worker_that_is_killed_before_ray_knows_it_is_replaced(start_cluster):
     for pid in successors:
         os.kill(pid, signal.SIGKILL)
     cluster.wait_for(lambda status: workers(status)[node["name"]] not in {None, *successors, *known})
+
+
+def test_the_wait_for_a_starting_worker_stays_short_however_many_have_died_unseen(cluster):
+    """A cluster must be whole two minutes after the last fault. To kill that many for real takes seven minutes."""
+    launcher = ActorLauncher(cluster.config, connect(cluster.config), epoch=0)
+    launcher._membership.close()
+    launcher._overdue["node1"] = 20
+    assert launcher._patience("node1") <= 100 * cluster.config.oversubscription
 
 
 def test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports(start_cluster, tmp_path):

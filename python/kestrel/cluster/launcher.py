@@ -27,8 +27,9 @@ from kestrel.runtime.member import Member
 log = logging.getLogger("kestrel.cluster.launcher")
 
 #: An actor that has not joined by then is given up: Ray can lose one whose host has only just come back.
-#: Each node's next try gets as long again, so that a start that is merely slow ends up with time enough.
-START_SECONDS = 30
+#: A node's later tries get longer, in case a start is merely slow; the last repeats. It must leave time to
+#: recover within two minutes, since a process that dies before it has registered is noticed in no other way.
+START_SECONDS = (30, 60, 90)
 #: The pauses after a node's failures in a row; the last repeats. A worker's port stays taken for a minute after
 #: its death and a host has four for each node, so a node whose workers cannot join must not be given many.
 RETRY_SECONDS = (0.5, 1.5, 5, 15, 20)
@@ -47,6 +48,10 @@ class _Failures(NamedTuple):
     incarnation: int
     count: int
     retry_at: float
+
+
+def _step(steps: tuple[float, ...], count: int) -> float:
+    return steps[min(count, len(steps) - 1)]
 
 
 def _open_head(etcd: Etcd, head: Entry) -> None:
@@ -107,11 +112,11 @@ class ActorLauncher:
         return _Starting(member.incarnation, actor, joined, time.monotonic())
 
     def _patience(self, name: str) -> float:
-        return START_SECONDS * (1 + self._overdue[name]) * self._config.oversubscription
+        return _step(START_SECONDS, self._overdue[name]) * self._config.oversubscription
 
     def _count_failure(self, member: Member) -> None:
         count = self._failures[member.name].count if member.name in self._failures else 0
-        pause = RETRY_SECONDS[min(count, len(RETRY_SECONDS) - 1)]
+        pause = _step(RETRY_SECONDS, count)
         self._failures[member.name] = _Failures(member.incarnation, count + 1, time.monotonic() + pause)
 
     def _review(self, members: dict[str, Member]) -> None:
