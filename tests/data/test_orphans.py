@@ -7,6 +7,7 @@ import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.etcd import Delete, Put
 from kestrel.cluster.storage import datasets, keys
+from kestrel.core.parallel import in_parallel
 
 
 class Story:
@@ -25,6 +26,10 @@ class Story:
         self.rig.client.ingest(dataset, table, batch=name, keep=["card"] if card else ())
         self._note(f"{dataset} {alias}", self.live(dataset)[name])
 
+    def ingest_each(self, names, alias: str, **options):
+        """Several datasets at once, since each ingest waits for the nodes' next pass."""
+        list(in_parallel(lambda dataset: self.ingest(dataset, alias, **options), names, len(names)))
+
     def run(self, dataset: str, job: str, k: int = 3):
         result = self.rig.client.run(dataset, job, k, regions=2)
         self.exports[job] = result.to_arrow().sort_by("id")
@@ -38,6 +43,17 @@ class Story:
         """Returns once whatever the drop set free has left every disk."""
         datasets.drop(self.rig.etcd, dataset, [name])
         self.collect()
+
+    def misdate(self, dataset: str, year: str):
+        """Makes it as if the batch `b` had been ingested by a client whose clock was wrong."""
+        record = self.rig.etcd.get(keys.batch(dataset, "b"))
+        self.rig.etcd.put(record.key, record.value | {"ingested_at": f"{year}-01-01T00:00:00+00:00"})
+
+    def lose(self, alias: str):
+        """Deletes every copy of a folder's files."""
+        for path, nodes in self.rig.listed(self.folders[alias]).items():
+            for node in nodes:
+                self.rig.path(node, path).unlink()
 
     def collect(self):
         datasets.purge_dropped(self.rig.etcd)
@@ -283,54 +299,64 @@ def test_a_drop_spares_kept_columns_until_the_nodes_have_told_of_their_orphans(s
 
 @pytest.fixture(scope="module")
 def twins(start_module_rig):
-    """Each dataset has a batch `a`, and an orphan of a batch `b`. In two, the backup has an earlier copy of `b`."""
-    rig, names = start_module_rig(3), ("repeated", "damaged", "left", "revived")
+    """Each dataset has a batch `a`, and an orphan of a batch `b`. In some, the backup has an earlier copy of `b`."""
+    rig, earlier = start_module_rig(3), ("left", "revived", "fast", "mended")
+    names = (*earlier, "repeated", "damaged", "lost", "slow", "read")
     story, backup = Story(rig), rig.folder / "backup"
-    for dataset in names:
-        story.ingest(dataset, "base", name="a", first_id=1000, card="c")
-    for dataset in ("left", "revived"):
-        story.ingest(dataset, "old", card="c")
+    story.ingest_each(names, "base", name="a", first_id=1000, card="c")
+    story.ingest_each(earlier, "old", card="c")
+    story.misdate("fast", "2999")
     story.run("left", "left-1")  # Its kept columns hold that copy on the disks.
     rig.kestrel("backup", backup)
-    for dataset in ("left", "revived"):
-        story.drop(dataset)
-    for dataset in names:
-        story.ingest(dataset, "orphan", card="c")
+    for dataset in earlier:
+        datasets.drop(rig.etcd, dataset, ["b"])
+    story.collect()
+    story.ingest_each(names, "orphan", card="c")
+    story.run("read", "read-1")
     rig.kestrel("restore", backup, "--overwrite")
     rig.cluster.wait_for(lambda status: all(node["worker_pid"] for node in status["nodes"]))
-    rig.until(lambda: not rig.etcd.list(keys.UNHEARD) and len(rig.etcd.list(keys.LABELS)) == len(names))
+    rig.until(lambda: not rig.etcd.list(keys.UNHEARD) and len(rig.etcd.list(keys.LABELS)) > len(names))
     return story
 
 
-@pytest.mark.parametrize("dataset", ["revived", "damaged"])
+@pytest.mark.parametrize("dataset", ["revived", "fast", "damaged", "lost"])
 def test_an_orphan_is_still_wanted_after_the_drop_of_a_copy_that_could_not_stand_for_it(twins, dataset):
-    """One copy was dropped before the orphan was ingested. The other is dropped because `adopt` asks for that."""
+    """Two copies were dropped before the orphan was ingested. The others go because `adopt` or `status` asks for that."""
     rig, orphan = twins.rig, twins.folders[f"{dataset} orphan"]
     if dataset == "damaged":
         twins.ingest(dataset, "twin", card="c")
-        for path, nodes in rig.listed(twins.folders["damaged twin"]).items():
-            for node in nodes:
-                rig.path(node, path).unlink()
+        twins.lose("damaged twin")
         rig.kill("node2")
         reply = twins.orphans("adopt", orphan, check=False)
         rig.cluster.up()
         assert "`kestrel drop damaged b`, and adopt again" in reply.stderr
+    if dataset == "lost":
+        twins.ingest(dataset, "twin", card="c")
+        assert "whole copy" in twins.orphans("adopt", orphan).stdout
+        twins.lose("lost twin")
+        rig.until(lambda: not any(rig.listed(twins.folders["lost twin"]).values()))
     twins.drop(dataset)
     reply = twins.kestrel("run", dataset, "--job", f"{dataset}-1", "--k", 3, check=False)
     assert reply.returncode == 4 and orphan in reply.stderr
     twins.orphans("adopt", orphan)
 
 
-@pytest.mark.parametrize("dataset", ["repeated", "left"])
-def test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back(twins, dataset):
-    orphan = twins.folders[f"{dataset} orphan"]
-    if dataset == "repeated":
-        twins.ingest(dataset, "twin", card="c")
-    else:
-        assert "whole copy" in twins.orphans("adopt", orphan).stdout
-    twins.drop(dataset)
-    assert len(twins.rig.client.run(dataset, f"{dataset}-2", 3)) == 200
+def test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back(twins):
+    client, names = twins.rig.client, ("left", "repeated", "slow", "read", "mended")
+    # As `status` advises, the revived copy whose files are gone is dropped, and ingested again.
+    twins.rig.until(lambda: not any(twins.rig.listed(twins.folders["mended old"]).values()))
+    client.drop("mended", "b")
+    twins.ingest_each(names[1:], "twin", card="c")
+    twins.misdate("slow", "1999")
+    assert "whole copy" in twins.orphans("adopt", "left orphan").stdout
+    for dataset in names:
+        client.drop(dataset, "b")
+    twins.collect()
+    for dataset in names:
+        assert len(client.run(dataset, f"{dataset}-2", 3)) == 200
     twins.orphans("adopt", "--all")
-    assert twins.live(dataset).keys() == {"a"}
-    twins.orphans("adopt", orphan)  # Its files were kept, for one who asks for it by name.
-    assert len(twins.rig.client.run(dataset, f"{dataset}-3", 3)) == 400
+    twins.collect()
+    assert all(twins.live(dataset).keys() == {"a"} for dataset in names) and twins.reads_as_before("read-1")
+    for dataset in ("repeated", "left"):  # Their files were kept, for one who asks for them by name.
+        twins.orphans("adopt", f"{dataset} orphan")
+        assert len(client.run(dataset, f"{dataset}-3", 3)) == 400

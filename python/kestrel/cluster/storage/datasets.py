@@ -157,7 +157,7 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     if unknown := [name for name in names if name not in live]:
         raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
     chosen = [live[name] for name in names]
-    twins.note_later_ingests(etcd, dataset, chosen)
+    twins.note_drop(etcd, dataset, chosen)
     return drop_exactly(etcd, dataset, chosen)
 
 
