@@ -220,7 +220,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### Replication and memory
 
 - [A bot across a border took four times `--memory`](bug-bot-across-a-border.md)
-- [Millions of tiny groups of near-duplicates can outgrow `--memory` (open)](bug-cut-groups-outgrow-memory.md)
+- [Millions of tiny groups of near-duplicates outgrew `--memory`](bug-cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
 - [On whole numbers and categories, a job copied three times its forecast](bug-forecast-missed-exact-ties.md)
 - [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
@@ -229,6 +229,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Among a few regions, one sender's sketches took more than `--memory`](bug-one-sender-outgrew-memory.md)
 - [Spare copies took an undisturbed job over its limit, and an overrun had no bound](bug-optional-bytes-broke-the-limit.md)
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
+- [Planning for wide vectors outgrew `--memory`](bug-probes-outgrew-memory.md)
 - [Queries among repeated vectors took seven times `--memory`](bug-queries-among-repeats.md)
 - [The reported replication left out what earlier coordinators and runs had spent](bug-report-forgot-earlier-turns.md)
 - [Enough losses in one job take it over its limit on replication](bug-several-faults-pass-the-limit.md)
@@ -239,6 +240,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Coordinators that only made lost work good counted towards a job's failure](bug-redone-work-was-no-progress.md)
 - [Lists that end among ties took four times `--memory`](bug-reverse-matches-outgrew-memory.md)
 - [Several faults in one job can take it over its limit on replication](bug-several-faults-pass-the-limit.md)
+- [Regions of about k points took four times `--memory`](bug-short-regions-outgrew-memory.md)
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)

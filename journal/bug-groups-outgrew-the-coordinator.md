@@ -11,4 +11,4 @@ Those, and the parts that a border cuts, go in a file to `score-rank`, which joi
 **Test.** `thousands_of_groups_reach_the_coordinator_only_as_the_largest`, and `test_hundreds_of_repeated_vectors_are_counted_whole` for the counts.
 
 **Cost.** Two new kinds of file, which count as replication: it rose from 0.43 to 0.45 in that job of four dimensions. The excess counts are stored on two hosts, so that a loss while scoring still repeats no search.
-`score-rank` now runs for every scoring. Its memory [still grows](bug-cut-groups-outgrow-memory.md) with the groups that borders cut, but not with repeated vectors. A receipt's `duplicates` became `duplicate_groups`.
+`score-rank` now runs for every scoring. Its memory still grew with the groups that borders cut, which was [mended later](bug-cut-groups-outgrow-memory.md). A receipt's `duplicates` became `duplicate_groups`.

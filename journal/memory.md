@@ -56,8 +56,7 @@ there before the job. The plan said 438.
 - The pairs that other *regions* find for a segment are held whole. The planner [now counts them](bug-pairs-abroad-overran-memory.md), as far as its probes see them.
 - So are the k nearest *hubs* of each local point, from each sender. Only the search for them is bounded, to k ÷ 4 matches for each point at a time. It had no limit, and a bot at the centre of
   20,000 points in 64 dimensions peaked at 396 MiB of 128. It now peaks at 122, in up to 2.7 times the CPU time on such data.
-- The model is an estimate, and a few inputs pass it a little. Beyond the interpreter, 30,000 points of noise in 128 regions at k = 300 grew by 1.25 times their limit of 128 MiB, in `shrink`.
-  Planning 12,000 vectors of 1,024 dimensions took 1.11 times a limit of 160.
+- The model is an estimate. Two inputs that passed it a little proved to pass it more as they grew, and were mended: [regions of about k points](bug-short-regions-outgrew-memory.md), and [wide vectors](bug-probes-outgrew-memory.md).
 - An index is copied once more to be saved. Building it takes the same two copies, so streaming it would lower no peak.
 
 ## Wrong guesses

@@ -18,19 +18,21 @@ MEASURED = (
     "import sys; from kestrel import cli; assert not cli.main(sys.argv[1:]); "
     "print(open('/proc/self/status').read())"
 )
-UNTIL_PRICED = """
+UNTIL_STAGE = """
 import os, pathlib, sys
 from kestrel.core.options import JobOptions
 from kestrel.io import inputs
 from kestrel.runtime import local
 
+path, folder, stage, k, regions, mib = *sys.argv[1:4], *map(int, sys.argv[4:])
+
 def observe(event):
-    if event.get("progress", {}).get("stage") == "balance":
+    if event.get("progress", {}).get("stage") == stage:
         print(open("/proc/self/status").read(), flush=True)
         os._exit(0)
 
-with inputs.opened(sys.argv[1]) as source:
-    local.run_job(source.points, pathlib.Path(sys.argv[2]), JobOptions(20, regions=2), memory=80 << 20, observe=observe)
+with inputs.opened(path) as source:
+    local.run_job(source.points, pathlib.Path(folder), JobOptions(k, regions=regions), memory=mib << 20, observe=observe)
 """
 
 
@@ -128,6 +130,11 @@ def noise_in_halves():
     return np.random.default_rng(0).standard_normal((165_000, 32))
 
 
+def little_noise():
+    """Its regions have about k points. Those with fewer give no finite radius, and are told k by every other region."""
+    return np.random.default_rng(0).standard_normal((7000, 8))
+
+
 def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> float:
     """The peak of a job that has 128 MiB, over that. Its rows must be those of one ample region."""
     points = np.random.default_rng(1).permutation(points).astype(np.float32)
@@ -148,20 +155,30 @@ def share_of_limit(folder: Path, points: np.ndarray, k: int, regions: int) -> fl
         (huge_values, 20, 1),
         (pairs_of_categories, 400, 4),
         (noise_in_halves, 30, 2),
+        (little_noise, 1000, 7),
     ],
 )
 def test_skewed_points_stay_within_memory_and_get_the_same_rows(tmp_path, make, k, regions):
     assert share_of_limit(tmp_path, make(), k, regions) < 1
 
 
+def share_of_limit_before(
+    stage: str, folder: Path, shape: tuple[int, int], k: int, regions: int, mib: int
+) -> float:
+    """The peak of a job on noise that is ended when it comes to `stage`, over its limit."""
+    np.save(source := folder / "in.npy", np.random.default_rng(0).standard_normal(shape, np.float32))
+    interpreter, _ = run(cloud(10, 2, 2), folder / "idle")
+    command = [sys.executable, "-c", UNTIL_STAGE, source, folder, stage, *map(str, (k, regions, mib))]
+    return (peak_mib(subprocess.check_output(command, text=True)) - interpreter) / mib
+
+
 def test_the_search_of_a_large_region_is_priced_within_memory(tmp_path):
     """In noise, every probe is near the region's whole sample. The job is ended before its long search."""
-    np.save(
-        source := tmp_path / "in.npy", np.random.default_rng(0).standard_normal((1_100_000, 24), np.float32)
-    )
-    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
-    status = subprocess.check_output([sys.executable, "-c", UNTIL_PRICED, source, tmp_path], text=True)
-    assert peak_mib(status) - interpreter < 80
+    assert share_of_limit_before("balance", tmp_path, (1_100_000, 24), 20, 2, 80) < 1
+
+
+def test_wide_vectors_are_planned_within_memory(tmp_path):
+    assert share_of_limit_before("route", tmp_path, (48_000, 1024), 50, 4, 160) < 1
 
 
 def tiny_groups(rows: int) -> np.ndarray:
@@ -171,24 +188,11 @@ def tiny_groups(rows: int) -> np.ndarray:
     return points
 
 
-TINY_GROUPS_OPTIONS = "--k=1", "--regions=64", "--scores"
-
-
-def test_half_a_million_parts_of_groups_are_joined_within_memory(tmp_path):
+def test_the_parts_of_tiny_groups_are_joined_within_memory(tmp_path):
     interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
-    peak, report = run(tiny_groups(3_400_000), tmp_path / "tight", *TINY_GROUPS_OPTIONS, "--memory=88MiB")
-    assert peak - interpreter < 88 and len(report["duplicate_groups"]) == 200
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one task joins all the groups that borders cut"
-)
-def test_what_one_task_reads_to_join_groups_does_not_grow_with_the_data(tmp_path):
-    reports = [
-        run(tiny_groups(rows), tmp_path / str(rows), *TINY_GROUPS_OPTIONS)[1] for rows in (50_000, 200_000)
-    ]
-    small, large = (report["kinds"]["group-parts"]["read_bytes"] for report in reports)
-    assert large < 2 * small
+    options = "--k=1", "--regions=160", "--scores", "--memory=72MiB"
+    peak, report = run(tiny_groups(3_400_000), tmp_path / "tight", *options)
+    assert peak - interpreter < 72 and len(report["duplicate_groups"]) == 200
 
 
 def test_queries_among_repeats_are_planned_for_all_the_copies_that_travel(tmp_path):

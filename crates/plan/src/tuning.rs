@@ -17,6 +17,10 @@ pub const POINTS_PER_PROBE: usize = 2048;
 pub const PROBES_MIN: usize = 256;
 /// The most probes. They count a job's sketches with a standard error of 1 to 3% (`journal/forecast.md`).
 pub const PROBES_MAX: usize = 4096;
+/// The share of a task's memory that the probes' lists may fill. `plan` holds them up to three times while it reads them.
+pub const LISTS_MEMORY_SHARE: f64 = 0.25;
+/// The fewest probes, where memory is too short for the lists of more.
+pub const PROBES_IN_SHORT_MEMORY_MIN: usize = 32;
 /// A probe lists this many times k of its nearest points. For 96 to 98% of probes, k of those lie in their own region.
 pub const LISTED_POINTS_PER_NEIGHBOUR: usize = 6;
 /// But at least this many, since the probe sample cannot set a limit for fewer.
@@ -197,7 +201,11 @@ pub const EQUAL_DISTANCES_MIN: usize = 3;
 pub const TIES_LISTED_MIN: usize = 8;
 /// A pair with a point of another region: two places and a distance, held both as they are and as a message.
 pub const PAIR_BYTES: f64 = 32.0;
-/// What such a pair takes beyond that while its part is merged, if its distance ties and must be told again exactly.
+/// The same pair while only its rough distance is known: a position and a bound, held as they came and by position.
+pub const ROUGH_PAIR_BYTES: f64 = 16.0;
+/// A region that is sampled as having up to this many times k points may truly have no more than k.
+pub const SHORT_REGION_LISTS: f64 = 1.5;
+/// What a pair takes beyond [`PAIR_BYTES`] while its part is merged, if its distance ties and must be told again exactly.
 pub const TIE_BYTES: f64 = 32.0;
 /// What a receiver holds for a refined sketch, for each of k: its candidates, its levels and its reverse matches.
 pub const SKETCH_BYTES_PER_NEIGHBOUR: f64 = 28.0;

@@ -86,6 +86,11 @@ impl Sealed {
         self.stored.stat
     }
 
+    /// The whole blob, verified, in place of ever publishing it.
+    pub fn into_blob(self) -> Result<Vec<u8>> {
+        self.stored.blob()
+    }
+
     /// Gives the file its name. If the same bytes have it already, that is a success, and they are
     /// then intact and as durable as was asked. Other bytes are a [`crate::ErrorKind::Conflict`].
     pub fn publish(self, durability: Durability) -> Result<Stat> {

@@ -105,11 +105,20 @@ impl Folder {
         BlobWriter::create(self, name)
     }
 
-    /// Writes and publishes a whole blob.
-    pub fn write_blob(&self, name: &Name, blob: &[u8], durability: Durability) -> Result<Stat> {
+    /// Writes a blob that only its writer will read, with [`Sealed::into_blob`]. It stays a draft, so a crash leaves nothing for long.
+    pub fn set_aside(&self, blob: &[u8]) -> Result<Sealed> {
+        self.seal_blob(&Name::new("set-aside")?, blob)
+    }
+
+    fn seal_blob(&self, name: &Name, blob: &[u8]) -> Result<Sealed> {
         let mut writer = self.create_blob(name)?;
         writer.append(blob)?;
-        writer.seal()?.publish(durability)
+        writer.seal()
+    }
+
+    /// Writes and publishes a whole blob.
+    pub fn write_blob(&self, name: &Name, blob: &[u8], durability: Durability) -> Result<Stat> {
+        self.seal_blob(name, blob)?.publish(durability)
     }
 
     /// Takes one batch or more, of one schema, keys ascending.

@@ -44,15 +44,6 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
         blocks.into_par_iter().map(|block| Ok((block[0].from, self.decode(&block)?))).collect()
     }
 
-    /// The same blocks, each decoded only when it is reached. A clone goes through them again, without reading again.
-    pub fn read_lazily(
-        &self,
-        files: &dyn Files,
-        key: u32,
-    ) -> Result<impl Iterator<Item = Result<T>> + Clone> {
-        Ok(self.read_encoded(files, key)?.into_iter().map(|block| self.decode(&block)))
-    }
-
     /// Each block owns its bytes, so that they are freed as soon as it has been decoded.
     fn read_encoded(&self, files: &dyn Files, key: u32) -> Result<Vec<Vec<Section>>> {
         Ok(files.read(self.kind, key)?.chunk_by(|a, b| a.from == b.from).map(<[Section]>::to_vec).collect())

@@ -34,6 +34,9 @@ pub enum RowsFile {
 /// What a task made of one of its input files, kept for later tasks. See [`Files::cached`].
 pub type Cached = Arc<dyn Any + Send + Sync>;
 
+/// Takes back the bytes that were given to [`Files::set_aside`].
+pub type SetAside<'a> = Box<dyn FnOnce() -> Result<Vec<u8>> + 'a>;
+
 /// Memory that takes result rows in place of a file.
 pub trait RowSink: Sync {
     /// Takes the lists of `ids`, all of one length. A neighbour's id is `dictionary[slot]`.
@@ -86,6 +89,11 @@ pub trait Files: Sync {
     /// Opens a [`crate::Class::Result`] file, which the task fills with Parquet. It counts as written
     /// once the task has dropped the writer and returned success.
     fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>>;
+
+    /// Keeps bytes for this attempt alone, on its own disk if it has one. They are no output, and go when it ends.
+    fn set_aside(&self, bytes: Vec<u8>) -> Result<SetAside<'_>> {
+        Ok(Box::new(move || Ok(bytes)))
+    }
 
     /// Where result rows go instead of [`Files::create`], if the caller wants them in memory.
     fn row_sink(&self) -> Option<&dyn RowSink> {

@@ -15,12 +15,14 @@ mod metric;
 mod presample;
 mod scoring;
 mod spec;
+mod spool;
 
 pub use channel::{Channel, block_bytes};
 pub use error::{Result, TaskError};
-pub use files::{BATCH_BYTES_MAX, Cached, Files, RowSink, RowsFile, Section};
+pub use files::{BATCH_BYTES_MAX, Cached, Files, RowSink, RowsFile, Section, SetAside};
 pub use graph::{Class, Dependencies, FileId, Graph, Input, Kind, Stage, StageSpec, TaskId, Width};
 pub use metric::Metric;
 pub use presample::{PRESAMPLE_STRIDE, lead_with_presample, presample_of, presample_rows};
 pub use scoring::{DuplicateGroup, DuplicatePart, Scoring};
 pub use spec::{Exchange, Forecast, JobSpec, Layout, Pace, PlanSummary, QuerySet, Revision, TaskOutput};
+pub use spool::Spool;

@@ -33,7 +33,9 @@ pub struct Counted {
     pub holders: Vec<u32>,
     /// The pairs that its region would be told of or find for it, in the sketch exchange and in the direct one.
     pub pairs_abroad: [f64; 2],
-    /// The same, if its list ends among very many points that are about equally far off.
+    /// The pairs that it would be told of before its radius shrinks: up to k from each region that its ball touches.
+    pub rough_pairs: f64,
+    /// Its [`Counted::pairs_abroad`], if its list ends among very many points that are about equally far off.
     pub tied_pairs: f64,
     /// Those of its pairs whose distances equal some of another region's, so that they must be told again exactly.
     pub exact_ties: f64,
@@ -100,6 +102,7 @@ pub fn count(
         let remote_queries = counted.touched.len() as f64;
         // A listed point is placed only roughly, so the regions of a dense group are unknown. Any that the ball touches may tell k.
         let k = spec.list_length() as f64;
+        counted.rough_pairs = counted.rough_pairs.min(counted.weight * k * remote_queries);
         let tied = near_ties(spec, density, at) - USUAL_NEAR_TIES * k;
         counted.tied_pairs = counted.weight * tied.clamp(0.0, k * remote_queries);
         counted.exact_ties = counted.exact_ties.max(counted.unlisted_exact_share * counted.tied_pairs);
@@ -150,7 +153,8 @@ fn search_at_home(
     }
     // A list is too short where many regions meet, so those few probes cross many borders. Their radii are extrapolated.
     let (last, found) = (kth_at_home(&regions), regions.iter().filter(|&&region| region == home).count());
-    let growth = libm::pow((k as f64 + 0.5) / (found as f64 + 0.5), 1.0 / density.dimension.max(1.0));
+    let shortfall = (k as f64 + 0.5) / (found as f64 + 0.5);
+    let growth = libm::pow(shortfall, 1.0 / density.dimension.max(1.0));
     counted.radius = last.map_or((listed.limit * growth).max(probe.radius), |rank| listed.distances[rank]);
     let abroad = |count: usize| {
         let mut others = Vec::from_iter(regions.iter().copied().take(count).filter(|&region| region != home));
@@ -168,6 +172,7 @@ fn search_at_home(
     };
     let at_home = last.unwrap_or(usize::MAX);
     let pairs_abroad = [pairs(told.min(at_home)), pairs(at_home)];
+    let within_unlisted_radius = (shortfall * within_radius.points).min(weight * spec.points as f64);
     let tied = count_exact_ties(&listed.distances[..told], &regions, home) as f64;
     let exact_ties = (weight * tied * stride as f64).min(pairs(told));
     Counted {
@@ -175,6 +180,7 @@ fn search_at_home(
         within_radius,
         holders,
         pairs_abroad,
+        rough_pairs: if last.is_some() { pairs_abroad[1] } else { within_unlisted_radius },
         exact_ties,
         unlisted_exact_share: if told == listed.distances.len() { tied / told.max(1) as f64 } else { 0.0 },
         ..counted

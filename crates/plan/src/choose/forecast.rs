@@ -56,6 +56,8 @@ struct Load {
     remote: RemoteWork,
     /// Each point's pairs with other regions, in the sketch exchange and in the direct one.
     pairs_abroad: [f64; 2],
+    /// Each point's pairs before its radius shrinks.
+    rough_pairs: f64,
     /// The mean of [`Counted::tied_pairs`], and the most.
     tied_pairs: [f64; 2],
 }
@@ -95,6 +97,7 @@ pub fn forecast(spec: &JobSpec, density: &DensityModel, draft: &Draft, cancelled
     let remote = share_out(&mut loads, &counted, spec.points as f64);
     if density.lists == Lists::OfPoints {
         count_pairs(&mut loads, &counted);
+        count_rough_pairs(&mut loads, &counted, spec.list_length() as f64);
     }
     let regions: f64 = loads.iter().map(|load| load.points.min(1.0)).sum();
     let byte_model = ByteModel {
@@ -207,7 +210,8 @@ impl Totals<'_> {
             let tied = (load.tied_pairs[0] * f64::from(segments)).min(load.tied_pairs[1]);
             let pairs = load.pairs_abroad[usize::from(exchange == Exchange::Direct)].max(tied);
             let merging = costs::merging_memory_per_point(self.spec, parts, pairs, tied);
-            self.segment_points(load, segments) * merging.max(receiving)
+            let shrinking = costs::point_bytes(self.spec) + ROUGH_PAIR_BYTES * load.rough_pairs;
+            self.segment_points(load, segments) * merging.max(receiving).max(shrinking)
         };
         self.loads.iter().map(bytes).fold(0.0, f64::max)
     }
@@ -333,6 +337,22 @@ fn count_pairs(loads: &mut [Load], probes: &[Counted]) {
         (pooled(&|probe| probe.tied_pairs), probes.iter().map(|probe| probe.tied_pairs).fold(0.0, f64::max));
     for (at, load) in loads.iter_mut().enumerate() {
         (load.pairs_abroad, load.tied_pairs) = ([sketch[at], direct[at]], [tied[at], most]);
+    }
+}
+
+/// Gives each region the pairs within its home radii, which are many where regions are not much larger than a list.
+fn count_rough_pairs(loads: &mut [Load], probes: &[Counted], k: f64) {
+    // A mean would follow the few strays whose balls touch every region.
+    let usual = median(probes.iter().map(|probe| probe.rough_pairs)).unwrap_or(0.0);
+    let from_all: f64 = loads.iter().map(|load| load.points.min(k)).sum();
+    for load in loads {
+        // A ball that holds much of its own region reaches into all the others, far beyond what a probe lists.
+        let (from_others, share) = (from_all - load.points.min(k), k / load.points.max(k).max(1.0));
+        load.rough_pairs = usual.max(share * share * from_others);
+        // The direct exchange shrinks no radius. Nor does the other, if a region has no k points to give it a finite one.
+        let unshrunken = if load.points <= SHORT_REGION_LISTS * k { from_others } else { 0.0 };
+        let [sketch, direct] = load.pairs_abroad.map(|pairs| pairs.max(unshrunken));
+        load.pairs_abroad = [sketch, direct.max(load.rough_pairs)];
     }
 }
 

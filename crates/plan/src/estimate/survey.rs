@@ -5,7 +5,9 @@ use kestrel_search::Points;
 use kestrel_task::messages::{JoinedSample, PROBE_SAMPLE, PROBES, Probes, SAMPLE, SURVEY, Vectors};
 use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
+use super::probes::scan_stride;
 use super::scan::nearest;
+use crate::costs::task_memory;
 use crate::sizes::{regions_max, segments_min};
 use crate::stats::{frame_around, uniform};
 use crate::tuning::*;
@@ -36,6 +38,14 @@ fn has_scan(spec: &JobSpec) -> bool {
 fn has_probe_sample(spec: &JobSpec) -> bool {
     let pool = sample_size(spec).min(POOL_MAX as f64);
     has_scan(spec) && spec.points as f64 / pool > listed_points(spec) as f64 / 2.0
+}
+
+/// How many probes the job wants. A listed point takes a byte for each dimension, so wide vectors may get fewer than usual.
+fn probes_wanted(spec: &JobSpec) -> usize {
+    let usual = (spec.points as usize / POINTS_PER_PROBE).clamp(PROBES_MIN, PROBES_MAX);
+    let list_bytes = listed_points(spec) / scan_stride(spec) * (spec.dim + 8);
+    let fitting = (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes;
+    if has_scan(spec) { usual.min(fitting.max(PROBES_IN_SHORT_MEMORY_MIN)) } else { usual }
 }
 
 /// One row at random from each `stride` rows. Every row is equally likely, whatever the order or size of shards.
@@ -94,8 +104,7 @@ impl Survey {
         let dim = spec.dim;
         let sample = Points { dim, ids: vec![0; coords.len() / dim], coords };
         let frame = frame_around(&sample, &(0..sample.len().min(128) as u32).collect::<Vec<_>>());
-        let probes =
-            (spec.points as usize / POINTS_PER_PROBE).clamp(PROBES_MIN, PROBES_MAX).min(sample.len() / 4);
+        let probes = probes_wanted(spec).min(sample.len() / 4);
         Self { sample, frame, probes, neighbours: Vec::new() }
     }
 

@@ -1,16 +1,16 @@
 //! Groups of near-duplicates: the connected components of the neighbour graph among very dense points.
 //!
 //! Each region finds its own parts of them. It tells owners which of their points each part holds, and the owners
-//! note the joins. One task then adds up the parts that are joined. Equal vectors share a home, so they cost it nothing.
+//! note the joins. One task then adds up the parts that are joined, in `groups.rs`.
+//! Equal vectors share a home, so they cost it nothing.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use kestrel_codec::{read_numbers, read_sorted, write_numbers, write_sorted};
-use kestrel_task::messages::{EXCESS_COUNTS, ExcessCounts, GROUP_PARTS, OwnKDistances};
-use kestrel_task::{DuplicateGroup, DuplicatePart, Result};
+use kestrel_task::messages::{EXCESS_COUNTS, ExcessCounts, OwnKDistances};
+use kestrel_task::{DuplicatePart, Result};
 use rustc_hash::FxHashMap;
 
 use crate::Context;
@@ -72,37 +72,6 @@ pub fn receive_excess(context: Context) -> Result<FxHashMap<u64, u64>> {
         }
     }
     Ok(excess)
-}
-
-/// Joins all segments' parts, and returns the largest groups of more than k points, largest first, and then by id.
-///
-/// Borders may cut millions of small groups, so only one segment's parts are decoded at a time, and their joins are never gathered.
-pub fn largest_groups(context: Context) -> Result<Vec<DuplicateGroup>> {
-    let segments = GROUP_PARTS.read_lazily(context.files, 0)?;
-    let mut groups = Vec::with_capacity(segments.clone().map(|parts| Ok(parts?.len())).sum::<Result<_>>()?);
-    for parts in segments.clone() {
-        let alone = |DuplicatePart { id, points, k_distance, .. }| DuplicateGroup { id, points, k_distance };
-        groups.extend(parts?.into_iter().map(alone));
-    }
-    // In this order, the root of some joined parts is the one that has their lowest id.
-    groups.sort_unstable_by_key(|group| group.id);
-    let components = Components::new(groups.len());
-    let place = |id| groups.binary_search_by_key(&id, |group| group.id).map_err(|_| GROUP_PARTS.malformed());
-    for parts in segments {
-        for DuplicatePart { id, joins, .. } in parts? {
-            for other in joins {
-                components.join(place(id)? as u32, place(other)? as u32);
-            }
-        }
-    }
-    for at in 0..groups.len() {
-        let (points, k_distance) = (std::mem::take(&mut groups[at].points), groups[at].k_distance);
-        let whole = &mut groups[components.root(at as u32) as usize];
-        (whole.points, whole.k_distance) = (whole.points + points, whole.k_distance.max(k_distance));
-    }
-    groups.retain(|group| group.points > context.spec.list_length() as u64);
-    groups.sort_unstable_by_key(|group| (Reverse(group.points), group.id));
-    Ok(groups.into_iter().take(DuplicateGroup::REPORTED_MAX).collect())
 }
 
 /// A region's parts of groups.

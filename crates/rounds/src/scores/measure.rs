@@ -12,14 +12,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use kestrel_codec::{read_flags, read_sorted, write_flags};
 use kestrel_task::messages::{
-    CANDIDATES, EXCESS_COUNTS, GROUP_PARTS, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS,
-    OWN_K_DISTANCES, OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
+    CANDIDATES, EXCESS_COUNTS, MEASURE_COUNTS, MEASURES, Measures, Numbers, OWN_FINDINGS, OWN_K_DISTANCES,
+    OwnFindings, OwnKDistances, SCALE, SIGHTINGS, Sightings,
 };
 use kestrel_task::{DuplicatePart, Metric, Result, Scoring, TaskOutput};
 use rayon::prelude::*;
 
 use super::duplicates::{Components, Parts, receive_excess};
 use super::exchange::{Neighbours, rounded};
+use super::groups::send_parts;
 use super::ranks::histogram;
 use super::{RowGroup, damaged, lof, open_rows, read_state, row_groups, scoring};
 use crate::Context;
@@ -197,7 +198,6 @@ pub fn combine(context: Context) -> Result<TaskOutput> {
         }
     }
     MEASURES.write(context.files, [(0, measures)])?;
-    let parts = Some(DuplicatePart::worth_passing_on(parts)).filter(|parts| !parts.is_empty());
-    GROUP_PARTS.write(context.files, parts.map(|parts| (0, parts)))?;
+    send_parts(context, parts, part_of.len())?;
     Ok(TaskOutput::default())
 }

@@ -6,7 +6,7 @@
 //! score-answer   tells the askers those points' k-distances                        exchange.rs
 //! score-measure  reads the lists, and tells owners what they say of their points   measure.rs, duplicates.rs
 //! score-combine  finishes each point's two measures, and counts their values       measure.rs, lof.rs
-//! score-rank     one task: adds up the counts, and the groups of near-duplicates   ranks.rs
+//! score-rank     one task: adds up the counts, and the groups of near-duplicates   ranks.rs, groups.rs
 //! scores         stores each point's score and reason                              ranks.rs
 //! ```
 //!
@@ -17,6 +17,7 @@
 mod duplicates;
 mod exchange;
 mod fingerprints;
+mod groups;
 mod lof;
 mod measure;
 mod ranks;

@@ -6,7 +6,8 @@ use kestrel_task::messages::{Histogram, K_DISTANCE_COUNTS, MEASURE_COUNTS, MEASU
 use kestrel_task::{Kind, Result, Scoring, TaskError, TaskOutput};
 use rayon::prelude::*;
 
-use super::duplicates::{largest_groups, send_excess};
+use super::duplicates::send_excess;
+use super::groups::largest_groups;
 use super::{ROWS, read_state, scoring};
 use crate::Context;
 

@@ -157,6 +157,11 @@ impl Job {
         self.shards = shards;
     }
 
+    /// Gives the tasks that are yet to run so much memory.
+    pub fn set_memory(&mut self, bytes: u64) {
+        self.spec.worker_memory_bytes = bytes;
+    }
+
     pub fn go_on_through(&mut self, last: Stage) {
         while let Some(spec) =
             self.graph.stages().get(self.stages_run).filter(|spec| spec.stage <= last).cloned()

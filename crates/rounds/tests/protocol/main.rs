@@ -12,7 +12,7 @@ mod ties;
 
 use kestrel_search::Points;
 use kestrel_task::messages::{Answers, Outgoing, RemotePoints};
-use kestrel_task::{Exchange, FileId, JobSpec, Kind, Scoring, Stage};
+use kestrel_task::{DuplicatePart, Exchange, FileId, JobSpec, Kind, Scoring, Stage};
 
 use job::{Job, deal, spec};
 
@@ -189,6 +189,32 @@ fn thousands_of_groups_reach_the_coordinator_only_as_the_largest() {
         Vec::from_iter(outputs.into_values().flat_map(|output| output.duplicate_groups))
     });
     assert!(reports[0].len() == 200 && reports[0] == reports[1]);
+}
+
+/// With k = 1 borders cut thousands of tiny groups. With 3 they cut one that is nearly all the points, and whose parts have many joins.
+#[test]
+fn groups_that_are_joined_in_many_passes_are_those_of_one_region() {
+    let mut points = shapes::Shape::Noise.points(&mut shapes::Random(3), 40_000, 8);
+    points.coords[8 * 5000..].iter_mut().for_each(|value| *value *= 1e-4);
+    for k in [1, 2, 3] {
+        let [whole, cut] = [(1, 1 << 32), (12, 1 << 14)].map(|(regions, memory)| {
+            let spec = JobSpec { scores: Some(Scoring::KDistance), ..spec(k, Some(regions)) };
+            let mut job = Job::run_through(Stage::ScoreMeasure, deal(&points, SHARDS), spec);
+            job.set_memory(memory);
+            job.go_on_through(Stage::ScoreRank);
+            job
+        });
+        let blocks = Vec::from_iter(cut.files(Kind::GroupParts).flat_map(|(_, file)| &file.batches));
+        for (_, block) in &blocks {
+            let parts = job::decode::<Vec<DuplicatePart>>(block);
+            assert!(parts.iter().map(|part| 1 + part.joins.len()).sum::<usize>() <= 256);
+        }
+        assert!(blocks.len() > 12);
+        let groups =
+            |job: Job| Vec::from_iter(job.outcomes.into_values().flat_map(|output| output.duplicate_groups));
+        let expected = groups(whole);
+        assert!(!expected.is_empty() && groups(cut) == expected, "k = {k}");
+    }
 }
 
 #[test]

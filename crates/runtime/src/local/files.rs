@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use arrow_array::RecordBatch;
 use kestrel_search::Points;
 use kestrel_task::{
-    Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowSink, RowsFile, Section, TaskError, TaskId,
+    Cached, Class, FileId, Files, Graph, Input, Kind, Result, RowSink, RowsFile, Section, SetAside,
+    TaskError, TaskId,
 };
 
 use super::{Event, Job, last_inputs};
@@ -147,6 +148,10 @@ impl Files for TaskFiles<'_, '_> {
         let path = self.job.folder.join(self.output(kind).to_string());
         let file = File::create_new(&path).map_err(|error| TaskError::Storage(explain(&path, &error)))?;
         Ok(Box::new(BufWriter::with_capacity(256 << 10, ResultFile { file, path, kind, tab: &self.written })))
+    }
+
+    fn set_aside(&self, bytes: Vec<u8>) -> Result<SetAside<'_>> {
+        self.job.scratch.set_aside(&bytes)
     }
 
     fn row_sink(&self) -> Option<&dyn RowSink> {

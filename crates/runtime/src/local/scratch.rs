@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow_array::RecordBatch;
 use kestrel_store::{ErrorKind, Folder, Name, StoreError, section_bytes};
-use kestrel_task::{FileId, Graph, Input, Kind, Result, TaskError, TaskId};
+use kestrel_task::{FileId, Graph, Input, Kind, Result, SetAside, TaskError, TaskId};
 
 pub(super) struct Scratch {
     files: Mutex<BTreeMap<Kind, BTreeMap<u32, Arc<File>>>>,
@@ -89,6 +89,11 @@ impl Scratch {
             None => self.on_disk(|disk| disk.read_sections(&file.name(), key))?.batches,
         };
         Ok((batches, file.sizes[sections].iter().map(|size| size.1).sum()))
+    }
+
+    pub fn set_aside(&self, bytes: &[u8]) -> Result<SetAside<'_>> {
+        let sealed = self.on_disk(|disk| disk.set_aside(bytes))?;
+        Ok(Box::new(move || sealed.into_blob().map_err(|error| self.explain(&error))))
     }
 
     pub fn discard(&self, kind: Kind, indices: impl RangeBounds<u32>) {

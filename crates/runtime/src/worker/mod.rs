@@ -22,7 +22,8 @@ use cpu_time::ThreadTime;
 use kestrel_search::Points;
 use kestrel_store::{Client, Durability, ErrorKind, Folder, Name, Peer, StoreError, failpoint};
 use kestrel_task::{
-    Cached, Class, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, TaskError, TaskId, TaskOutput,
+    Cached, Class, FileId, Files, JobSpec, Kind, Result, RowsFile, Section, SetAside, TaskError, TaskId,
+    TaskOutput,
 };
 
 use self::attempts::Attempts;
@@ -382,6 +383,11 @@ impl Files for Attempt<'_> {
 
     fn create(&self, kind: Kind) -> Result<Box<dyn Write + Send + '_>> {
         Ok(if self.wants(kind) { Box::new(self.create_rows(kind)?) } else { Box::new(std::io::sink()) })
+    }
+
+    fn set_aside(&self, bytes: Vec<u8>) -> Result<SetAside<'_>> {
+        let sealed = self.worker.folder.set_aside(&bytes).map_err(|error| self.cannot_store(error))?;
+        Ok(Box::new(move || sealed.into_blob().map_err(|error| self.cannot_store(error))))
     }
 
     fn cancelled(&self) -> bool {

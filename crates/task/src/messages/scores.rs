@@ -173,7 +173,7 @@ pub struct Measures {
 /// From `score-combine` to `score-rank`, under key 0: the counts of the far and of the local measure.
 pub const MEASURE_COUNTS: Channel<[Histogram; 2]> = Channel::new(Kind::MeasureCounts);
 
-/// From `score-combine` to `score-rank`, under key 0: see [`DuplicatePart::worth_passing_on`].
+/// From `score-combine` to `score-rank`, in blocks under the keys from 0 on: see [`DuplicatePart::worth_passing_on`].
 pub const GROUP_PARTS: Channel<Vec<DuplicatePart>> = Channel::new(Kind::GroupParts);
 
 /// From `score-rank` to every `scores`, under key 0: the counts of both measures over the whole job.

@@ -1,0 +1,140 @@
+//! Joining the parts of groups that borders cut, in one task.
+//!
+//! There can be a part for every few points of the job, and none can be dropped for being small, since many may join into
+//! the largest group. So they travel in small blocks, wait in spools, and are joined in as many passes as memory demands.
+//! An ordinary job has one block from each segment, and one pass.
+
+use std::cmp::Reverse;
+
+use kestrel_task::messages::GROUP_PARTS;
+use kestrel_task::{DuplicateGroup, DuplicatePart, Result, Spool};
+use rustc_hash::FxHashMap;
+
+use crate::Context;
+
+/// The memory for each entry of a pass's table. It pays for the table while that grows, and for the spools' batches.
+const BYTES_PER_ENTRY: u64 = 256;
+/// With fewer ids in a block, its header would be much of it.
+const BLOCK_IDS_MIN: usize = 256;
+
+/// The most ids that the table of one pass holds.
+fn entries_max(context: Context) -> usize {
+    (context.spec.worker_memory_bytes / BYTES_PER_ENTRY).max(64) as usize
+}
+
+/// The most parts or joins that are read at a time.
+fn batch_items(context: Context) -> usize {
+    entries_max(context) / 4
+}
+
+/// Sends the parts of a segment that has so many `points`. The blocks of all segments under one key make about one batch.
+pub fn send_parts(context: Context, parts: Vec<DuplicatePart>, points: usize) -> Result<()> {
+    let share = batch_items(context) as u64 * points as u64 / context.spec.points;
+    let ids_max = (share as usize).max(BLOCK_IDS_MIN);
+    let (mut blocks, mut room) = (Vec::<Vec<DuplicatePart>>::new(), 0);
+    for mut part in DuplicatePart::worth_passing_on(parts) {
+        // The joins that do not fit in one block go as further parts of that id, which have no points.
+        let further = part.joins.split_off(part.joins.len().min(ids_max - 1));
+        let id = part.id;
+        let piece = |joins: &[u64]| DuplicatePart { joins: joins.to_vec(), ..DuplicatePart::new(id, 0) };
+        for piece in std::iter::once(part).chain(further.chunks(ids_max - 1).map(piece)) {
+            if room <= piece.joins.len() {
+                blocks.push(Vec::new());
+                room = ids_max;
+            }
+            room -= 1 + piece.joins.len();
+            blocks.last_mut().expect("it has room").push(piece);
+        }
+    }
+    GROUP_PARTS.write(context.files, (0..).zip(blocks))
+}
+
+/// Joins all segments' parts, and returns the largest groups of more than k points, largest first, and then by id.
+pub fn largest_groups(context: Context) -> Result<Vec<DuplicateGroup>> {
+    let (mut parts, mut joins) = receive_parts(context)?;
+    while !joins.is_empty() {
+        rename_some(&mut parts, &mut joins, entries_max(context))?;
+    }
+    let mut largest = Vec::new();
+    while !parts.is_empty() {
+        for group in add_up_some(&mut parts, entries_max(context))?.into_values() {
+            largest.extend(Some(group).filter(|group| group.points > context.spec.list_length() as u64));
+            if largest.len() == 2 * DuplicateGroup::REPORTED_MAX {
+                keep_reported(&mut largest);
+            }
+        }
+    }
+    keep_reported(&mut largest);
+    Ok(largest)
+}
+
+fn keep_reported(groups: &mut Vec<DuplicateGroup>) {
+    groups.sort_unstable_by_key(|group| (Reverse(group.points), group.id));
+    groups.truncate(DuplicateGroup::REPORTED_MAX);
+}
+
+/// Parts that have the same id belong to one group.
+type Parts<'a> = Spool<'a, DuplicateGroup>;
+/// So do those of two ids that are joined.
+type Joins<'a> = Spool<'a, [u64; 2]>;
+
+fn receive_parts(context: Context<'_>) -> Result<(Parts<'_>, Joins<'_>)> {
+    let (files, batch_items) = (context.files, batch_items(context));
+    let (mut parts, mut joins) = (Parts::new(files, batch_items), Joins::new(files, batch_items));
+    for key in 0.. {
+        let blocks = GROUP_PARTS.read(files, key)?;
+        if blocks.is_empty() {
+            break;
+        }
+        for part in blocks.into_iter().flat_map(|(_, block)| block) {
+            let DuplicatePart { id, points, k_distance, joins: others } = part;
+            parts.push(DuplicateGroup { id, points, k_distance })?;
+            others.into_iter().filter(|&other| other != id).try_for_each(|other| joins.push([id, other]))?;
+        }
+    }
+    Ok((parts, joins))
+}
+
+/// Carries out joins until `entries_max` ids have given way to lower ones, and renames those in all that remains.
+/// The lowest id of a group never gives way, so all its parts have that id once no join is left.
+fn rename_some(parts: &mut Parts, joins: &mut Joins, entries_max: usize) -> Result<()> {
+    let mut lower = FxHashMap::default();
+    joins.drain(|ids, remaining| {
+        let [a, b] = ids.map(|id| lowest(&mut lower, id));
+        if a != b && lower.len() < entries_max {
+            lower.insert(a.max(b), a.min(b));
+        } else if a != b {
+            // The table is full and changes no more, so these names hold for the rest of the pass.
+            remaining.push([a, b])?;
+        }
+        Ok(())
+    })?;
+    parts.drain(|part, renamed| renamed.push(DuplicateGroup { id: lowest(&mut lower, part.id), ..part }))
+}
+
+/// Follows `lower`, which leads from an id to a lower one of the same group, to its end, and shortens the path.
+fn lowest(lower: &mut FxHashMap<u64, u64>, mut id: u64) -> u64 {
+    while let Some(&next) = lower.get(&id) {
+        let Some(&after) = lower.get(&next) else { return next };
+        lower.entry(id).and_modify(|parent| *parent = after);
+        id = after;
+    }
+    id
+}
+
+/// Takes out all parts of the first `entries_max` groups, and returns those groups by id.
+fn add_up_some(parts: &mut Parts, entries_max: usize) -> Result<FxHashMap<u64, DuplicateGroup>> {
+    let mut groups = FxHashMap::<u64, DuplicateGroup>::default();
+    parts.drain(|part, remaining| {
+        if let Some(group) = groups.get_mut(&part.id) {
+            group.points += part.points;
+            group.k_distance = group.k_distance.max(part.k_distance);
+        } else if groups.len() < entries_max {
+            groups.insert(part.id, part);
+        } else {
+            remaining.push(part)?;
+        }
+        Ok(())
+    })?;
+    Ok(groups)
+}
