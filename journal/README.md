@@ -168,6 +168,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
+- [A new node could hide a restore of the user's own etcd to before the upgrade](bug-own-etcd-restore-hidden.md)
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)

@@ -11,6 +11,7 @@ from kestrel.cluster.storage import keys
 from tests.cluster.test_machines import free_port
 from tests.data.conftest import Rig
 from tests.data.test_across_a_restore import REFUSED, TRY_AGAIN, run
+from tests.data.test_collection import unsealing
 
 
 class OwnEtcd:
@@ -113,3 +114,28 @@ def test_hosts_that_run_through_the_restore_commit_nothing_that_lacks_a_batch(ow
     rig.until(lambda: len(rig.etcd.list(keys.orphan(folder))) == 2 and not rig.etcd.list(keys.UNHEARD))
     rig.kestrel("orphans", "adopt", folder)
     assert len(rig.client.run("cards", "night", k=2)) == 200
+
+
+def test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upgrade(
+    own, start_cluster, tmp_path
+):
+    rig = start(own, start_cluster, tmp_path, 2)
+    old = rig.client.ingest("cards", rig.points(100), batch="old").folder
+    own.save()
+    new = rig.client.ingest("cards", rig.points(100, 100), batch="new").folder
+    rig.cluster.down()
+    rig.etcd.txn(then=unsealing(old))
+    notes = {name: node.dir / "last-sealed" for name, node in rig.config.nodes.items()}
+    for note in notes.values():
+        note.unlink(missing_ok=True)
+    rig.cluster.up()  # The upgrade, at which the older batch happens to be the last to be protected.
+    rig.until(lambda: has_noted(rig, "node1", old) or has_noted(rig, "node1", new))
+
+    rig.cluster.down()
+    own.restore()
+    rig.etcd.txn(then=unsealing(old))  # As the earlier release would have saved it.
+    notes["node0"].unlink(missing_ok=True)
+    rig.cluster.up("node0")
+    assert rig.etcd.get(keys.sealed(old))
+    rig.cluster.up("node1")
+    assert rig.etcd.get(keys.SET_BACK)

@@ -3,12 +3,16 @@
 Each node keeps on its disk the name of the folder that it last saw sealed, wherever that lies. A catalog that
 only moves forward says for ever that it is sealed or discarded. Revisions would not do: they soon catch up.
 
+"Last" goes by the manifests. What an earlier release sealed gets its `sealed` key later, in any order, and gets it
+again once etcd is set back to before that. Only a folder whose manifest has gone too stays forgotten.
+
 The first node to find out begins a new *era*, in `keys.SET_BACK`, so that those who come later need not.
 """
 
 import contextlib
 import json
 import threading
+from collections.abc import Iterable
 
 from kestrel.cluster.config import Node
 from kestrel.cluster.context import Context
@@ -17,6 +21,8 @@ from kestrel.cluster.storage import keys
 from kestrel.core.files import write_durably
 
 _FILE = "last-sealed"
+#: Of a transaction's 128.
+_READS_AT_ONCE = 120
 
 
 def era_of(set_back: Entry | None) -> int:
@@ -54,6 +60,28 @@ class Witness:
         return era_of(set_back) < era or (era_of(set_back) == era and is_forgotten), set_back
 
 
+class _SealingOrder:
+    """Reads the revision of each folder's manifest once."""
+
+    def __init__(self, etcd: Etcd) -> None:
+        self._etcd = etcd
+        #: By folder and the revision of its `sealed` key. 0 if the manifest has gone.
+        self._revisions: dict[tuple[str, int], int] = {}
+
+    def newest(self, sealed: Iterable[Entry]) -> str:
+        """The folder that was sealed last, of these entries under `keys.SEALED`. Empty if there are none."""
+        seals = {(entry.key.removeprefix(keys.SEALED), entry.modified) for entry in sealed}
+        revisions = {seal: revision for seal, revision in self._revisions.items() if seal in seals}
+        unread = list(seals - revisions.keys())
+        for start in range(0, len(unread), _READS_AT_ONCE):
+            some = unread[start : start + _READS_AT_ONCE]
+            gets = [Get(keys.manifest(folder), keys_only=True) for folder, _ in some]
+            for seal, found in zip(some, self._etcd.txn(then=gets, fast=True).reads, strict=True):
+                revisions[seal] = found[0].created if found else 0
+        self._revisions = revisions
+        return max(revisions, key=revisions.get)[0] if revisions else ""
+
+
 def is_unsettled(context: Context) -> bool:
     """Whether etcd has been set back, and the nodes are not yet marked as unheard."""
     if not context.config.settings.etcd_endpoints:
@@ -65,13 +93,14 @@ def is_unsettled(context: Context) -> bool:
 def keep_watch(context: Context, joined_under: Entry | None) -> None:
     """Keeps the node's witness up to date, and ends its stay once etcd is set back, or is found to have been."""
     witness, changed = Witness(context.node), threading.Event()
+    order = _SealingOrder(context.etcd)
     with contextlib.closing(Mirror(context.etcd, keys.SEALED, changed.set)) as sealed:
         while not context.stop.is_set():
             changed.wait(context.config.settings.maintenance_seconds)
             changed.clear()
             is_loaded = sealed.revision
-            newest = max(sealed.entries().values(), key=lambda entry: entry.modified, default=None)
+            newest = order.newest(sealed.entries().values())
             if witness.confront(context.etcd, fast=True) != (False, joined_under):
                 context.stop.set()
             elif is_loaded and not context.stop.is_set():
-                witness.remember(era_of(joined_under), newest.key.removeprefix(keys.SEALED) if newest else "")
+                witness.remember(era_of(joined_under), newest)
