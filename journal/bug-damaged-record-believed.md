@@ -21,4 +21,6 @@ One bit was flipped at each end of every other word and number in the records of
 **Test.** `tests/data/test_damaged_records.py`.
 
 **Cost.** A job that meets the damaged member fails, and has to be run again once that is replaced. If all members have the damage, the dataset's jobs fail until a backup is restored.
-The purge of a batch with kept columns reads each report of its dataset once. Listings, such as `kestrel batches`, still show what the member that answers holds.
+The purge of a batch with kept columns reads each report of its dataset once, however many batches go with it.
+
+[Three more ways](bug-damaged-record-listed.md) for one record to decide were found later.

@@ -160,8 +160,7 @@ def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: b
     jobs, everything = closed.reads
     for entry in jobs:
         if (job := records.Job.decode(entry)).is_active:
-            writes = [job.put(state=records.FAILED, error=_INTERRUPTED)]
-            writes += [Delete(keys.pin(job.dataset, job.id))] if unpins else []
+            writes = job.failure(_INTERRUPTED, unpins=unpins)
             catalog.txn([*guard, Created(entry.key, entry.created)], writes, idempotent=True)
     # Every node, worker, coordinator and head of Ray then starts afresh, whether or not its host was restarted.
     for lease in {entry.lease for entry in everything} - {0}:

@@ -43,7 +43,9 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         completeness.check_dataset(etcd, dataset)
         if pin:
             datasets.check_retry(etcd, dataset, job_id)
-        if not pin and not batches:
+        elif old and not old.is_unpinned:
+            raise catalog.damaged_pin(job_id)
+        elif not batches:
             raise _empty(dataset)
         # No request is sent twice: the first may have landed, and its folder have died since.
         folder, revision = catalog.new_folder("job"), old.revision if old else 0

@@ -13,7 +13,7 @@ from dataclasses import replace
 
 from kestrel import _native
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Clause, Delete, Entry, Get, Leadership, Modified, Put, request_bytes_max
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
@@ -21,7 +21,7 @@ from kestrel.cluster.jobs.progress import Publisher
 from kestrel.cluster.jobs.records import Job
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
-from kestrel.cluster.storage import catalog, completeness, keys, labels
+from kestrel.cluster.storage import catalog, completeness, labels
 from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError
 from kestrel.runtime.driver import (
@@ -220,7 +220,7 @@ class Execution:
         wait_at_the_gate(self._context)
         if reason := completeness.against_commit(self._context, job.id, job.dataset, job.folder):
             # Its snapshot may lack a batch, so a retry takes a new one.
-            return self.fail(job, reason, Delete(keys.pin(job.dataset, job.id)))
+            return self.fail(job, reason, unpins=True)
         files = [
             DurableFile(f["path"].split("/")[-1], f["bytes"], f["checksum"], f["rows"], tuple(f["nodes"]))
             for f in driver.ending["files"]
@@ -249,10 +249,10 @@ class Execution:
         _native.failpoint("commit.after")
         log.info("job %s: %s", job.id, "committed" if is_committed else "the commit was refused")
 
-    def fail(self, job: Job, reason: str, *also: Clause) -> None:
+    def fail(self, job: Job, reason: str, *, unpins: bool = False) -> None:
         """Records why the job failed, and gives its folder up to garbage collection."""
         log.warning("job %s failed: %s", job.id, reason)
-        writes = [job.put(state=records.FAILED, error=reason), *catalog.abandon_folder(job.folder), *also]
+        writes = job.failure(reason, unpins=unpins) + catalog.abandon_folder(job.folder)
         self._etcd.txn(self._guards(job), writes, idempotent=True)
 
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:

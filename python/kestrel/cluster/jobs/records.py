@@ -6,7 +6,7 @@
     coordinator     the node that runs jobs, under its lease
 
 A job changes only in a transaction that checks the revision at which it was read. A failed or
-cancelled job keeps its pin, and is queued again with a new folder.
+cancelled job keeps its pin, unless it `is_unpinned`, and is queued again with a new folder.
 """
 
 from __future__ import annotations
@@ -14,8 +14,8 @@ from __future__ import annotations
 from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
-from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Modified, Put
-from kestrel.cluster.storage.keys import JOBS
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Get, Modified, Put
+from kestrel.cluster.storage.keys import JOBS, pin
 from kestrel.core.options import JobOptions
 from kestrel.errors import NotFoundError
 
@@ -45,6 +45,8 @@ class Job:
     #: Only the hosts' measured pace is added later, once.
     spec: dict | None = None
     error: str | None = None
+    #: It failed because its batches might not be all, and gave up its pin. Any other pin that is missing was lost.
+    is_unpinned: bool = False
     #: How many coordinators in a row were lost with no task done, and how many tasks were done before them.
     barren_turns: int = 0
     tasks_done: int = 0
@@ -92,6 +94,11 @@ class Job:
         fields = asdict(replace(self, **changes))
         del fields["pinned"], fields["revision"]
         return Put(JOBS + self.id, fields.pop("_unknown") | fields)
+
+    def failure(self, reason: str, *, unpins: bool = False) -> list[Clause]:
+        """The writes that fail this job. With `unpins`, its retry takes the batches that are live then."""
+        record = self.put(state=FAILED, error=reason, is_unpinned=unpins)
+        return [record, Delete(pin(self.dataset, self.id))] if unpins else [record]
 
 
 def unknown_options(options: dict) -> dict:

@@ -148,8 +148,9 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
     revision = pins[0].created if pins else outcome.revision
     if jobs and revision < jobs[0].created:
-        raise _damaged(f"job {job}")
-    _check_batches(dataset, manifests, live, dropped)
+        raise damaged_pin(job)
+    if subject := find_damage(dataset, manifests, live, dropped):
+        raise JobFailedError(explain_damage(subject))
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
     for entry in dropped:
@@ -170,26 +171,35 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     return Snapshot(dataset, revision, batches, shards)
 
 
-def _check_batches(dataset: str, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> None:
-    """A damaged record could hide its batch, or make it seem to be later than a job. Its manifest shows that up.
+def find_damage(dataset: str, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> str | None:
+    """The key or the folder of a batch whose records contradict each other, if there is one.
 
+    A damaged record could hide its batch, or make it seem to be later than a job. Its manifest shows that up.
     A batch has a manifest only while it is live or dropped, and is never recorded later than its manifest.
     """
     if garbled := [entry.key for entry in live if Batch.is_garbled(entry.value)]:
-        raise _damaged(garbled[0])
+        return garbled[0]
     recorded = {entry.value["folder"]: entry.created for entry in live}
     recorded |= {entry.value["folder"]: 0 for entry in dropped}
     for manifest in manifests:
         folder = manifest.key.removeprefix(keys.MANIFESTS)
         if dataset_of(folder) == dataset and recorded.get(folder, math.inf) > manifest.created:
-            raise _damaged(folder)
+            return folder
+    return None
 
 
-def _damaged(subject: str) -> JobFailedError:
-    return JobFailedError(
-        f"etcd is damaged: what it holds of {subject} does not add up, so the job might be wrong. Run the job again in "
-        "five minutes, by when a damaged member has been replaced; if this stays, restore etcd from a backup"
+def explain_damage(subject: str, remedy: str = "restore etcd from a backup") -> str:
+    """What to tell a user whose answer might have been wrong."""
+    return (
+        f"etcd is damaged: what it holds of {subject} does not add up. Try again in five minutes, "
+        f"by when a damaged member has been replaced; if this stays, {remedy}"
     )
+
+
+def damaged_pin(job: str) -> JobFailedError:
+    """The error for a job whose batches can no longer be told."""
+    remedy = f"`kestrel delete {job}`, and run it again on the batches that there are now"
+    return JobFailedError(explain_damage(f"job {job}", remedy))
 
 
 def locate(etcd: Etcd, folder: str) -> list[DurableFile]:

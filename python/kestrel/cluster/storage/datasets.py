@@ -1,14 +1,19 @@
 """Datasets and their batches: listing, recording and dropping."""
 
+import logging
 import re
+import zlib
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
+from functools import cache
 
 from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
 from kestrel.cluster.storage import catalog, keys, twins
 from kestrel.cluster.storage.manifest import Batch, Manifest, Result, unpack
-from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError
+from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError, UnavailableError
+
+log = logging.getLogger(__name__)
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 #: Only a dataset's name is part of a file's, so a job or a batch may be named by one of Airflow's run ids.
@@ -42,7 +47,7 @@ def check_name(kind: str, name: str) -> None:
 def list_datasets(etcd: Etcd) -> list[Dataset]:
     """Every dataset that has a live batch."""
     grouped = defaultdict(list)
-    for entry in etcd.list(keys.BATCHES):
+    for entry in _checked_records(etcd):
         grouped[entry.key.split("/")[1]].append(Batch.decode(entry.value))
     return [
         Dataset(
@@ -58,8 +63,36 @@ def list_datasets(etcd: Etcd) -> list[Dataset]:
 
 
 def list_batches(etcd: Etcd, dataset: str) -> list[Batch]:
-    """Oldest first."""
-    entries = sorted(etcd.list(keys.batch(dataset)), key=lambda entry: entry.created)
+    """Oldest first. Raises rather than leave out a batch whose record is damaged."""
+    return _oldest_first(dataset, _checked_records(etcd, dataset))
+
+
+def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
+    """The same without the check, for drops and adoptions, which may be what mends the dataset."""
+    return _oldest_first(dataset, etcd.list(keys.batch(dataset)))
+
+
+def _checked_records(etcd: Etcd, dataset: str | None = None) -> list[Entry]:
+    """The records of the live batches of one dataset, or of all, if they account for the manifests."""
+    is_all = dataset is None
+    prefixes = (keys.BATCHES, keys.DROPPED) if is_all else (keys.batch(dataset), keys.dropped(dataset))
+    gets = [Get(key, prefix=True) for key in prefixes]
+    gets.append(Get(keys.manifest(catalog.batch_purpose(dataset or "")), prefix=True, keys_only=True))
+    live, dropped, manifests = catalog.read(etcd, gets).reads
+    groups = defaultdict(lambda: {"manifests": [], "live": [], "dropped": []})
+    for entry in manifests:
+        groups[catalog.dataset_of(entry.key.removeprefix(keys.MANIFESTS))]["manifests"].append(entry)
+    for kind, entries in (("live", live), ("dropped", dropped)):
+        for entry in entries:
+            groups[entry.key.split("/")[1]][kind].append(entry)
+    for name, group in groups.items():
+        if (is_all or name == dataset) and (subject := catalog.find_damage(name, **group)):
+            raise UnavailableError(catalog.explain_damage(subject))
+    return live
+
+
+def _oldest_first(dataset: str, records: list[Entry]) -> list[Batch]:
+    entries = sorted(records, key=lambda entry: entry.created)
     if not entries:
         raise NotFoundError(f"there is no dataset {dataset}; `kestrel datasets` lists them")
     return [replace(Batch.decode(entry.value), added=entry.created) for entry in entries]
@@ -152,7 +185,7 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
 
     The dataset goes with its last batch. Nothing is dropped if a name is unknown.
     """
-    live = {batch.name: batch for batch in list_batches(etcd, dataset)}
+    live = {batch.name: batch for batch in recorded_batches(etcd, dataset)}
     names = list(dict.fromkeys(names))
     if unknown := [name for name in names if name not in live]:
         raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
@@ -202,25 +235,38 @@ def purge_dropped(etcd: Etcd) -> None:
     gets = [Get(key, prefix=True) for key in (keys.DROPPED, keys.PINS, keys.UNHEARD)]
     outcome = catalog.read(etcd, gets)
     dropped, pins, unheard = outcome.reads
+    reported = cache(lambda dataset: _pin_again(etcd, dataset, pins))
     for entry in dropped:
         batch, dataset = Batch.decode(entry.value), entry.key.split("/")[1]
         if batch.kept and catalog.unheard_hosts(unheard):
             continue
         if not _is_held(entry, pins):
-            if batch.kept:
-                _pin_again(etcd, dataset, batch.folder)
+            if batch.kept and ((folders := reported(dataset)) is None or batch.folder in folders):
+                continue
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
             unchanged = [Modified(entry.key, entry.modified), Unchanged(keys.pin(dataset), outcome.revision)]
             etcd.txn(unchanged, writes, idempotent=True)
 
 
-def _pin_again(etcd: Etcd, dataset: str, folder: str) -> None:
-    """Has any result whose report names `folder` hold it. One damaged pin must not cost a result its kept columns."""
+def _pin_again(etcd: Etcd, dataset: str, pins: list[Entry]) -> set[str] | None:
+    """Mends each pin that differs from its result's report. One damaged pin must not cost a result its kept columns.
+
+    Returns the folders that the reports name, or None if one cannot be read, and so may name any.
+    """
+    folders, values = set(), {pin.key: pin.value for pin in pins}
     for result in (Result.decode(entry.value) for entry in etcd.list(keys.RESULTS)):
-        stored = etcd.get(keys.report(result.job)) if result.dataset == dataset else None
-        if stored and folder in (report := unpack(stored.value)).get("batch_folders", ()):
-            pin = catalog.pin_kept_columns(keys.pin(dataset, result.job), report)
-            etcd.txn([Modified(stored.key, stored.modified)], pin, idempotent=True)
+        if result.dataset != dataset or not (stored := etcd.get(keys.report(result.job))):
+            continue
+        try:
+            report = unpack(stored.value)
+        except (ValueError, zlib.error):
+            log.warning("the report of job %s is damaged, so dropped batches stay for it", result.job)
+            return None
+        for pin in catalog.pin_kept_columns(keys.pin(dataset, result.job), report):
+            folders.update(report["batch_folders"])
+            if pin != Put(pin.key, values.get(pin.key)):
+                etcd.txn([Modified(stored.key, stored.modified)], [pin], idempotent=True)
+    return folders
 
 
 def check_retry(etcd: Etcd, dataset: str, job: str) -> None:

@@ -266,7 +266,7 @@ def _is_dropped_copy(etcd: Etcd, folder: str, label: dict) -> bool:
 
 def _live(etcd: Etcd, dataset: str) -> list[Batch]:
     with contextlib.suppress(NotFoundError):
-        return datasets.list_batches(etcd, dataset)
+        return datasets.recorded_batches(etcd, dataset)
     return []
 
 
