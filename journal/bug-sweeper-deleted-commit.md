@@ -21,6 +21,8 @@ run's tombstone lies beside it. If that last look finds the run's own manifest, 
 just before the tombstone came, the run leaves its rows to the sweeper. `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` and
 `test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_removed` show this. It costs a write for each rival that left rows, and one or two listings.
 Where the credential may not delete, the tombstones stay with those rows.
+At first a tombstone had no bytes, so one that a killed sweeper left made other readers of Parquet refuse the whole folder. It is now a Parquet file with the result's columns and no rows
+(`test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open`).
 
 **Why not otherwise.** A rival could leave a kept probe to its owner, but a killed owner's would stay for good, and a rerun could still not tell a removed probe from a tidied one.
 The sweeper could empty a row file by compare-and-swap first, but may be paused before that too, and a commit does not change the file's version.

@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import kestrel
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
 from kestrel.io.lake import manifest, store
@@ -289,3 +291,24 @@ def test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_re
     last = Output(out).committed("same") or commit(out, "same")
     assert names(out) == {"_report.json", *last["files"]}
     assert all(report == last for report in reported if report)
+
+
+def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):
+    """It has deleted the rival's rows, but not its tombstone, whose name sorts before the result's."""
+
+    def delete_until_killed(url, delete=store.delete):
+        if "swept-by" in url:
+            raise KeyboardInterrupt
+        delete(url)
+
+    rows, out = pa.table({"id": [7], "neighbors": [[8, 9]]}), str(tmp_path / "out")
+    pq.write_table(rows, file := tmp_path / "rows.parquet")
+    with manifest.new_result(out, "same") as put:
+        put("rows.parquet", file)
+    store.put(f"{out}/run-{'0' * 16}-rows.parquet", file)
+    with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
+        patched.setattr(store, "delete", delete_until_killed)
+        Output(out).committed("same")
+    assert pq.read_table(out).to_pylist() == rows.to_pylist()
+    report = Output(out).committed("same")
+    assert names(out) == {"_report.json", *report["files"]}

@@ -20,6 +20,7 @@ rows that it means to delete, named like them, so that no pattern removes it and
 from __future__ import annotations
 
 import contextlib
+import io
 import json
 import logging
 import os
@@ -312,7 +313,7 @@ class Output:
         if standing and standing.is_whole:
             files = standing.report.get("files", {})
             if runs := {file[1] for file in listed if file[0] not in files}:
-                standing = self._sweep(runs, standing.report.get("run"))
+                standing = self._sweep(runs, standing.report)
         if standing and standing.report.get("job_key") != job_key and not standing.is_void:
             # Releases that listed no checksums knew an input by its sizes and times, which prove too little.
             is_earlier = "files" in standing.report and "checksums" not in standing.report
@@ -322,18 +323,18 @@ class Output:
             )
         return standing
 
-    def _sweep(self, runs: set[str], winner: str | None) -> Standing | None:
-        """Deletes what these runs have written beside the `winner`'s result. Returns the report that stands by then."""
+    def _sweep(self, runs: set[str], winner: dict) -> Standing | None:
+        """Deletes what these runs have written beside the `winner` report's files. Returns the report that then stands."""
         settled, rivals, tombstones = set(), set(), []
         for run in runs:
             with contextlib.suppress(KestrelError):
-                if self._settle(run, _SWEPT) != _KEPT and run not in (winner, self.run):
+                if self._settle(run, _SWEPT) != _KEPT and run not in (winner.get("run"), self.run):
                     rivals.add(run)
                 settled.add(run)
         for run in rivals and rivals & {file[1] for file in self._run_files() if _is_in_view(file[0])}:
             tombstones.append(f"run-{run}-swept-by-{self.run}.parquet")
             try:
-                store.put(f"{self.url}/{tombstones[-1]}", b"")
+                store.put(f"{self.url}/{tombstones[-1]}", self._no_rows(winner))
             except KestrelError:
                 settled.remove(run)
         # A run that was kept may have committed since the last look, but cannot after this one.
@@ -345,6 +346,18 @@ class Output:
         else:
             self._delete(tombstones)
         return standing
+
+    def _no_rows(self, report: dict) -> bytes:
+        """What a tombstone holds: the result's columns, so that one which is left does not stop other readers."""
+        import pyarrow.parquet as pq
+
+        if (name := min(report.get("files", {}), default=None)) and (
+            file := store.head(f"{self.url}/{name}")
+        ):
+            with contextlib.suppress(WrongResultError), integrity.opened(file) as rows:
+                pq.ParquetWriter(data := io.BytesIO(), rows.schema_arrow).close()
+                return data.getvalue()
+        return b""
 
     def _probe(self, run: str) -> tuple[store.Object | None, bytes | None]:
         """A run's probe, and what it holds."""
