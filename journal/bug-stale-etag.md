@@ -6,7 +6,8 @@
 
 **Fix.** Such a file is now known by what is read from it. Each worker keeps a digest of every shard that it loads, and loads them all again before the commit. The driver reads those that no worker
 answers for, and hashes the bytes of the kept columns at the start and at the end. The report's `input_digest` covers both, and a driver that finds a report of its job,
-at the start or by losing a race, takes it only if its own input has that digest. The file's time must hold still too, which also catches a change that only a lost worker could have noticed.
+at the start or by losing a race, takes it only if its own input has that digest. The file's time must hold still too.
+Workers send their digests with each receipt. Otherwise those of a lost or stuck worker went with it, and the old rows' result was committed under the new rows' digest.
 Without `--ray`, the files are hashed before they are copied, and the copy is checked against those hashes.
 
 A first fix went by the times alone, and where they differed required each ETag to be its file's MD5. That refused the same bytes if they were uploaded again in parts, believed a store that kept the time,

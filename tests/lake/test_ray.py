@@ -3,6 +3,7 @@
 import io
 import json
 import os
+import signal
 import sys
 from pathlib import Path
 
@@ -16,7 +17,7 @@ from kestrel import errors
 from kestrel.datasets import cards
 
 from .faults import require_nothing_held
-from .sandbox import S3Server, finish, wait_for
+from .sandbox import S3Server, finish, send, wait_for
 
 ROWS = 60_000
 ON_RAY = ("--ray", "auto", "--k", 5)
@@ -277,5 +278,18 @@ def test_an_input_that_changes_under_its_size_etag_and_time_fails_the_job(sandbo
     sandbox.wait_until_held("upload.before")
     path.write_bytes(two_payments(*other))
     os.utime(path, (0, 0))
+    sandbox.release()
+    assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)
+
+
+def test_a_change_that_only_a_lost_worker_could_have_noticed_fails_the_job(sandbox):
+    sandbox.s3.bucket().put_object(Key="unseen/a.parquet", Body=two_payments([1, 2], [5, 6]))
+    os.utime(path := sandbox.s3.folder / "lake/unseen/a.parquet", (0, 0))
+    sandbox.hold("knn.before_reread")
+    job = sandbox.popen("knn", "s3://lake/unseen", out := "s3://lake/of-unseen", *ON_RAY, "--workers", 1)
+    sandbox.wait_until_held("knn.before_reread")
+    path.write_bytes(two_payments([1, 3], [5, 6]))
+    os.utime(path, (0, 0))
+    send(sandbox.workers(), signal.SIGKILL)
     sandbox.release()
     assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)

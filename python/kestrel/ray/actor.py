@@ -143,6 +143,10 @@ class JobWorker(TaskRunner):
         """How its threads have fared, by which the driver tells a starved worker from a hung one."""
         return thread_times()
 
+    def run(self, assignment: str) -> tuple[str, dict[int, int]]:
+        """A task's receipt, with the digests of the shards loaded so far, which must outlive this worker."""
+        return super().run(assignment), self._config.input.digests.copy()
+
     def reread_input(self) -> dict[int, int]:
         """The digests of the shards that it has loaded. Raises `InputError` if one has other rows by now."""
         digests = self._config.input.digests.copy()

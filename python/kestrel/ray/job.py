@@ -101,6 +101,8 @@ def run_job(
                 output.abandon()
                 raise
         digest = finished and input_digest()
+        for shard, as_loaded in run.loaded.copy():
+            source.record(shard, as_loaded)
         if read_kept_digests() != kept_digests:
             raise InputError("the input's kept columns were changed while they were in use; start again")
         for each in source.inputs:
@@ -131,6 +133,20 @@ def _digest(value: list) -> str:
     return hashlib.sha256(json.dumps(value).encode()).hexdigest()[:32]
 
 
+class _Driver(Driver):
+    """Adds to `loaded` each shard and digest that comes with a receipt."""
+
+    def __init__(self, loaded: set[tuple[int, int]], *arguments):
+        self._loaded = loaded
+        super().__init__(*arguments)
+
+    def _receipt_in(self, reply: str | tuple[str, dict[int, int]]) -> str:
+        # The receipt of an adopted attempt comes alone. Its digests go to the driver that began it.
+        receipt, digests = (reply, {}) if isinstance(reply, str) else reply
+        self._loaded.update(digests.items())
+        return receipt
+
+
 @dataclasses.dataclass
 class _Run:
     """One driver's try at a job, up to but not including the commit."""
@@ -144,6 +160,8 @@ class _Run:
     observe: Callable[[dict], None]
     #: When the job began, by the monotonic clock.
     started: float
+    #: Each shard with the digest that it had for some task, whether or not that task's worker is still there.
+    loaded: set[tuple[int, int]] = dataclasses.field(default_factory=set)
 
     def compute(self, options: JobOptions, is_needless: Callable[[], bool]) -> tuple[dict, dict] | None:
         """The report and each file that is in the store, or None if another run committed first."""
@@ -201,7 +219,8 @@ class _Run:
         for turn in range(_TURNS_MAX):
             seconds = time.monotonic() - self.started
             first_attempt = {"first_attempt": turn * ATTEMPTS_PER_TURN}
-            driver = Driver(detector, setup | first_attempt, seconds, Excluded(set(), set()), record)
+            excluded = Excluded(set(), set())
+            driver = _Driver(self.loaded, detector, setup | first_attempt, seconds, excluded, record)
             if turn:
                 what = "results were lost before they were stored, and are made again"
                 driver.tell("fault", {"time": seconds, "node": None, "what": what})
@@ -221,6 +240,7 @@ class _Run:
         """Has the workers read their shards again, and takes in the digests of those that answer."""
         if all(each.contents.has_all for each in self.source.inputs):
             return
+        _native.failpoint("knn.before_reread")
         replies = {name: actor.reread_input.remote().future() for name, (_, actor) in pool.current().items()}
         deadline = time.monotonic() + self.resources.wait_seconds
 

@@ -180,7 +180,11 @@ class Driver:
             self.tell("crashed", {"attempt": attempt, "reason": reason})
             self._detector.ping_now()
         else:
-            self._events.put(f'{{"receipt":{reply.result()}}}')
+            self._events.put(f'{{"receipt":{self._receipt_in(reply.result())}}}')
+
+    def _receipt_in(self, reply: str) -> str:
+        """Workers of another kind may answer with more than the receipt."""
+        return reply
 
     def _on_collected(self, attempt: int, actor: object, reply: Future) -> None:
         if reply.exception() or reply.result():
