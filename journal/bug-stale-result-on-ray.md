@@ -8,4 +8,6 @@
 
 **Test.** `test_other_rows_of_the_same_size_and_time_are_another_input`.
 
-**Cost.** The driver reads such input whole, twice. Keys have changed, so a rerun over a result of an earlier release exits with a conflict that says so; that result is still read.
+**Cost.** The driver reads such input whole, twice. Keys have changed, and an earlier release's key proves too little. So a rerun over its result, with the same paths, searches again without storing anything,
+and takes that result if the digests, options and groups agree (`test_a_rerun_takes_the_result_of_an_earlier_release_only_if_it_finds_the_same_answer`).
+Otherwise, or if that result is damaged, it exits with a conflict that says to remove it.

@@ -282,6 +282,23 @@ def test_an_input_that_changes_under_its_size_etag_and_time_fails_the_job(sandbo
     assert finish(job, check=False).returncode == errors.InputError.exit_code and not sandbox.s3.names(out)
 
 
+def test_a_rerun_takes_the_result_of_an_earlier_release_only_if_it_finds_the_same_answer(sandbox):
+    bucket, job = sandbox.s3.bucket(), ("s3://lake/upgraded", out := "s3://lake/of-upgraded")
+    bucket.put_object(Key="upgraded/a.parquet", Body=two_payments([1, 2], [5, 6]))
+    sandbox.run("knn", *job, *ON_RAY, "--workers", 1)
+    earlier = report_at(sandbox, out) | {"job_key": "0" * 32}
+    del earlier["checksums"], earlier["input_digest"], earlier["report_checksum"]
+    bucket.put_object(Key="of-upgraded/_report.json", Body=json.dumps(earlier))
+
+    assert "already committed" in sandbox.run("knn", *job, *ON_RAY, "--workers", 2).stderr
+    assert "earlier release" in refusal(sandbox, errors.ConflictError, *job, "--keep", "amount")
+    assert "earlier release" in refusal(sandbox, errors.ConflictError, *job, "--scores")
+    bucket.put_object(Key="upgraded/a.parquet", Body=two_payments([1, 3], [5, 6]))
+    assert "earlier release" in refusal(sandbox, errors.ConflictError, *job)
+    assert report_at(sandbox, out) == earlier
+    assert sandbox.s3.names(out) == {"_report.json", *earlier["files"]}
+
+
 def test_a_change_that_only_a_lost_worker_could_have_noticed_fails_the_job(sandbox):
     sandbox.s3.bucket().put_object(Key="unseen/a.parquet", Body=two_payments([1, 2], [5, 6]))
     os.utime(path := sandbox.s3.folder / "lake/unseen/a.parquet", (0, 0))

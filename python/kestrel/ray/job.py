@@ -16,7 +16,7 @@ from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
 from kestrel.io.lake import store
-from kestrel.io.lake.manifest import Output
+from kestrel.io.lake.manifest import Output, Standing
 from kestrel.io.shards import JobInput, PinnedInput
 from kestrel.io.source import Reading, remark_on_numbering
 from kestrel.ray.actor import Credential, Stored, WorkerConfig
@@ -39,6 +39,8 @@ _FOLDER = "job"
 _PROGRESS_SECONDS = 0.2
 #: How often a schedule may be taken up again because results were lost on their way to the store.
 _TURNS_MAX = 16
+#: Two reports that agree in these have the same answer, since scores follow from the lists of neighbours.
+_ANSWER_FIELDS = ("digest", "points", "queries", "k", "metric", "id_type", "scores", "duplicate_groups")
 
 
 def run_job(
@@ -84,29 +86,57 @@ def run_job(
             )
         return report
 
-    if report := output.committed(job_key):
+    def search(is_needless: Callable[[], bool], uploads: bool = True) -> tuple[dict, dict] | None:
+        """See `_Run.compute`. Raises `InputError` if the input has changed by the end."""
+        with connected(address, resources.wait_seconds) as head:
+            shape = resources.shape(sum(each.rows for each in source.inputs))
+            observe({"note": f"asking Ray for {shape}"})
+            run = _Run(source, kept, output, head, shape, resources, observe, started, uploads)
+            try:
+                finished = run.compute(options, is_needless)
+            except BaseException:
+                # Leaving a Ray that has lost its head may end this process.
+                output.abandon()
+                raise
+        if finished:
+            source.row_digests()
+        for shard, digest in run.loaded.copy():
+            source.record(shard, digest)
+        if read_kept_digests() != kept_digests:
+            raise InputError("the input's kept columns were changed while they were in use; start again")
+        for each in source.inputs:
+            each.require_unchanged()
+        return finished
+
+    def confirmed(earlier: Standing) -> dict:
+        """The report of an earlier release, if this job has the same answer. Its key cannot show that."""
+        observe({"note": "an earlier release has left a result, which is compared with a new search"})
+        try:
+            found = search(lambda: False, uploads=False)[0] | identity
+        finally:
+            output.abandon()
+        if any(found.get(name) != earlier.report.get(name) for name in _ANSWER_FIELDS):
+            raise output.taken_by(earlier)
+        if output.committed(earlier.report["job_key"]) != earlier.report:
+            raise output.removed()
+        return earlier.report
+
+    identity = {"inputs": [name for each in source.inputs for name in each.names], "id_type": source.id_type}
+    try:
+        report = output.committed(job_key)
+    except ConflictError:
+        standing = output.standing()
+        is_comparable = standing and standing.is_whole and standing.is_earlier and not kept
+        if not is_comparable or standing.report.get("inputs") != identity["inputs"]:
+            raise
+        report = confirmed(standing)
+    if report:
         of_this_input(report)
         observe({"note": "this job had already committed"})
         return report
     try:
         output.begin()
-        with connected(address, resources.wait_seconds) as head:
-            shape = resources.shape(sum(each.rows for each in source.inputs))
-            observe({"note": f"asking Ray for {shape}"})
-            run = _Run(source, kept, output, head, shape, resources, observe, started)
-            try:
-                finished = run.compute(options, is_needless=lambda: bool(output.committed(job_key)))
-            except BaseException:
-                # Leaving a Ray that has lost its head may end this process.
-                output.abandon()
-                raise
-        digest = finished and input_digest()
-        for shard, as_loaded in run.loaded.copy():
-            source.record(shard, as_loaded)
-        if read_kept_digests() != kept_digests:
-            raise InputError("the input's kept columns were changed while they were in use; start again")
-        for each in source.inputs:
-            each.require_unchanged()
+        finished = search(is_needless=lambda: bool(output.committed(job_key)))
     except BaseException:
         output.abandon()
         raise
@@ -119,9 +149,8 @@ def run_job(
     sizes = {name: file.size for name, file in stored.items()}
     details = {
         "job_key": job_key,
-        "inputs": [name for each in source.inputs for name in each.names],
-        "input_digest": digest,
-        "id_type": source.id_type,
+        **identity,
+        "input_digest": input_digest(),
         # The schedule counts the workers' copies, which end with the job.
         "result_bytes": sum(sizes.values()),
         "checksums": {name: file.checksum for name, file in sorted(stored.items())},
@@ -160,6 +189,8 @@ class _Run:
     observe: Callable[[dict], None]
     #: When the job began, by the monotonic clock.
     started: float
+    #: Whether the result goes to the store. If not, only its report is wanted.
+    uploads: bool
     #: Each shard with the digest that it had for some task, whether or not that task's worker is still there.
     loaded: set[tuple[int, int]] = dataclasses.field(default_factory=set)
 
@@ -227,6 +258,9 @@ class _Run:
                 driver.inherit()
             files = self._drive(driver, detector, Stalls(pool, self.resources.wait_seconds))
             setup["history"] = json.loads(driver.schedule.progress())["history"]
+            if not self.uploads:
+                self._reread_input(pool, detector)
+                return json.loads(driver.schedule.report(driver.now())), {}
             if (kept := join_kept(detector, client, files, self.kept) if self.kept else {}) is None:
                 continue
             if stored := upload_results(

@@ -127,6 +127,11 @@ class Standing(NamedTuple):
     #: Whether another run has put a tombstone among its rows, which are then that run's to delete or to spare.
     is_condemned: bool = False
 
+    @property
+    def is_earlier(self) -> bool:
+        """Whether a release wrote it that knew an input by its sizes and times, which prove too little."""
+        return "files" in self.report and "checksums" not in self.report
+
 
 def _damaged(found: store.Object, data: bytes, others: list[re.Match]) -> Standing:
     """A report that cannot be parsed. Unless there are files of `others` beside it, it may not be Kestrel's at all."""
@@ -247,6 +252,13 @@ class Output:
         if not is_written():
             self.abandon()
 
+    def taken_by(self, standing: Standing) -> ConflictError:
+        """The error for a result that is not this job's."""
+        return ConflictError(
+            f"{self.url} already holds the result of other input or options"
+            f"{', or of an earlier release' if standing.is_earlier else ''}; remove it, or choose another name"
+        )
+
     def removed(self) -> UnavailableError:
         """The error for a result that went away before this run could report it."""
         return UnavailableError(f"files were removed from {self.url} while the job ran; run the job again")
@@ -315,12 +327,7 @@ class Output:
             if runs := {file[1] for file in listed if file[0] not in files}:
                 standing = self._sweep(runs, standing.report)
         if standing and standing.report.get("job_key") != job_key and not standing.is_void:
-            # Releases that listed no checksums knew an input by its sizes and times, which prove too little.
-            is_earlier = "files" in standing.report and "checksums" not in standing.report
-            raise ConflictError(
-                f"{self.url} already holds the result of other input or options"
-                f"{', or of an earlier release' if is_earlier else ''}; remove it, or choose another name"
-            )
+            raise self.taken_by(standing)
         return standing
 
     def _sweep(self, runs: set[str], winner: dict) -> Standing | None:
