@@ -238,19 +238,21 @@ def test_a_corrupt_member_does_not_hold_up_a_cold_start(start_cluster):
     cluster = start_cluster(3)
     etcd = connect(cluster.config, patience=120)
     logs = [cluster.dir / host / "etcd/data/member/wal" for host in ("host0", "host1")]
-    while True:
+    for attempt in range(10):
         wait_until_applied(cluster, "host2")
         crash(cluster, "host2")
-        etcd.put("test", "kept")
+        etcd.put("test", attempt)  # host2 must lack it, and has caught up with any earlier one.
         wait_until_applied(cluster, "host0", "host1")
         crash(cluster, "host0", "host1")
         if last_position(logs[0]) == last_position(logs[1]):
             break
         # The crash caught an entry on its way. The members rightly wait for a broken log that ends elsewhere.
         cluster.up()
+    else:
+        pytest.fail("the two logs never ended at the same entry")
     (cluster.dir / "host0/etcd/data/member/snap/db").write_bytes(b"garbage" * 10_000)
     cluster.up()
-    assert etcd.get("test").value == "kept"
+    assert etcd.get("test").value == attempt
 
 
 def test_the_last_of_three_goes_on_alone_when_told_to(start_cluster):
