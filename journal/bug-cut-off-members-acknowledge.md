@@ -23,7 +23,8 @@ That left out old members with half of the hosts, and the time before the leases
   So does one that was appended and has never started, since it has none: at first, two such stopped every ingest of a cluster that was growing from three hosts.
 - With six hosts or fewer, a restored catalog has too few to go on, so it writes off those that it left out. A second restore, on those, would then begin
   beside it. So there a restore begins by itself only if it leaves out nothing but members: any two such have the spare hosts in common.
-  It may also leave out just those that a working catalog already goes on without, or a restore could not be repeated.
+  A member notes who the members are in `HOST_DIR/written-off` too. At first only `etcd/data` said so, and old members that had lost it passed for spare hosts.
+  A restore may also leave out just those that a working catalog already goes on without, or a restore could not be repeated.
 - Where the hosts cannot settle it, a person does, with `kestrel etcd write-off HOST...`.
 
 **What no rule can do.** Three members of five that hear nothing from the other two see the same whether those are dead or run a restored catalog. The two see the same
@@ -33,7 +34,6 @@ whether the three are dead or cut off. So one side must stop although the other 
 - A false `etcd write-off`.
 - A false `orphans write-off` of both hosts with a commit's label, while that commit stands still between its last look and its transaction.
 - A host of the restore whose disk is then emptied or set back. If there were only two, the old side sees one silent host, which must not stop it.
-  The same goes for old members whose `etcd/data` is gone when a second restore is made on them, since nothing then says who the members were.
 - Two sides whose `cluster.toml` lists different hosts, or a side that runs an earlier release.
 
 **Still open.** The emptied disk, and that cut-off members answer reads and take a `cancel` from clients that have seen nothing newer. The first looks just like one dead host and one new disk.
@@ -41,7 +41,7 @@ To refuse reads would take `status` and every export away whenever two hosts are
 
 **Test.** `tests/cluster/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
 is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/test_replaced_catalog.py` stages five hosts before and after the
-leases end, seven hosts split either way, a second restore, a repeated one, and two hosts lost in turn. `test_cut_off_members.py` has the deletions, and `test_half_alive.py`
+leases end, seven hosts split either way, a second restore with and without the old members' data, a repeated one, and two hosts lost in turn. `test_cut_off_members.py` has the deletions, and `test_half_alive.py`
 the appended hosts and a stuck disk.
 
 **Cost.**

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.cluster.etcd.write_offs import WRITTEN_OFF, Note, NoteFile
+from kestrel.cluster.etcd.write_offs import WRITTEN_OFF, NoteFile
 from kestrel.cluster.membership import NODES
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import keys
@@ -67,7 +67,7 @@ def until(condition):
 
 def wait_until_none_is_written_off(cluster):
     files = [NoteFile(cluster.config, host.name) for host in cluster.config.control_hosts]
-    until(lambda: all(file.read() == Note(frozenset()) for file in files))
+    until(lambda: not any(note.written_off or note.retired for note in map(NoteFile.read, files)))
 
 
 def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
@@ -116,10 +116,23 @@ def test_a_second_restore_that_leaves_out_the_hosts_of_the_first_acknowledges_no
     take_away(restored, *NEW, "host5")
     start_hosts(restored, *OLD)
     wait_until_waiting(restored, OLD, "host3, host4, where a restore")
-    restored.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    restored.kestrel("restore", tmp_path / "backup", "--without", *NEW)
-    wait_for_nodes_on(restored, OLD)
-    assert try_ingest(restored, tmp_path, TOO_FEW).returncode == 7
+    assert ingest_after_a_second_restore(restored, tmp_path).returncode == 7
+
+
+def test_nor_does_one_on_old_members_that_have_lost_their_etcd_data(restored, tmp_path):
+    take_away(restored, *NEW, "host5")
+    for host in OLD:
+        shutil.rmtree(restored.dir / host / "etcd")
+    start_hosts(restored, *OLD)
+    wait_until_waiting(restored, OLD, "`kestrel restore` a backup")
+    assert ingest_after_a_second_restore(restored, tmp_path).returncode == 7
+
+
+def ingest_after_a_second_restore(cluster, tmp_path):
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    cluster.kestrel("restore", tmp_path / "backup", "--without", *NEW)
+    wait_for_nodes_on(cluster, OLD)
+    return try_ingest(cluster, tmp_path, TOO_FEW)
 
 
 def test_a_restore_can_be_repeated_while_the_same_hosts_are_off(restored, tmp_path):

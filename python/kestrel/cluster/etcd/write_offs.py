@@ -3,7 +3,7 @@
 import contextlib
 import json
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple
 
 from kestrel.cluster import web
@@ -39,6 +39,8 @@ class Note(NamedTuple):
     written_off: frozenset[str]
     #: Those that are drained, and have written themselves off. A cold start need not hear from them.
     retired: frozenset[str] = frozenset()
+    #: The members of etcd, if it was one of them. This outlasts the loss of its member's data.
+    members: frozenset[str] = frozenset()
 
     def encode(self) -> str:
         """In JSON."""
@@ -115,10 +117,21 @@ def leave_out(config: Config, catalog: Etcd, without: Sequence[str], reports: di
     )
     if not exclusion.could_run_a_catalog(left_out := {*hosts} & {*without}):
         return
-    rosters = [report.members for report in reports.values() if report.generation]
-    is_doubtful = exclusion.needs_a_person(left_out, rosters, len(config.hosts))
+    is_doubtful = exclusion.needs_a_person(left_out, _rosters(config, reports), len(config.hosts))
     terms = {"needs_a_person": is_doubtful and not left_out <= _already_left_out(config)}
     catalog.txn(then=[Put(LEFT_OUT + host, terms) for host in left_out], idempotent=True)
+
+
+def _rosters(config: Config, reports: dict[str, Report]) -> list[Collection[str]]:
+    """The members as each host that was one has them: beside its data, or if that is gone, in its note."""
+    without_data = [host for host, report in reports.items() if not report.generation]
+    notes = {
+        host: NoteFile(config, host).read()
+        for host in without_data
+        if config.hosts[host].ip.startswith("127.")
+    } | ask_notes(config, without_data)
+    rosters = [report.members for report in reports.values() if report.generation]
+    return rosters + [note.members for note in notes.values() if note.members]
 
 
 def _already_left_out(config: Config) -> set[str]:

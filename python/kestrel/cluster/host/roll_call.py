@@ -7,6 +7,7 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put, connect, exclusion, quorum
 from kestrel.cluster.etcd.disk import EtcdDisk
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, Note, NoteFile, ask_notes, by_host, give_up
 from kestrel.errors import UnavailableError
 
@@ -48,7 +49,8 @@ class RollCall:
     def _survey(self, etcd: Etcd, old: Note, published: exclusion.WriteOffs) -> Note:
         """Whom to write off now. A host whose first node has joined need not be asked."""
         firsts = [Get(membership.NODES + node) for nodes in self._nodes.values() for node in nodes[:1]]
-        marks, *joined = etcd.txn(then=[Get(membership.DRAINING, True), *firsts], fast=True).reads
+        gets = [Get(DESIRED_MEMBERS), Get(membership.DRAINING, True), *firsts]
+        (desired,), marks, *joined = etcd.txn(then=gets, fast=True).reads
         draining = {mark.key.removeprefix(membership.DRAINING) for mark in marks}
         drained = {host for host, nodes in self._nodes.items() if nodes and draining.issuperset(nodes)}
         others = self._nodes.keys() - {self._me}
@@ -60,11 +62,13 @@ class RollCall:
             ]
             if len(witnesses) < _WITNESSES_OF_A_RETURN:
                 written_off.add(self._me)
-        return Note(frozenset(written_off), frozenset(h for h in drained if h in published.get(h, ())))
+        retired = frozenset(host for host in drained if host in published.get(host, ()))
+        members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
+        return Note(frozenset(written_off), retired, frozenset(members))
 
     def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
         """A write-off is on the disk before it is in the catalog, and stays there longer."""
-        self._file.write(Note(old.written_off | new.written_off, old.retired & new.retired))
+        self._file.write(Note(old.written_off | new.written_off, old.retired & new.retired, old.members))
         still_drained = [
             Exists(membership.DRAINING + self._nodes[host][0]) for host in new.retired - old.retired
         ]
