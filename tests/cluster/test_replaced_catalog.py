@@ -290,3 +290,17 @@ def test_a_cold_start_waits_again_for_a_host_whose_drain_was_undone(start_cluste
     crash(cluster, *cluster.config.hosts)
     start_hosts(cluster, *OLD)
     wait_until_waiting(cluster, OLD, "host3, where a restore")
+
+
+def test_a_drain_that_is_undone_while_it_waits_for_the_hosts_does_not_succeed(start_cluster):
+    cluster = start_cluster(4, lease_seconds=600)
+    wait_until_none_is_written_off(cluster)
+    unwritable = NoteFile(cluster.config, "host1").path
+    with paused(cluster, ["host1"]):
+        unwritable.unlink()
+        unwritable.mkdir()
+    drain = cluster.popen("drain", "node3")
+    until(lambda: "host3" in NoteFile(cluster.config, "host0").read().retired)
+    cluster.kestrel("drain", "node3", "--undo")
+    _, said = drain.communicate()
+    assert drain.returncode == 4 and "undone meanwhile" in said

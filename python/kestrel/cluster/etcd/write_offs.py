@@ -173,11 +173,11 @@ def wait_until_written_off(config: Config, etcd: Etcd, host: str) -> None:
     _wait(config, is_done)
 
 
-def wait_until_noted(config: Config, host: str, is_retired: bool) -> None:
+def wait_until_noted(config: Config, host: str, is_drained: Callable[[], bool]) -> None:
     """If `host` is on, gives the control hosts time to note that it was drained, or that it no longer is."""
 
     def is_done() -> bool:
-        notes = ask_notes(config, (each.name for each in config.control_hosts))
+        notes, is_retired = ask_notes(config, (each.name for each in config.control_hosts)), is_drained()
         return host not in notes or all(
             (host in note.retired) == (host in note.written_off) == is_retired for note in notes.values()
         )

@@ -23,9 +23,8 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
     while True:
-        marks, opened = etcd.txn(then=[Get(mark.key), _OPEN_FOLDERS]).reads
-        if not marks:
-            raise ConflictError(f"the drain of {node} was undone meanwhile; the same command begins it again")
+        _check_not_undone(etcd, node, mark)
+        (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
         under_way &= {entry.key for entry in opened}
         try:
             staying = _staying(etcd, node)
@@ -37,7 +36,8 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         left = len(under_way) + sum(len(health.hosts_of(file.nodes, staying)) < COPY_COUNT for file in held)
         if not left:
             _check_no_orphans(etcd, node)
-            return _wait_until_noted(config, etcd, config.node(node).host)
+            _wait_until_noted(config, etcd, config.node(node).host)
+            return _check_not_undone(etcd, node, mark)
         progress(left)
         time.sleep(config.settings.maintenance_seconds / 2)
 
@@ -68,8 +68,14 @@ def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
 def _wait_until_noted(config: Config, etcd: Etcd, host: str) -> None:
     """Whether a control host is drained decides whether a cold start waits for it, and a restore counts on it."""
     if config.host(host) in config.control_hosts:
-        is_drained = catalog.draining(etcd).issuperset(node.name for node in config.nodes_on(host))
-        write_offs.wait_until_noted(config, host, is_drained)
+        nodes = {node.name for node in config.nodes_on(host)}
+        write_offs.wait_until_noted(config, host, is_drained=lambda: nodes <= catalog.draining(etcd))
+
+
+def _check_not_undone(etcd: Etcd, node: str, mark: Entry) -> None:
+    """The node may have taken new files since, even if it has been marked again."""
+    if not (now := etcd.get(mark.key)) or now.created != mark.created:
+        raise ConflictError(f"the drain of {node} was undone meanwhile; the same command begins it again")
 
 
 def _check_no_orphans(etcd: Etcd, node: str) -> None:
