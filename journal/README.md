@@ -241,7 +241,6 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A coordinator went on with the files that another release's tasks had written](bug-takeover-across-releases.md)
 - [Coordinators that only made lost work good counted towards a job's failure](bug-redone-work-was-no-progress.md)
 - [Lists that end among ties took four times `--memory`](bug-reverse-matches-outgrew-memory.md)
-- [Several faults in one job can take it over its limit on replication](bug-several-faults-pass-the-limit.md)
 - [Regions of about k points took four times `--memory`](bug-short-regions-outgrew-memory.md)
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
@@ -258,7 +257,6 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`verify` held every matrix file open](bug-verify-open-matrices.md)
 - [After a restore, a dropped batch stayed short of copies](bug-dropped-batch-short-after-restore.md)
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
-- [After a restore, a dropped batch stays short of copies (open)](bug-dropped-batch-short-after-restore.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)

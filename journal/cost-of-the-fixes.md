@@ -22,4 +22,20 @@ All twelve results had one digest.
 **What it shows.** `ingest` takes twice as long, `verify` an eighth longer and `export` a quarter longer. The job takes no longer, though its plan now has fewer regions, to keep room for a lost host.
 The difference was not split among the fixes; the entries of [mapped writes](bug-mapped-write.md) and [damaged results](bug-damaged-result-read.md) describe the added reads.
 
-**What it leaves out.** `4772811` also has the faster search of `04d7567`, which may hide a cost in `run`. Later fixes were not timed, nor was anything with keys, on Ray, or at the full load.
+**Again, at `93447ac`,** which also checks each block that it reads, and asks the control hosts before it acknowledges. The machine was a faster one, so compare only within a table.
+
+| Seconds: median (range) | `6ea3dbd` | `93447ac` |
+|---|---|---|
+| `ingest` | 1.7 (1.7 to 2.8) | 3.1 (3.0 to 3.2) |
+| `run` | 27.0 (25.4 to 30.3) | 26.6 (25.3 to 27.1) |
+| `verify` | 20.6 (20.5 to 20.7) | 21.6 (21.6 to 23.3) |
+| `export` | 3.0 (2.8 to 3.3) | 3.7 (3.6 to 3.9) |
+| `outliers`, of the export | 1.5 (1.5 to 1.6) | 1.7 (1.7 to 1.7) |
+| `knn`, in one process | 14.9 (14.9 to 15.4) | 14.7 (14.6 to 15.4) |
+| All of it, with `up` and `down` | 75 (73 to 81) | 78 (76 to 80) |
+| Regions | 30 | 24 |
+| Replication | 1.64 to 1.68 | 1.53 to 1.59 |
+
+These twelve results also had one digest. The later fixes added no cost that this can show.
+
+**What it leaves out.** Both later commits also have the faster search of `04d7567`, which may hide a cost in `run`. Fixes after `93447ac` were not timed, nor was anything with keys, in a bucket, on Ray, or at the full load.
