@@ -78,6 +78,10 @@ impl Worker {
         self.0.is_waiting()
     }
 
+    fn has_advanced(&self) -> bool {
+        self.0.has_advanced()
+    }
+
     /// Returns to the system the memory that has long been free, or with `at_once` all that is free,
     /// and until the next call all that is freed.
     fn trim(&self, py: Python<'_>, at_once: bool) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, Barrier, LazyLock};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -105,6 +105,7 @@ impl Nodes {
             spare_bytes_max: 0,
             borrowed_threads: 0,
             borrowed_threads_max: 0,
+            plan_checksum: None,
         }
     }
 
@@ -153,6 +154,42 @@ fn wait_until(condition: impl Fn() -> bool) {
 
 fn rows(receipt: &Receipt) -> u64 {
     receipt.outcome.as_ref().unwrap().rows
+}
+
+#[test]
+fn a_worker_that_has_cached_one_plan_runs_no_task_of_another_in_the_same_folder() {
+    let nodes = Nodes::start();
+    nodes.store(1, Kind::Plan, 0);
+    let (worker, assignment) =
+        (nodes.worker(read_digits), nodes.assignment(Stage::Home, &[(Kind::Plan, 0, &[1])]));
+    let run = |plan: &str| worker.run(&Assignment { plan_checksum: Some(plan.into()), ..assignment.clone() });
+    assert_eq!(run("first").plan_checksum.as_deref(), Some("first"));
+    assert!(matches!(run("second").outcome, Err(TaskError::BadInput(why)) if why.contains("another plan")));
+    assert!(run("first").outcome.is_ok());
+}
+
+#[test]
+fn a_task_is_seen_to_advance_when_it_looks_for_a_cancellation_and_not_while_it_is_blocked() {
+    static GATE: Barrier = Barrier::new(2);
+    let nodes = Nodes::start();
+    let worker = nodes.worker(|_, _, files| {
+        for _ in 0..2 {
+            files.cancelled();
+            GATE.wait();
+            GATE.wait();
+        }
+        Ok(TaskOutput::default())
+    });
+    let read_twice = || {
+        GATE.wait();
+        let readings = [worker.has_advanced(), worker.has_advanced()];
+        GATE.wait();
+        readings
+    };
+    thread::scope(|scope| {
+        scope.spawn(|| worker.run(&nodes.assignment(Stage::Home, &[])));
+        assert_eq!([read_twice(), read_twice()], [[true, false]; 2]);
+    });
 }
 
 #[test]

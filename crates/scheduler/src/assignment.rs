@@ -66,6 +66,7 @@ pub fn assign(
         spare_bytes_max,
         borrowed_threads,
         borrowed_threads_max: borrowed_threads_max(job, node),
+        plan_checksum: job.plan_checksum().cloned(),
     }
 }
 

@@ -18,6 +18,9 @@ use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
 use crate::times::{TimeModel, remainder};
 
+/// The one file that holds the plan.
+pub const PLAN: FileId = FileId { kind: Kind::Plan, index: 0 };
+
 /// The record of one job, as one coordinator knows it.
 pub struct Job {
     pub setup: Setup,
@@ -97,6 +100,11 @@ impl Job {
             || self.idle_seconds >= patience && !self.is_worth_waiting_for(node)
             || self.stragglers[node].lateness >= HOPELESS_LATENESS
                 && self.stragglers[node].service >= patience
+    }
+
+    /// `None` until round 0 has ended.
+    pub fn plan_checksum(&self) -> Option<&String> {
+        self.lineage.file(PLAN).map(|file| &file.checksum)
     }
 
     /// For how long the attempt's worker has got nothing done. A job on the user's Ray may spend any time on reading its

@@ -88,6 +88,9 @@ pub struct Meters {
     pub computing_seconds: f64,
     /// Whether one of them is waiting for a peer now.
     pub is_waiting: bool,
+    /// Whether one of them has got on since the last reading, however little CPU that took.
+    #[serde(default)]
+    pub has_advanced: bool,
 }
 
 /// Something that has happened.

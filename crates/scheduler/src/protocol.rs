@@ -54,6 +54,9 @@ pub struct Assignment {
     /// The most that it can come to during this attempt.
     #[serde(default)]
     pub borrowed_threads_max: u32,
+    /// That of the job's plan, once it has one. Files have the same names under any plan, so only this tells them apart.
+    #[serde(default)]
+    pub plan_checksum: Option<String>,
 }
 
 /// One stored file of a dataset.
@@ -101,6 +104,10 @@ pub fn parse_mark(path: &str) -> Option<(AttemptId, Stage)> {
 /// receipts of another format starts the job again.
 pub const TASK_FORMAT: u32 = 1;
 
+/// Why a job fails if its coordinator or a worker meets two plans in its folder.
+pub const SECOND_PLAN: &str = "the job's plan was lost, and round 0 has made another plan; \
+                               check that all hosts run one version, and run the job again";
+
 /// A receipt as it is left in the stores.
 #[derive(Serialize)]
 pub struct StoredReceipt<'a> {
@@ -122,6 +129,9 @@ pub struct Receipt {
     pub wanted: Vec<Kind>,
     /// The assignment's.
     pub start: f64,
+    /// The assignment's.
+    #[serde(default)]
+    pub plan_checksum: Option<String>,
     /// The name of the node that ran it. Numbers mean nothing to the next coordinator.
     pub node: String,
     /// What the task reports, or why it stopped.

@@ -10,7 +10,7 @@ use crate::budget::Budget;
 use crate::cores::Loans;
 use crate::durability::{Durability, FileCopy, Operation, Operations};
 use crate::history::History;
-use crate::job::Job;
+use crate::job::{Job, PLAN};
 use crate::lineage::Contradiction;
 use crate::messages::{Action, Event, Failure, OperationId, Setup};
 use crate::metrics::{Fault, Report};
@@ -30,8 +30,6 @@ use crate::{assignment, garbage, stealing};
 
 /// Each node's name, with its files as (path, checksum).
 type Listing = Vec<(String, Vec<(String, String)>)>;
-
-const PLAN: FileId = FileId { kind: Kind::Plan, index: 0 };
 
 /// One coordinator's conduct of one job.
 pub struct Schedule {
@@ -138,11 +136,10 @@ impl Schedule {
             let bytes = copied_bytes.entry(*kind).or_default();
             *bytes = (*bytes).max(*earlier);
         }
-        let plan_checksum = job.lineage.file(PLAN).map(|file| file.checksum.clone());
         History {
             tasks_done: job.lineage.tasks_done().max(job.setup.history.tasks_done),
             tasks_left: job.needs.all().len(),
-            plan_checksum: job.setup.history.plan_checksum.clone().or(plan_checksum),
+            plan_checksum: job.setup.history.plan_checksum.as_ref().or(job.plan_checksum()).cloned(),
             extra_bytes_max: self.budget.extra_max().or(job.setup.history.extra_bytes_max),
             idle_seconds: job.idle_seconds,
             last_trouble: self.last_trouble.clone(),
@@ -537,7 +534,9 @@ impl Schedule {
         let path = self.job.path(PLAN);
         let stored =
             files.iter().flat_map(|(_, held)| held).filter(|file| file.0 == path).map(|file| &file.1);
-        let earlier = Vec::from_iter(stored.chain(&self.job.setup.history.plan_checksum).cloned());
+        let read = receipts.iter().flat_map(|receipt| &receipt.plan_checksum);
+        let earlier =
+            BTreeSet::from_iter(stored.chain(read).chain(&self.job.setup.history.plan_checksum).cloned());
         earlier.iter().for_each(|checksum| self.expect_plan(checksum));
         if !earlier.is_empty() && !self.is_over {
             return self.learn_inheritance(receipts, files);
@@ -548,10 +547,8 @@ impl Schedule {
     /// Fails the job if its plan is not the one that had this checksum. The files of two plans have the same names, and
     /// a worker may still have the first in its cache, so no task of the second may run in this folder.
     fn expect_plan(&mut self, checksum: &str) {
-        if self.job.lineage.file(PLAN).is_some_and(|plan| plan.checksum != checksum) {
-            let why = "the job's plan was lost, and round 0 has made another plan; \
-                       check that all hosts run one version, and run the job again";
-            self.fail(Failure::Stuck(why.to_owned()));
+        if self.job.plan_checksum().is_some_and(|own| own != checksum) {
+            self.fail(Failure::Stuck(protocol::SECOND_PLAN.to_owned()));
         }
     }
 
@@ -667,9 +664,8 @@ impl Schedule {
             ))),
             Ok(()) => {}
         }
-        if let Some(first) = self.job.setup.history.plan_checksum.clone() {
-            self.expect_plan(&first);
-        }
+        let first = self.job.setup.history.plan_checksum.clone();
+        first.iter().chain(&receipt.plan_checksum).for_each(|checksum| self.expect_plan(checksum));
     }
 
     fn succeed(&mut self, attempt: &Attempt, receipt: &Receipt) {

@@ -44,7 +44,7 @@ pub struct Speed {
     active_at: f64,
     /// When it was last seen to wait for one.
     waited_at: f64,
-    /// When a task there last waited for a peer, or had the core and used it. Unlike `active_at`, this does not rest on
+    /// When a task there last waited for a peer, got on, or used the core. Unlike `active_at`, this does not rest on
     /// what other workers do, which may all hang alike.
     pub worked_at: f64,
 }
@@ -252,7 +252,9 @@ impl Stragglers {
         {
             speed.active_at = now;
         }
-        if meters.is_waiting || cpu < 0.0 || cpu.min(computing) > COMPUTING_SHARE_MIN * seconds {
+        // The tasks of round 0 that read only small files compute without taking their turn at the core.
+        let is_busy = cpu.min(computing) > COMPUTING_SHARE_MIN * seconds || cpu > STARVED_SHARE * seconds;
+        if meters.is_waiting || meters.has_advanced || cpu < 0.0 || is_busy {
             speed.worked_at = now;
         }
         // A worker that mostly waited for peers, or has been replaced, has shown nothing.

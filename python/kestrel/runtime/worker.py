@@ -64,11 +64,12 @@ class TaskRunner:
     @ray.method(concurrency_group="control")
     def meters(self) -> dict[str, float]:
         """The CPU time that it has had so far, the time for which its tasks have wanted it, and whether one
-        of them is waiting for another node."""
+        of them is waiting for another node, or has got on since the last call."""
         return {
             "cpu_seconds": time.process_time(),
             "computing_seconds": self._worker.computing_seconds(),
             "is_waiting": self._worker.is_waiting(),
+            "has_advanced": self._worker.has_advanced(),
         }
 
 

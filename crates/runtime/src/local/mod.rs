@@ -299,6 +299,7 @@ impl Job<'_, '_> {
         }
         let (written, read) = files.into_traffic();
         Receipt {
+            plan_checksum: None,
             waits: Default::default(),
             task,
             attempt: 0,

@@ -251,6 +251,7 @@ impl Attempt<'_> {
     }
 
     fn receive(&self, file: &mut Wanted, way: Way, answer: kestrel_store::Result<Sections>) -> Result<()> {
+        self.note_advance();
         match answer {
             Ok(sections) => {
                 file.found = Some(Piece { sections, is_remote: way.holder != self.assignment.node })

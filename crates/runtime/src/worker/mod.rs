@@ -9,6 +9,7 @@ mod kept;
 mod outputs;
 mod turn;
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -66,6 +67,10 @@ pub struct Worker {
     core: Core,
     /// How many calls to other nodes are being waited for.
     peer_waits: AtomicU32,
+    /// See [`Self::has_advanced`].
+    advanced: AtomicBool,
+    /// By folder, the checksum of the plan under which its files may have been cached.
+    plan_checksums: Mutex<HashMap<String, String>>,
 }
 
 impl Worker {
@@ -86,6 +91,8 @@ impl Worker {
             cache: Cache::default(),
             core: Core::new(threads),
             peer_waits: AtomicU32::new(0),
+            advanced: AtomicBool::new(false),
+            plan_checksums: Mutex::default(),
         }
     }
 
@@ -121,6 +128,7 @@ impl Worker {
             attempt: assignment.attempt,
             wanted: assignment.wanted.clone(),
             start: assignment.start,
+            plan_checksum: assignment.plan_checksum.clone(),
             node: self.node.clone(),
             outcome,
             written,
@@ -163,6 +171,12 @@ impl Worker {
         self.peer_waits.load(Ordering::Relaxed) > 0
     }
 
+    /// Whether, since the last call, a task has read or written a file or looked whether it is cancelled, which all
+    /// long loops do. CPU time cannot tell that on a starved machine or a slow disk, since an idle worker uses some too.
+    pub fn has_advanced(&self) -> bool {
+        self.advanced.swap(false, Ordering::Relaxed)
+    }
+
     /// Drops what is cached for the job in `folder`; or, with `None`, all that is cached, unless a task is running.
     pub fn release(&self, folder: Option<&str>) {
         let is_idle = self.attempts.is_idle();
@@ -196,6 +210,7 @@ impl Attempt<'_> {
         if self.peer(self.assignment.node)?.node != self.worker.node {
             return Err(TaskError::Storage(format!("node {} was given another's task", self.worker.node)));
         }
+        self.check_plan()?;
         self.failpoint("start")?;
         let Assignment { folder, attempt, task, stage, .. } = self.assignment;
         // Round 0 moves nothing that counts as replication.
@@ -214,6 +229,21 @@ impl Attempt<'_> {
             .waiting(|waits| &mut waits.outputs, || self.finish_outputs(output.is_ok(), written))
             .and(output)?;
         self.failpoint("end").map(|()| output)
+    }
+
+    /// The caches know files by name, so under a second plan they would serve the first one's.
+    fn check_plan(&self) -> Result<()> {
+        let Assignment { folder, plan_checksum: Some(checksum), .. } = self.assignment else { return Ok(()) };
+        let mut known = self.worker.plan_checksums.lock().unwrap();
+        let is_same = known.entry(folder.clone()).or_insert_with(|| checksum.clone()) == checksum;
+        if is_same { Ok(()) } else { Err(TaskError::BadInput(protocol::SECOND_PLAN.to_owned())) }
+    }
+
+    /// See [`Worker::has_advanced`]. All of a task's threads come here often, so it writes only if it must.
+    fn note_advance(&self) {
+        if !self.worker.advanced.load(Ordering::Relaxed) {
+            self.worker.advanced.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Threads of its own let the task's CPU time be told from its neighbour's.
@@ -391,6 +421,7 @@ impl Files for Attempt<'_> {
     }
 
     fn cancelled(&self) -> bool {
+        self.note_advance();
         self.stop.load(Ordering::Relaxed)
     }
 }

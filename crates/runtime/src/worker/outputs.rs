@@ -39,6 +39,7 @@ impl Attempt<'_> {
     pub(super) fn write_sections(&self, kind: Kind, sections: &[(u32, RecordBatch)]) -> Result<()> {
         let sealed = self.worker.folder.seal_sections(&self.output_name(kind)?, sections);
         let sealed = sealed.map_err(|error| self.cannot_store(error))?;
+        self.note_advance();
         let mut keys = BTreeMap::new();
         for (key, batch) in sections.iter().filter(|_| self.assignment.shuffled.contains(&kind)) {
             let bytes =
@@ -109,6 +110,7 @@ impl Attempt<'_> {
 
 impl Write for Rows<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.attempt.note_advance();
         let writer = self.writer.as_mut().ok_or_else(|| io::Error::other("an earlier write failed"))?;
         writer.append(bytes).map(|()| bytes.len()).map_err(|error| {
             self.writer = None;

@@ -65,6 +65,10 @@ pub struct Machine {
     /// The worker is stopped, while the store answers.
     pub is_hung: bool,
     pub is_slow: bool,
+    /// Its tasks get so little of the core that its CPU time is like an idle worker's.
+    pub is_starved: bool,
+    /// A task has computed since the meters were read.
+    pub has_advanced: bool,
     pub is_full: bool,
     pub has_slow_disk: bool,
     /// No `fsync` ever returns.
@@ -135,6 +139,7 @@ impl Machines {
             attempt: assignment.attempt,
             wanted: assignment.wanted.clone(),
             start: assignment.start,
+            plan_checksum: assignment.plan_checksum.clone(),
             node: name(node),
             outcome: Err(TaskError::Cancelled),
             written: Vec::new(),
@@ -304,12 +309,14 @@ impl Machines {
         for (node, machine) in self.all.iter_mut().enumerate() {
             if machine.answers() && !machine.is_hung {
                 let mut budget = seconds * if machine.is_slow { 0.1 } else { 1.0 };
+                budget *= if machine.is_starved { 0.03 } else { 1.0 };
                 if let Some(task) = machine.running.iter().find(|task| task.waits_until <= now) {
                     let serial = SERIAL_SHARES[usize::from(task.assignment.stage.width != Width::Parts)];
                     let (cores, threads) = hosts[machine.host];
                     budget *= f64::min(cores / threads, 1.0)
                         / (serial + (1.0 - serial) / f64::from(1 + task.borrowed_threads));
                     machine.computing_seconds += seconds;
+                    machine.has_advanced = true;
                 }
                 let is_done = |task: &mut Running| {
                     let spent = if task.waits_until <= now { task.seconds_left.min(budget) } else { 0.0 };

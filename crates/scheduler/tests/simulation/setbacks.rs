@@ -76,6 +76,30 @@ fn a_job_does_not_go_on_beside_the_files_of_another_plan() {
 }
 
 #[test]
+fn the_receipts_of_later_tasks_tell_another_plan_if_nothing_else_is_left_of_the_first() {
+    let model = Model::new(0, 8, 16, 16);
+    let mut world = World::new(&model, 1, 0);
+    (world.fault_round, world.forgotten_stage, world.forgotten_kind) =
+        (3, Some(Stage::Plan), Some(Kind::Plan));
+    let ending = world.run(&[forever(Trouble::NewPlanner, 0), forever(Trouble::NewCoordinator, 0)]);
+    assert!(
+        matches!(&ending, Err(Failure::Stuck(why)) if why.contains("another plan")),
+        "{:?}",
+        ending.err()
+    );
+}
+
+#[test]
+fn a_job_whose_machines_are_all_starved_of_cpu_is_not_said_to_hang() {
+    let mut model = Model::with_parts(0, 4, 4, 4, 1);
+    model.hardness = 50.0;
+    let mut world = World::lifelike(&model, 1, 0);
+    world.machines.all.iter_mut().for_each(|machine| machine.is_starved = true);
+    assert!(world.run(&[]).unwrap().seconds > 2400.0);
+    assert!(world.progress.iter().all(|(_, progress)| progress.stalled.is_none()));
+}
+
+#[test]
 fn a_task_that_hangs_on_every_worker_is_named_and_fails_its_job() {
     for (regions, parts, stage) in [(1, 1, Stage::Home), (6, 1, Stage::Home), (6, 16, Stage::Search)] {
         let mut model = Model::with_parts(0, 6, 6, regions, parts);

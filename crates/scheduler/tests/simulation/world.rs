@@ -333,7 +333,7 @@ impl<'a> World<'a> {
     }
 
     fn poll_cpu(&mut self) {
-        for (node, machine) in self.machines.all.iter().enumerate() {
+        for (node, machine) in self.machines.all.iter_mut().enumerate() {
             let is_busy = !machine.running.is_empty() || !machine.hanging.is_empty();
             if machine.answers() && !machine.is_hung && is_busy {
                 self.events.push(Event::Cpu(Meters {
@@ -341,6 +341,7 @@ impl<'a> World<'a> {
                     cpu_seconds: machine.cpu_seconds,
                     computing_seconds: machine.computing_seconds,
                     is_waiting: machine.running.iter().any(|task| task.waits_until > self.now),
+                    has_advanced: std::mem::take(&mut machine.has_advanced),
                 }));
             }
         }
