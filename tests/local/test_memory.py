@@ -181,6 +181,12 @@ def test_wide_vectors_are_planned_within_memory(tmp_path):
     assert share_of_limit_before("route", tmp_path, (48_000, 1024), 50, 4, 160) < 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner's sample takes no heed of memory")
+def test_hundreds_of_regions_are_planned_within_memory(tmp_path):
+    """Data of many times the memory has as large a sample, for its segments, but takes longer to make."""
+    assert share_of_limit_before("route", tmp_path, (20_000, 1024), 5, 256, 136) < 1
+
+
 def tiny_groups(rows: int) -> np.ndarray:
     """Most are near-duplicates. With k = 1 they fall into groups of a few points, and borders cut about half of those."""
     points = np.random.default_rng(0).standard_normal((rows, 8), np.float32)
