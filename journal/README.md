@@ -153,6 +153,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)
 - [One damaged record could shorten a listing, change a retry, or stop a node's repairs](bug-damaged-record-listed.md)
+- [A damaged pin or dropped batch could change what a job read](bug-damaged-dropped-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
 - [A kept time of 9999-12-31 became one of 1816](bug-far-int96-times.md)

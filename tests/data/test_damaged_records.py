@@ -2,7 +2,7 @@
 
 import pytest
 from kestrel import errors
-from kestrel.cluster.etcd import Delete, Put
+from kestrel.cluster.etcd import Delete, Modified, Put
 from kestrel.cluster.storage import datasets, keys
 
 from tests.data.test_collection import outlasts_collection
@@ -24,6 +24,56 @@ def test_no_job_leaves_out_a_batch_for_a_damaged_record(rig, damaged):
 
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
         rig.client.run(damaged, damaged, k=2)
+
+
+def cancelled_job(rig, name: str) -> None:
+    """Leaves a job `name` that has pinned the batches of the dataset `name`, and reads them when it is run again."""
+    rig.arm("commit.before")
+    rig.kestrel("run", name, "--job", name, "--k", 2, "--detach")
+    held = rig.caught("commit.before")
+    rig.kestrel("cancel", name)
+    held.unlink()
+
+
+@pytest.mark.parametrize("damaged", ["metric", "added-up", "added-down", "pin-up"])
+def test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails(rig, damaged):
+    monday = rig.client.ingest(damaged, rig.points(100), batch="monday", metric="cosine")
+    rig.client.ingest(damaged, rig.points(50, 200), batch="monday-night", metric="cosine")
+    cancelled_job(rig, damaged)
+    tuesday = rig.client.ingest(damaged, rig.points(50, 100), batch="tuesday", metric="cosine")
+    pin = rig.etcd.get(keys.pin(damaged, damaged))
+    if damaged == "pin-up":
+        rig.etcd.delete(pin.key)
+        rig.etcd.put(pin.key, pin.value)
+    elif (
+        damaged == "added-down"
+    ):  # Written as a drop would write it, in one step, since nothing holds this batch.
+        record = rig.etcd.get(keys.batch(damaged, "tuesday"))
+        dropped = Put(keys.dropped(damaged, tuesday.folder), record.value | {"added": 1})
+        rig.etcd.txn(then=[Delete(record.key), dropped])
+    else:
+        rig.client.drop(damaged, "monday")
+        record = rig.etcd.get(keys.dropped(damaged, monday.folder))
+        garbled = {name.replace("metric", "Metric"): each for name, each in record.value.items()}
+        rig.etcd.put(record.key, garbled if damaged == "metric" else record.value | {"added": 2**40})
+
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run(damaged, damaged, k=2)
+
+
+def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinned(rig):
+    """The damaged member is replaced, but a purge has gone through the log, and nothing would show it."""
+    monday = rig.client.ingest("spared", rig.points(100), batch="monday")
+    rig.client.ingest("spared", rig.points(50, 100), batch="tuesday")
+    cancelled_job(rig, "spared")
+    rig.client.drop("spared", "monday")
+    record = rig.etcd.get(keys.dropped("spared", monday.folder))
+    damage = rig.etcd.txn(then=[Put(record.key, record.value | {"added": 2**40})])
+    datasets.purge_dropped(rig.etcd)
+    rig.etcd.txn([Modified(record.key, damage.revision)], [Put(record.key, record.value)])
+
+    assert len(rig.client.run("spared", "spared", k=2)) == 150
+    rig.until(lambda: monday.folder not in rig.folders_on_disks())
 
 
 def test_a_damaged_name_of_a_field_does_not_change_a_jobs_metric(rig):
@@ -72,11 +122,7 @@ def test_no_listing_leaves_out_a_batch_for_a_damaged_record(start_rig):
 
 def test_a_job_that_has_lost_its_pin_does_not_take_other_batches(rig):
     rig.client.ingest("unpinned", rig.points(100), batch="monday")
-    rig.arm("commit.before")
-    rig.kestrel("run", "unpinned", "--job", "unpinned", "--k", 2, "--detach")
-    held = rig.caught("commit.before")
-    rig.kestrel("cancel", "unpinned")
-    held.unlink()
+    cancelled_job(rig, "unpinned")
     rig.client.ingest("unpinned", rig.points(100, 100), batch="tuesday")
     rig.etcd.delete(keys.pin("unpinned", "unpinned"))
 

@@ -26,6 +26,9 @@ from kestrel.cluster.storage.manifest import (
 )
 from kestrel.errors import JobFailedError, NotCommittedError, NotFoundError
 
+#: The revision of a batch that is adopted as dropped. It is later than every snapshot, so none includes it.
+NEVER = 2**63 - 1
+
 
 def new_folder(purpose: str) -> str:
     """A name that no folder has had, or will have again."""
@@ -98,9 +101,12 @@ def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:
     return any(isinstance(value, dict) and value.get("folder") == folder for value in values)
 
 
-def pin(dataset: str, job: str) -> list[Clause]:
-    """Fixes the job's input: the batches that are live when this takes effect. Pinning again is idle."""
-    return [Put(keys.pin(dataset, job), {})]
+def pin(dataset: str, job: str, *, is_renewed: bool = False) -> list[Clause]:
+    """Fixes the job's input: the batches that are live when this takes effect.
+
+    It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
+    """
+    return [Put(keys.pin(dataset, job), {"is_renewed": True} if is_renewed else {})]
 
 
 def commit_result(result: Result, files: list[DurableFile], report: dict) -> list[Clause]:
@@ -147,15 +153,22 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     if job is not None and not pins:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
     revision = pins[0].created if pins else outcome.revision
-    if jobs and revision < jobs[0].created:
+    if jobs and not _is_pin_of(pins[0], jobs[0]):
         raise damaged_pin(job)
     if subject := find_damage(dataset, manifests, live, dropped):
         raise JobFailedError(explain_damage(subject))
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
+    sealed_at = {entry.key: entry.created for entry in manifests}
     for entry in dropped:
         if revision < entry.created:
             batch = Batch.decode(entry.value)
+            # Its manifest was written when it was added, so both must put it on the same side of the pin.
+            is_older = sealed_at.get(keys.manifest(batch.folder), batch.added) <= revision
+            if Batch.is_garbled(entry.value) or (
+                batch.added != NEVER and is_older != (batch.added <= revision)
+            ):
+                raise damaged_pin(job)
             added.append((batch.added, batch))
     batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
     if not batches:
@@ -169,6 +182,14 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]
     return Snapshot(dataset, revision, batches, shards)
+
+
+def _is_pin_of(pin: Entry, job: Entry) -> bool:
+    """Whether a second revision bears out the pin's, which decides what the job reads."""
+    if pin.value.get("is_renewed"):
+        return job.created < pin.created == pin.modified
+    # A job that has just committed may have written its kept columns over a renewed pin.
+    return pin.created == job.created or ("folders" in pin.value and job.created < pin.created)
 
 
 def find_damage(dataset: str, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> str | None:

@@ -236,16 +236,35 @@ def purge_dropped(etcd: Etcd) -> None:
     outcome = catalog.read(etcd, gets)
     dropped, pins, unheard = outcome.reads
     reported = cache(lambda dataset: _pin_again(etcd, dataset, pins))
+    jobs = cache(lambda: etcd.list(keys.JOBS))
     for entry in dropped:
         batch, dataset = Batch.decode(entry.value), entry.key.split("/")[1]
         if batch.kept and catalog.unheard_hosts(unheard):
             continue
-        if not _is_held(entry, pins):
+        if not _is_held(entry, pins) and not _was_given_to_a_job(etcd, entry, jobs()):
             if batch.kept and ((folders := reported(dataset)) is None or batch.folder in folders):
                 continue
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
             unchanged = [Modified(entry.key, entry.modified), Unchanged(keys.pin(dataset), outcome.revision)]
             etcd.txn(unchanged, writes, idempotent=True)
+
+
+def _was_given_to_a_job(etcd: Etcd, dropped: Entry, jobs: list[Entry]) -> bool:
+    """Whether a job that has yet to commit was submitted while this batch was live.
+
+    This asks neither the pin nor the batch's `added`. A purge outlasts the damaged member that misled it,
+    and the job would then leave the batch out.
+    """
+    batch, dataset = Batch.decode(dropped.value), dropped.key.split("/")[1]
+    if batch.added == catalog.NEVER or not (manifest := etcd.get(keys.manifest(batch.folder))):
+        return False
+    return any(
+        manifest.created < job.created < dropped.created
+        and job.value.get("dataset") == dataset
+        and job.value.get("state") != "committed"
+        and not job.value.get("is_unpinned")
+        for job in jobs
+    )
 
 
 def _pin_again(etcd: Etcd, dataset: str, pins: list[Entry]) -> set[str] | None:

@@ -25,9 +25,6 @@ from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
-#: The revision of a batch that is adopted as dropped. It is later than every snapshot, so none includes it.
-_NEVER = 2**63 - 1
-
 
 @dataclass(frozen=True)
 class Orphan:
@@ -113,7 +110,7 @@ def _adopt_batch(
     folder, readers = batch.folder, _readers(etcd, batch.folder)
     twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
     if readers and (twin or as_dropped):
-        record = Put(keys.dropped(dataset, folder), replace(batch, added=_NEVER).encode())
+        record = Put(keys.dropped(dataset, folder), replace(batch, added=catalog.NEVER).encode())
         _record(etcd, folder, manifest, [], [record, *catalog.seal_folder(folder, manifest, [])])
         return f"Adopted {manifest.owner} as dropped: it stays for the kept columns of {readers}."
     if as_dropped:
