@@ -26,12 +26,12 @@ def test_no_job_leaves_out_a_batch_for_a_damaged_record(rig, damaged):
         rig.client.run(damaged, damaged, k=2)
 
 
-def cancelled_job(rig, name: str) -> None:
-    """Leaves a job `name` that has pinned the batches of the dataset `name`, and reads them when it is run again."""
+def cancelled_job(rig, dataset: str, job: str = "") -> None:
+    """Leaves a job, by default named like its dataset, that reads the batches of now when it is run again."""
     rig.arm("commit.before")
-    rig.kestrel("run", name, "--job", name, "--k", 2, "--detach")
+    rig.kestrel("run", dataset, "--job", job or dataset, "--k", 2, "--detach")
     held = rig.caught("commit.before")
-    rig.kestrel("cancel", name)
+    rig.kestrel("cancel", job or dataset)
     held.unlink()
 
 
@@ -59,6 +59,33 @@ def test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails(rig, damaged):
 
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
         rig.client.run(damaged, damaged, k=2)
+
+
+def test_no_job_leaves_out_a_batch_whose_drop_seems_earlier_than_its_pin(rig):
+    monday = rig.client.ingest("early-drop", rig.points(100), batch="monday")
+    rig.client.ingest("early-drop", rig.points(50, 100), batch="tuesday")
+    cancelled_job(rig, "early-drop", "holds-monday")
+    # A key that is there already keeps the revision that created it when the drop writes it.
+    rig.etcd.put(keys.dropped("early-drop", monday.folder), rig.client.batches("early-drop")[0].encode())
+    cancelled_job(rig, "early-drop")
+    rig.client.drop("early-drop", "monday")
+
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run("early-drop", "early-drop", k=2)
+
+
+def test_no_job_takes_a_later_batch_that_seems_earlier_than_its_pin(rig):
+    rig.client.ingest("early-add", rig.points(100), batch="monday")
+    rig.client.ingest("early-add", rig.points(50, 100), batch="tuesday")
+    cancelled_job(rig, "early-add")
+    rig.client.ingest("early-add", rig.points(50, 200), batch="wednesday")
+    # Wednesday's record moves to a key that was created before the pin. Tuesday's batch is dropped to make room.
+    tuesday, later = rig.client.batches("early-add")[1], rig.etcd.get(keys.batch("early-add", "wednesday"))
+    moved = [Delete(later.key), Put(keys.batch("early-add", "tuesday"), later.value)]
+    rig.etcd.txn(then=[*moved, Put(keys.dropped("early-add", tuesday.folder), tuesday.encode())])
+
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run("early-add", "early-add", k=2)
 
 
 def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinned(rig):

@@ -157,18 +157,13 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         raise damaged_pin(job)
     if subject := find_damage(dataset, manifests, live, dropped):
         raise JobFailedError(explain_damage(subject))
+    if pins and _is_misplaced(revision, manifests, live, dropped):
+        raise damaged_pin(job)
 
     added = [(entry.created, Batch.decode(entry.value)) for entry in live]
-    sealed_at = {entry.key: entry.created for entry in manifests}
     for entry in dropped:
         if revision < entry.created:
             batch = Batch.decode(entry.value)
-            # Its manifest was written when it was added, so both must put it on the same side of the pin.
-            is_older = sealed_at.get(keys.manifest(batch.folder), batch.added) <= revision
-            if Batch.is_garbled(entry.value) or (
-                batch.added != NEVER and is_older != (batch.added <= revision)
-            ):
-                raise damaged_pin(job)
             added.append((batch.added, batch))
     batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
     if not batches:
@@ -190,6 +185,22 @@ def _is_pin_of(pin: Entry, job: Entry) -> bool:
         return job.created < pin.created == pin.modified
     # A job that has just committed may have written its kept columns over a renewed pin.
     return pin.created == job.created or ("folders" in pin.value and job.created < pin.created)
+
+
+def _is_misplaced(pinned: int, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> bool:
+    """Whether a batch's revisions disagree on which side of a pin it lies, or a dropped one after it is garbled."""
+    later = {entry.key.removeprefix(keys.MANIFESTS) for entry in manifests if pinned < entry.created}
+    # An adoption may write a manifest afresh, and a later release a live record, but nothing does both.
+    if any(entry.created <= pinned < entry.modified and entry.value["folder"] in later for entry in live):
+        return True
+    for entry in dropped:
+        if (pinned < entry.created) != (pinned < entry.modified):
+            return True
+        if entry.created <= pinned or (batch := Batch.decode(entry.value)).added == NEVER:
+            continue
+        if Batch.is_garbled(entry.value) or (pinned < batch.added) != (batch.folder in later):
+            return True
+    return False
 
 
 def find_damage(dataset: str, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> str | None:

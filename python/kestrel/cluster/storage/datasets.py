@@ -252,14 +252,14 @@ def purge_dropped(etcd: Etcd) -> None:
 def _was_given_to_a_job(etcd: Etcd, dropped: Entry, jobs: list[Entry]) -> bool:
     """Whether a job that has yet to commit was submitted while this batch was live.
 
-    This asks neither the pin nor the batch's `added`. A purge outlasts the damaged member that misled it,
+    This rests on none of the revisions that `_holds` compares. A purge outlasts the damaged member that misled it,
     and the job would then leave the batch out.
     """
     batch, dataset = Batch.decode(dropped.value), dropped.key.split("/")[1]
     if batch.added == catalog.NEVER or not (manifest := etcd.get(keys.manifest(batch.folder))):
         return False
     return any(
-        manifest.created < job.created < dropped.created
+        manifest.created < job.created < dropped.modified
         and job.value.get("dataset") == dataset
         and job.value.get("state") != "committed"
         and not job.value.get("is_unpinned")
