@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 POLL_SECONDS = 0.002
+#: How long others may overtake a process at a gate. Held for 30 s, its disk would rightly count as stuck.
+OVERTAKEN_SECONDS_MAX = 15
 
 
 class Failpoints:
@@ -51,13 +53,17 @@ class Failpoints:
         opened = threading.Event()
 
         def keep_shut() -> None:
-            since = time.monotonic()
+            since, arrivals = time.monotonic(), {}
             while not opened.wait(POLL_SECONDS):
                 (self.folder / name).touch()
-                if not (held := self.held(name)):
-                    since = time.monotonic()
-                elif time.monotonic() > since + one_through_every:
-                    self.release(name, held[0])
+                now = time.monotonic()
+                if not (arrivals := {pid: arrivals.get(pid, now) for pid in self.held(name)}):
+                    since = now
+                elif now > since + one_through_every:
+                    overdue = [pid for pid, came in arrivals.items() if now > came + OVERTAKEN_SECONDS_MAX]
+                    chosen = min(overdue, key=arrivals.get) if overdue else next(iter(arrivals))
+                    self.release(name, chosen)
+                    del arrivals[chosen]
                     since = time.monotonic()
 
         (self.folder / name).touch()
