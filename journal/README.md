@@ -267,6 +267,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Another cluster's folder passed for a restore (partly open)](bug-foreign-etcd-folder.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
+- [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)
