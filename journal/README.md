@@ -154,6 +154,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)
 - [One damaged record could shorten a listing, change a retry, or stop a node's repairs](bug-damaged-record-listed.md)
 - [A damaged pin or dropped batch could change what a job read](bug-damaged-dropped-record.md)
+- [A purge or a drop could make one member's damage last](bug-damage-outlives-its-member.md)
+- [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
 - [A kept time of 9999-12-31 became one of 1816](bug-far-int96-times.md)
@@ -171,6 +173,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
 - [A new node could hide a restore of the user's own etcd to before the upgrade](bug-own-etcd-restore-hidden.md)
+- [A job that was cancelled just after a restore of the user's own etcd left out a batch](bug-cancelled-across-own-restore.md)
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)

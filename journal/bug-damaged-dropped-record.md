@@ -16,11 +16,10 @@
 **Fix.** A dropped batch's `added` and its manifest must lie on the same side of the pin, and its fields are checked like a live one's.
 So must the revisions that created its record and last wrote it. A live batch is refused if it seems older than the pin, while its last write and its manifest are both later.
 A pin must have the revision that created its job, unless it says that it was renewed. Then it must not have been written since it was created.
-A purge also spares a batch if, by its manifest and the jobs' records, a job that has yet to commit was submitted while it was live.
+A purge also spares a batch if, by its manifest and the jobs' records, a job that has yet to commit was submitted while it was live. [That did not cover a renewed pin.](bug-damage-outlives-its-member.md)
 
 **Test.** In `tests/data/test_damaged_records.py`: `test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails`, the two tests that end in `seems_earlier_than_its_pin`,
 and `test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinned`.
 
 **Cost.** A renewed pin has a field, which earlier releases pass over. A purge that has a batch to give up reads the jobs' records and that batch's manifest.
-A job with a renewed pin also holds the batches of its first pin, until it commits or is deleted.
 A job must be deleted and run afresh if, since its pin, one of its batches has lost its manifest, been adopted, and been dropped.

@@ -3,6 +3,7 @@
 import pytest
 from kestrel import errors
 from kestrel.cluster.etcd import Delete, Modified, Put
+from kestrel.cluster.jobs import records
 from kestrel.cluster.storage import datasets, keys
 
 from tests.data.test_collection import outlasts_collection
@@ -101,6 +102,86 @@ def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinne
 
     assert len(rig.client.run("spared", "spared", k=2)) == 150
     rig.until(lambda: monday.folder not in rig.folders_on_disks())
+
+
+def purge_with_damage(rig, key: str, changes: dict) -> None:
+    """The damage is then gone, as when its member is replaced, unless the purge has deleted the record."""
+    record = rig.etcd.get(key)
+    damage = rig.etcd.txn(then=[Put(key, record.value | changes)])
+    datasets.purge_dropped(rig.etcd)
+    rig.etcd.txn([Modified(key, damage.revision)], [Put(key, record.value)])
+
+
+def test_a_purge_spares_the_batches_of_a_renewed_pin_and_no_others(rig):
+    monday = rig.client.ingest("renewed", rig.points(100), batch="monday")
+    cancelled_job(rig, "renewed")
+    rig.etcd.txn(then=records.find(rig.etcd, "renewed").failure("as after a restore", unpins=True))
+    tuesday = rig.client.ingest("renewed", rig.points(50, 100), batch="tuesday")
+    rig.client.ingest("renewed", rig.points(20, 200), batch="wednesday")
+    cancelled_job(rig, "renewed", "holds-on")  # So that Monday's batch is still there at the renewal.
+    rig.client.drop("renewed", "monday")
+    cancelled_job(rig, "renewed")
+    rig.client.delete("holds-on")
+    rig.client.drop("renewed", "tuesday")
+    purge_with_damage(rig, keys.dropped("renewed", tuesday.folder), {"added": 2**40})
+    is_monday_kept = bool(rig.listed(monday.folder))
+
+    assert len(rig.client.run("renewed", "renewed", k=2)) == 70
+    assert not is_monday_kept
+
+
+def test_a_purge_that_reads_a_damaged_name_of_a_folder_stops_no_later_job(rig):
+    table = rig.points(100)
+    table = table.append_column("card", table["id"])
+    monday = rig.client.ingest("misnamed", table[:50], batch="monday", keep=["card"])
+    rig.client.ingest("misnamed", table[50:], batch="tuesday", keep=["card"])
+    rig.client.run("misnamed", "misnamed", k=2)
+    rig.client.drop("misnamed", "monday")
+    purge_with_damage(rig, keys.dropped("misnamed", monday.folder), {"folder": monday.folder[:-1] + "g"})
+
+    assert len(rig.client.run("misnamed", "misnamed-later", k=2)) == 50
+
+
+def test_a_drop_does_not_hide_the_damaged_name_of_a_field(rig):
+    rig.client.ingest("hidden", rig.points(100), batch="b", metric="cosine")
+    cancelled_job(rig, "hidden")
+    record = rig.etcd.get(keys.batch("hidden", "b"))
+    rig.etcd.put(record.key, {name.replace("metric", "Metric"): each for name, each in record.value.items()})
+    rig.client.drop("hidden", "b")
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run("hidden", "hidden", k=2)
+
+
+def test_a_job_whose_k_is_damaged_does_not_commit(rig):
+    rig.client.ingest("other-k", rig.points(100))
+    rig.arm("commit.before")  # The next job has to wait.
+    rig.kestrel("run", "other-k", "--job", "other-k-ahead", "--k", 2, "--detach")
+    held = rig.caught("commit.before")
+    rig.kestrel("run", "other-k", "--job", "other-k", "--k", 3, "--detach")
+    record = rig.etcd.get(keys.JOBS + "other-k")
+    rig.etcd.put(record.key, record.value | {"options": record.value["options"] | {"k": 2}})
+    held.unlink()
+    rig.until(lambda: not records.find(rig.etcd, "other-k").is_active)
+    assert "etcd is damaged" in (records.find(rig.etcd, "other-k").error or "")
+
+
+@pytest.mark.parametrize("damaged", ["k", "metric"])
+def test_a_job_is_not_taken_up_again_with_a_damaged_specification(rig, damaged):
+    name = f"spec-{damaged}"
+    rig.client.ingest(name, rig.points(100), metric="cosine")
+    held = rig.arm("task.route.start", "always hold")
+    rig.kestrel("run", name, "--job", name, "--k", 3, "--detach")
+    rig.until(lambda: records.find(rig.etcd, name).spec)
+    job = records.find(rig.etcd, name)
+    spec = {each.replace("metric", "Metric"): value for each, value in job.spec.items()}
+    # Any write of its record has the coordinator take a job up again.
+    rig.etcd.txn(then=[job.put(spec=spec if damaged == "metric" else job.spec | {"k": 2})])
+    held.unlink()
+    rig.until(lambda: not records.find(rig.etcd, name).is_active)
+    assert "etcd is damaged" in (records.find(rig.etcd, name).error or "")
+
+    report = rig.client.run(name, name, k=3).report
+    assert (report["k"], report["metric"]) == (3, "cosine")
 
 
 def test_a_damaged_name_of_a_field_does_not_change_a_jobs_metric(rig):

@@ -98,6 +98,31 @@ def test_no_job_runs_while_the_holders_of_a_forgotten_batch_are_down(own, start_
     assert not rig.etcd.list(keys.UNHEARD)
 
 
+def test_a_job_that_was_cancelled_before_the_nodes_found_out_does_not_leave_out_a_batch(
+    own, start_cluster, tmp_path
+):
+    rig = start(own, start_cluster, tmp_path, 2)
+    for dataset in ("cards", "whole"):
+        rig.client.ingest(dataset, rig.points(100), batch="old")
+    own.save()
+    folder = rig.client.ingest("cards", rig.points(100, 100), batch="new").folder
+    rig.until(lambda: all(has_noted(rig, node, folder) for node in rig.config.nodes))
+    rig.cluster.down()
+    own.restore()
+    for dataset in ("cards", "whole"):
+        rig.kestrel("run", dataset, "--job", dataset, "--k", 2, "--detach")
+        rig.kestrel("cancel", dataset)
+    rig.cluster.up()
+    rig.kestrel("orphans", "adopt", folder)
+
+    retry = run(rig, "cards", "cards")
+    assert retry.returncode == REFUSED and "`kestrel delete cards`" in retry.stderr
+    rig.client.delete("cards")
+    assert len(rig.client.run("cards", "cards", k=2)) == 200
+    rig.client.ingest("whole", rig.points(100, 100), batch="new")
+    assert len(rig.client.run("whole", "whole", k=2)) == 100
+
+
 def test_hosts_that_run_through_the_restore_commit_nothing_that_lacks_a_batch(own, start_cluster, tmp_path):
     rig = start(own, start_cluster, tmp_path, 2, lease_seconds=120, maintenance_seconds=1000)
     rig.client.ingest("cards", rig.points(100), batch="old")

@@ -42,6 +42,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
             return old
         completeness.check_dataset(etcd, dataset)
         if pin:
+            completeness.check_pin(etcd, dataset, job_id, pin[0].created)
             datasets.check_retry(etcd, dataset, job_id)
         elif old and not old.is_unpinned:
             raise catalog.damaged_pin(job_id)
@@ -52,7 +53,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = queue_writes(etcd, job, after=old)
-        writes += [] if pin else catalog.pin(dataset, job_id, is_renewed=bool(old))
+        writes += [] if pin else catalog.pin(dataset, job_id, options.k, is_renewed=bool(old))
         # A dataset goes with its last batch, and a job that pinned nothing could never run.
         has_points = [] if pin else [Exists(keys.dataset(dataset))]
         try:

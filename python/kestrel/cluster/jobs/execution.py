@@ -63,6 +63,7 @@ class Execution:
             return  # Old news: most often this very coordinator has just ended it.
         _check_options(job.options)
         snapshot, excluded = catalog.snapshot(self._etcd, job.dataset, job.id), self._excluded()
+        _check_question(job, snapshot)
         if not is_takeover:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))
@@ -277,6 +278,14 @@ class Execution:
         """Adds `answer` to a request for a forecast, unless the request has changed or gone."""
         put = Put(request.key, request.value | answer, request.lease)
         self._etcd.txn([Modified(request.key, request.modified)], [put], idempotent=True)
+
+
+def _check_question(job: Job, snapshot: Snapshot) -> None:
+    """Damage to the job's record could have it answer for another k or another metric, and nothing would object."""
+    k, spec = job.options["k"], job.spec
+    is_other_spec = spec and (spec.get("k"), spec.get("metric", "euclidean")) != (k, snapshot.metric)
+    if is_other_spec or snapshot.k not in (None, k):
+        raise catalog.damaged_pin(job.id)
 
 
 def _check_options(options: dict) -> None:

@@ -101,12 +101,13 @@ def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:
     return any(isinstance(value, dict) and value.get("folder") == folder for value in values)
 
 
-def pin(dataset: str, job: str, *, is_renewed: bool = False) -> list[Clause]:
+def pin(dataset: str, job: str, k: int, *, is_renewed: bool = False) -> list[Clause]:
     """Fixes the job's input: the batches that are live when this takes effect.
 
     It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
+    It repeats the job's `k`, which would otherwise rest on one record.
     """
-    return [Put(keys.pin(dataset, job), {"is_renewed": True} if is_renewed else {})]
+    return [Put(keys.pin(dataset, job), {"k": k} | ({"is_renewed": True} if is_renewed else {}))]
 
 
 def commit_result(result: Result, files: list[DurableFile], report: dict) -> list[Clause]:
@@ -153,7 +154,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     if job is not None and not pins:
         raise NotFoundError(f"job {job} no longer pins dataset {dataset}")
     revision = pins[0].created if pins else outcome.revision
-    if jobs and not _is_pin_of(pins[0], jobs[0]):
+    if jobs and not is_pin_of(pins[0], jobs[0]):
         raise damaged_pin(job)
     if subject := find_damage(dataset, manifests, live, dropped):
         raise JobFailedError(explain_damage(subject))
@@ -176,10 +177,10 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         shards += [
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]
-    return Snapshot(dataset, revision, batches, shards)
+    return Snapshot(dataset, revision, batches, shards, pins[0].value.get("k") if pins else None)
 
 
-def _is_pin_of(pin: Entry, job: Entry) -> bool:
+def is_pin_of(pin: Entry, job: Entry) -> bool:
     """Whether a second revision bears out the pin's, which decides what the job reads."""
     if pin.value.get("is_renewed"):
         return job.created < pin.created == pin.modified
@@ -229,7 +230,7 @@ def explain_damage(subject: str, remedy: str = "restore etcd from a backup") -> 
 
 
 def damaged_pin(job: str) -> JobFailedError:
-    """The error for a job whose batches can no longer be told."""
+    """The error for a job whose batches, or whose question, can no longer be told."""
     remedy = f"`kestrel delete {job}`, and run it again on the batches that there are now"
     return JobFailedError(explain_damage(f"job {job}", remedy))
 

@@ -56,6 +56,19 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
         )
 
 
+def check_pin(etcd: Etcd, dataset: str, job: str, pinned: int) -> None:
+    """Raises if a stopped job may have been submitted while a batch was forgotten. Call `check_dataset` first.
+
+    Nothing tells a pin that the user's own etcd was restored with from one made before a node found that out.
+    """
+    set_back, adopted = catalog.read(etcd, [Get(keys.SET_BACK), Get(keys.adopted(dataset))]).reads
+    if set_back and adopted and pinned < min(set_back[0].modified, adopted[0].modified):
+        raise ConflictError(
+            f"job {job} may lack a batch that etcd had forgotten, and that has since been adopted: "
+            f"`kestrel delete {job}`, and run it again on the batches that there are now"
+        )
+
+
 def against_commit(context: Context, job: str, dataset: str, folder: str) -> str | None:
     """Why the job that writes to `folder` must not commit, if it must not. A node may have reported while it ran."""
     etcd = context.etcd

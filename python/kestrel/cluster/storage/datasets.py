@@ -203,8 +203,9 @@ def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:
 
 
 def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
-    outcome = catalog.read(etcd, [Get(keys.dataset(dataset)), Get(keys.batch(dataset), True, keys_only=True)])
+    outcome = catalog.read(etcd, [Get(keys.dataset(dataset)), Get(keys.batch(dataset), True)])
     live = {entry.key: entry.created for entry in outcome.reads[1]}
+    stored = {entry.key: entry.value for entry in outcome.reads[1]}
     chosen = [batch for batch in chosen if live.get(keys.batch(dataset, batch.name)) == batch.added]
     if not chosen:
         return True
@@ -213,7 +214,9 @@ def _try_drop(etcd: Etcd, dataset: str, chosen: list[Batch]) -> bool:
     when, then = [Modified(record.key, record.modified)], []
     for batch in chosen:
         then += [Delete(keys.batch(dataset, batch.name)), Delete(keys.content(dataset, batch.digest))]
-        then.append(Put(keys.dropped(dataset, batch.folder), batch.encode()))
+        # Not `encode`: it would give a field whose name is damaged its default, and so hide the damage.
+        value = stored[keys.batch(dataset, batch.name)] | {"added": batch.added}
+        then.append(Put(keys.dropped(dataset, batch.folder), value))
     if len(chosen) == len(live):
         when.append(Unchanged(keys.batch(dataset), outcome.revision))
         then.append(Delete(record.key))
@@ -239,9 +242,10 @@ def purge_dropped(etcd: Etcd) -> None:
     jobs = cache(lambda: etcd.list(keys.JOBS))
     for entry in dropped:
         batch, dataset = Batch.decode(entry.value), entry.key.split("/")[1]
-        if batch.kept and catalog.unheard_hosts(unheard):
+        is_damaged = entry.key != keys.dropped(dataset, batch.folder)
+        if is_damaged or (batch.kept and catalog.unheard_hosts(unheard)):
             continue
-        if not _is_held(entry, pins) and not _was_given_to_a_job(etcd, entry, jobs()):
+        if not _is_held(entry, pins) and not _was_given_to_a_job(etcd, entry, pins, jobs()):
             if batch.kept and ((folders := reported(dataset)) is None or batch.folder in folders):
                 continue
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
@@ -249,20 +253,29 @@ def purge_dropped(etcd: Etcd) -> None:
             etcd.txn(unchanged, writes, idempotent=True)
 
 
-def _was_given_to_a_job(etcd: Etcd, dropped: Entry, jobs: list[Entry]) -> bool:
-    """Whether a job that has yet to commit was submitted while this batch was live.
+def _was_given_to_a_job(etcd: Etcd, dropped: Entry, pins: list[Entry], jobs: list[Entry]) -> bool:
+    """Whether a job that has yet to commit may have been pinned while this batch was live.
 
-    This rests on none of the revisions that `_holds` compares. A purge outlasts the damaged member that misled it,
+    This trusts none of the revisions that `_holds` compares. A purge outlasts the damaged member that misled it,
     and the job would then leave the batch out.
     """
     batch, dataset = Batch.decode(dropped.value), dropped.key.split("/")[1]
     if batch.added == catalog.NEVER or not (manifest := etcd.get(keys.manifest(batch.folder))):
         return False
+    pin_at = {pin.key: pin for pin in pins}
+
+    def may_hold(job: Entry) -> bool:
+        pin = pin_at.get(keys.pin(dataset, job.key.removeprefix(keys.JOBS)))
+        if pin and catalog.is_pin_of(pin, job):
+            return manifest.created < pin.created < dropped.modified
+        # Any write of the job's record may have renewed the pin.
+        return manifest.created < job.modified and job.created < dropped.modified
+
     return any(
-        manifest.created < job.created < dropped.modified
-        and job.value.get("dataset") == dataset
+        job.value.get("dataset") == dataset
         and job.value.get("state") != "committed"
         and not job.value.get("is_unpinned")
+        and may_hold(job)
         for job in jobs
     )
 

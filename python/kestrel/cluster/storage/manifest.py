@@ -157,6 +157,8 @@ class Snapshot:
     revision: int
     batches: list[Batch]
     shards: list[Shard]
+    #: What the job that pinned it asked for. None without a job, or if an earlier release wrote the pin.
+    k: int | None = None
 
     @property
     def dim(self) -> int:
