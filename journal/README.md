@@ -271,6 +271,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
+- [One damaged member of etcd failed a job, although two were well](bug-damaged-member-failed-a-job.md)
+- [A record of etcd that was no longer JSON was called a bug](bug-unreadable-record.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)

@@ -11,6 +11,10 @@ class Unknown(UnavailableError):
     """A write went unanswered. It may have taken effect, or may yet: read to find out."""
 
 
+class Garbled(Unknown):
+    """The member of etcd that answered holds a record that cannot be read. A write took effect all the same."""
+
+
 class Restored(UnavailableError):
     """A restore has replaced the catalog on which an operation began. What it decided there is void."""
 

@@ -15,7 +15,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Self
 
 from kestrel import _native
-from kestrel.cluster.errors import Rejected, Restored, Unknown
+from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, UnavailableError
 
@@ -156,6 +156,12 @@ class Etcd:
         client._generation = None
         return client
 
+    def through(self, client: Any, patience: float) -> Self:
+        """A client on another connection, with the same fence and in the same generation."""
+        other = copy.copy(self)
+        other.client, other.patience = client, patience
+        return other
+
     @property
     def is_outlived(self) -> bool:
         """Whether it has raised `Restored`, as it will from then on."""
@@ -263,8 +269,8 @@ class Etcd:
     def changes(self, prefix: str, after_revision: int):
         """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
 
-        It ends if the changes have been compacted away, or etcd has been restored from a backup, which
-        sets its revisions back: read again.
+        It ends if the changes have been compacted away or are garbled, or etcd has been restored from a backup,
+        which sets its revisions back: read again.
         """
         cluster = self.client.cluster_id
         while True:
@@ -276,6 +282,8 @@ class Etcd:
                     changes = [(deleted, self._entry(*raw)) for deleted, raw in watch.next(1.0)]
                     after_revision = changes[-1][1].modified if changes else after_revision
                     yield changes
+            except Garbled:
+                return
             except _native.EtcdError as error:
                 if error.args[0] == "rejected":
                     return
@@ -308,7 +316,14 @@ class Etcd:
             pause = min(1.3 * pause, 0.3)
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
-        return Entry(key[len(self._root) :], json.loads(text) if text else None, created, modified, lease)
+        key = key[len(self._root) :]
+        try:
+            return Entry(key, json.loads(text) if text else None, created, modified, lease)
+        except ValueError:
+            raise Garbled(
+                f"etcd is damaged: its record {key!r} cannot be read. Try again in five minutes, "
+                "by when a damaged member has been replaced; if this stays, restore etcd from a backup"
+            ) from None
 
 
 class Mirror:

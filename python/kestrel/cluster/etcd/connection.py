@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from kestrel import _native
 from kestrel.cluster.config import Config
@@ -14,6 +14,8 @@ from kestrel.cluster.etcd.fence import Fence
 OWN_REQUEST_BYTES_MAX = 8 << 20
 #: etcd's default, which is all that can be assumed of one that the user brings.
 OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
+#: How long to keep trying one server, when there are others to ask.
+_ONE_MEMBER_SECONDS = 2.0
 
 
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
@@ -28,12 +30,24 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
 
         return Gateway(config, patience, fence)
     if urls := config.settings.etcd_endpoints:
-        secure = urls[0].startswith("https:")
-        tls = tuple(secrets.read(f"etcd-{part}.pem") for part in ("ca", "cert", "key")) if secure else None
-        return Etcd(_native.EtcdClient(urls, tls), config.settings.id, patience)
+        return Etcd(_outside_client(config, urls), config.settings.id, patience)
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
     return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
+
+
+def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
+    parts = ("ca", "cert", "key") if urls[0].startswith("https:") else ()
+    return _native.EtcdClient(urls, tuple(config.secrets.read(f"etcd-{part}.pem") for part in parts) or None)
+
+
+def each_member(config: Config, etcd: Etcd) -> Iterator[Etcd]:
+    """Clients like `etcd` that each ask only one server. Some of those may not be members now."""
+    if urls := config.settings.etcd_endpoints:
+        clients = (_outside_client(config, [url]) for url in urls)
+    else:
+        clients = (connect_to(config, [host.name], 0).client for host in config.control_hosts)
+    return (etcd.through(client, _ONE_MEMBER_SECONDS) for client in clients)
 
 
 def request_bytes_max(config: Config) -> int:

@@ -15,6 +15,7 @@ from functools import partial
 
 from kestrel.cluster.actors import Workers
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.execution import Execution
@@ -102,9 +103,10 @@ class _Coordinator:
     def _run(self, job: Job) -> None:
         try:
             self._execution.run_job(job, self._is_over)
-        except UnavailableError as error:
-            log.warning("job %s waits for etcd: %s", job.id, error)
         except Exception as error:
+            if isinstance(error, UnavailableError) and not isinstance(error, Garbled):
+                log.warning("job %s waits for etcd: %s", job.id, error)
+                return
             # The next turn would end the same way, and the job would never end.
             log.exception("job %s", job.id)
             entry = self._context.etcd.get(JOBS + job.id)

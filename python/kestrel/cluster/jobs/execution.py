@@ -13,7 +13,8 @@ from dataclasses import replace
 
 from kestrel import _native
 from kestrel.cluster.context import Context
-from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
+from kestrel.cluster.errors import Garbled
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, each_member, request_bytes_max
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
@@ -23,7 +24,7 @@ from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.storage import catalog, completeness, labels
 from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
-from kestrel.errors import JobFailedError
+from kestrel.errors import JobFailedError, KestrelError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
     TASK_MEMORY_SHARE,
@@ -62,7 +63,7 @@ class Execution:
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
         _check_options(job.options)
-        snapshot, excluded = catalog.snapshot(self._etcd, job.dataset, job.id), self._excluded()
+        snapshot, excluded = self._snapshot(job.dataset, job.id), self._excluded()
         _check_question(job, snapshot)
         if not is_takeover:
             try:
@@ -120,6 +121,16 @@ class Execution:
             self._commit(job, snapshot, driver)
         else:
             self.fail(job, _explain(driver.ending["failure"], snapshot))
+
+    def _snapshot(self, dataset: str, job: str | None = None) -> Snapshot:
+        """From the first member of etcd whose records add up. A damaged one answers until it is replaced."""
+        try:
+            return catalog.snapshot(self._etcd, dataset, job)
+        except (JobFailedError, Garbled):
+            for member in each_member(self._context.config, self._etcd):
+                with contextlib.suppress(KestrelError):
+                    return catalog.snapshot(member, dataset, job)
+            raise
 
     def _goes_on(self, job: Job) -> bool:
         """Whether the job is still running, though this turn at it is over."""
@@ -209,7 +220,7 @@ class Execution:
 
     def _relocate(self, job: Job, driver: Driver) -> None:
         """Repair may have copied a shard that the schedule cannot read to a node where it can."""
-        shards = catalog.snapshot(self._etcd, job.dataset, job.id).shards
+        shards = self._snapshot(job.dataset, job.id).shards
         driver.tell("shards-located", [shard.file.nodes for shard in shards])
 
     def _commit(self, job: Job, snapshot: Snapshot, driver: Driver) -> None:
@@ -259,7 +270,7 @@ class Execution:
     def forecast(self, request: Entry, is_over: Callable[[], bool]) -> dict | None:
         """The job's spec and plan, or None if `is_over` first."""
         _check_options(request.value["options"])
-        snapshot, excluded = catalog.snapshot(self._etcd, request.value["dataset"]), self._excluded()
+        snapshot, excluded = self._snapshot(request.value["dataset"]), self._excluded()
         spec = self._spec(snapshot, request.value["options"], excluded) | {"explain": True}
         # A folder for this turn alone, since an earlier one may have seen other batches.
         folder = catalog.new_folder("plan")

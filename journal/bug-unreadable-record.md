@@ -1,0 +1,15 @@
+# A record of etcd that was no longer JSON was called a bug
+
+**How it showed.** The promise check flipped a bit that turned `}` into `|`. `batches` and `datasets` exited with 1, and a job failed with "a bug in the coordinator".
+
+**Cause.** The client of etcd let the parser's error through.
+
+**Fix.** It says that etcd is damaged, names the record, and exits with 7. A mirror that meets such a record loads again, where its thread would have ended.
+A job for which no member can read its batches fails with that reason.
+
+**Test.** `test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs` in `tests/data/test_one_damaged_member.py`.
+
+**Cost.** None.
+
+**What is left.** A record that is still JSON, but has lost the name of a field that it needs, can give exit 1. Only those of batches are checked for that.
+`test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged` is expected to fail.
