@@ -7,7 +7,11 @@
 **Fix.** It says that etcd is damaged, names the record, and exits with 7. A mirror that meets such a record loads again, where its thread would have ended.
 A job for which no member can read its batches fails with that reason.
 
-**Test.** `test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs` in `tests/data/test_one_damaged_member.py`.
+Callers take that error for silence, which two of them must not. `restore` would replace a working etcd without `--overwrite`, and the comparison of members
+left out one that had garbled the list of members, so it was never replaced. Both now read only that record's key.
+
+**Test.** `test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs` and `test_a_restore_does_not_take_an_unreadable_record_for_a_silent_etcd`
+in `tests/data/test_one_damaged_member.py`, and `test_a_member_that_cannot_read_the_list_of_members_is_replaced_too` in `tests/cluster/test_etcd_corruption.py`.
 
 **Cost.** None.
 

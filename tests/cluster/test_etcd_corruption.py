@@ -10,7 +10,7 @@ from kestrel import errors
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.corruption import CorruptionCheck
 from kestrel.cluster.etcd.ctl import etcdctl
-from kestrel.cluster.etcd.members import members
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.processes import ProcessRegistry
 
 from tests.cluster.test_etcd_members import crash, kept_aside, voters
@@ -31,6 +31,21 @@ def test_a_member_with_a_flipped_bit_is_replaced_from_the_others(start_cluster):
     until(lambda: kept_aside(cluster, "host1"))
     cluster.wait_for(lambda status: len(voters(status)) == 3)
     assert connect_to(cluster.config, ["host1"], patience=120).get("test").value == "the-value-as-it-was"
+    assert not kept_aside(cluster, "host0") and not kept_aside(cluster, "host2")
+
+
+def test_a_member_that_cannot_read_the_list_of_members_is_replaced_too(start_cluster):
+    cluster = start_cluster(3)
+    good, bad = b'"hosts":["host0"', b'"hosts";["host0"'
+    database = cluster.dir / "host1/etcd/data/member/snap/db"
+    until(lambda: good in database.read_bytes())
+    cluster.down()
+    database.write_bytes(database.read_bytes().replace(good, bad))
+    with starting(cluster):
+        until(lambda: kept_aside(cluster, "host1"))
+
+    cluster.up()
+    assert len(connect_to(cluster.config, ["host1"], patience=120).get(DESIRED_MEMBERS).value["hosts"]) == 3
     assert not kept_aside(cluster, "host0") and not kept_aside(cluster, "host2")
 
 

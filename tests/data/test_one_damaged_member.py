@@ -4,11 +4,12 @@ import mmap
 
 import pytest
 from kestrel.cluster.etcd import Put, connect_to
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.jobs import client, records
 from kestrel.cluster.storage import keys
 from kestrel.core.options import JobOptions
 
-UNAVAILABLE = 7
+REFUSED, UNAVAILABLE = 4, 7
 
 
 def damage(rig, host: str, good: bytes, bad: bytes) -> None:
@@ -45,6 +46,15 @@ def test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs(sta
     client.submit(rig.etcd, "night", "cards", JobOptions(k=2))
     rig.until(lambda: not records.find(rig.etcd, "night").is_active)
     assert records.find(rig.etcd, "night").error.startswith("etcd is damaged")
+
+
+def test_a_restore_does_not_take_an_unreadable_record_for_a_silent_etcd(start_rig, tmp_path):
+    rig = start_rig(2)
+    rig.kestrel("backup", tmp_path / "backup")
+    rig.etcd.txn(then=[Put(DESIRED_MEMBERS, None)._replace(text="{|")])
+
+    restore = rig.kestrel("restore", tmp_path / "backup", check=False)
+    assert restore.returncode == REFUSED and "--overwrite" in restore.stderr
 
 
 @pytest.mark.xfail(

@@ -82,7 +82,8 @@ def restore(config: Config, host: str, source: Path, without: Sequence[str], ove
     except UnavailableError as error:
         raise UnavailableError(f"{error}, or see that it is switched off and pass --without") from None
     with contextlib.suppress(UnavailableError):
-        if not overwrite and connect(config, patience=2).get(DESIRED_MEMBERS):
+        roster = Get(DESIRED_MEMBERS, keys_only=True)  # A garbled value would pass for no answer.
+        if not overwrite and connect(config, patience=2).txn(then=[roster]).reads[0]:
             raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
     retired = {name for note in write_offs.ask_notes(config, reports).values() for name in note.retired}
     if other := better_founder(host, reports, without, retired):

@@ -165,7 +165,8 @@ class CorruptionCheck:
         for host in self._config.hosts.keys() & voters:
             with contextlib.suppress(UnavailableError, Rejected):
                 member = connect_to(self._config, [host], 0)
-                revision = member.txn(then=[Get(DESIRED_MEMBERS)]).revision
+                # Not the value: a member that has garbled it must be compared too.
+                revision = member.txn(then=[Get(DESIRED_MEMBERS, keys_only=True)]).revision
                 if status := member.client.status(_RETRY_SECONDS):
                     progress[host] = _Progress(voters[host], revision, status[2])
         return progress
