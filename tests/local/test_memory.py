@@ -32,7 +32,7 @@ def observe(event):
         os._exit(0)
 
 with inputs.opened(path) as source:
-    local.run_job(source.points, pathlib.Path(folder), JobOptions(k, regions=regions), memory=mib << 20, observe=observe)
+    local.run_job(source.points, pathlib.Path(folder), JobOptions(k, regions=regions or None), memory=mib << 20, observe=observe)
 """
 
 
@@ -181,10 +181,22 @@ def test_wide_vectors_are_planned_within_memory(tmp_path):
     assert share_of_limit_before("route", tmp_path, (48_000, 1024), 50, 4, 160) < 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner's sample takes no heed of memory")
 def test_hundreds_of_regions_are_planned_within_memory(tmp_path):
     """Data of many times the memory has as large a sample, for its segments, but takes longer to make."""
     assert share_of_limit_before("route", tmp_path, (20_000, 1024), 5, 256, 136) < 1
+
+
+def test_a_limit_that_is_short_of_the_sample_is_refused_with_one_that_planning_keeps(tmp_path, capsys):
+    """The data is 19 times the limit, and its segments need a sample of a quarter of the limit."""
+    np.save(source := tmp_path / "in.npy", cloud(1_200_000, 256, 2))
+    command = ["knn", str(source), str(tmp_path / "out"), "--quiet", "--k=5", "--memory=65MiB"]
+    assert cli.main(command) == errors.InputError.exit_code and not (tmp_path / "out").exists()
+    needed = int(re.search(r"need (\d+) MiB", capsys.readouterr().err)[1])
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle")
+    command = [sys.executable, "-c", UNTIL_STAGE, source, tmp_path, "route", "5", "0", str(needed)]
+    peak = peak_mib(subprocess.check_output(command, text=True))
+    source.unlink()
+    assert peak - interpreter < needed < 100
 
 
 def tiny_groups(rows: int) -> np.ndarray:

@@ -26,6 +26,7 @@ use kestrel_task::{Files, JobSpec, Result, Stage, TaskId, TaskOutput};
 use choose::planner;
 pub use costs::width;
 pub use estimate::density::Lists;
+pub use estimate::survey::{can_plan_within, sample_rows_max};
 use estimate::{density, probes, survey};
 pub use tuning::{SEARCHED_RADII, SKETCH_ERROR_MAX, SUPPORT_RADIUS_QUANTILE};
 

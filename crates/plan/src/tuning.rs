@@ -10,6 +10,21 @@
 pub const SAMPLED_ROWS_PER_LARGE_REGION: f64 = 900.0;
 /// Sampled points for each region of clustered data, which gives its size to about 7%.
 pub const SAMPLED_ROWS_PER_SMALL_REGION: f64 = 192.0;
+/// The fewest for each region or segment, where vectors are wide or memory is short. They give its size to about 14%.
+pub const SAMPLED_ROWS_PER_SEGMENT_MIN: f64 = 48.0;
+/// And so many besides, from which the probes come.
+pub const SAMPLED_ROWS_MIN: f64 = 1024.0;
+/// How many times `survey` and `plan` hold the sample: as it is, and as a message or in a cloud's own coordinates.
+pub const SAMPLE_COPIES: f64 = 2.0;
+/// How many times the probes' lists count beside it. Their freed pieces are small, and not all go back to the system.
+pub const LISTS_COPIES: f64 = 2.0;
+/// What `plan` holds for a sampled row beside its vector: its weights, its loads, and its place in lists of rows.
+pub const SAMPLED_ROW_BYTES: f64 = 256.0;
+
+/// How many rows are laid out for a search at a time, about 1 MiB of them, so that this makes no further copy of the sample.
+pub fn rows_at_a_time(dim: usize) -> usize {
+    ((1 << 18) / dim).next_multiple_of(64)
+}
 
 /// A job has one probe for this many points, which keeps what the scan returns to 2% of the input.
 pub const POINTS_PER_PROBE: usize = 2048;

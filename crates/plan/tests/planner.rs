@@ -577,3 +577,19 @@ fn every_kernel_gives_the_same_plan_cells_and_remote_queries() {
     let digests: Vec<_> = Kernel::available().into_iter().map(digest).collect();
     assert!(digests.iter().all(|digest| *digest == digests[0]), "{digests:?}");
 }
+
+#[test]
+fn a_sample_that_memory_caps_still_gives_segments_that_fit() {
+    let points = points(400_000, |_, dice| cloud(4, dice));
+    let mut spec = JobSpec { regions: Some(2), worker_memory_bytes: 8 << 20, ..job(&points, 1) };
+    assert!(kestrel_plan::can_plan_within(&spec, 8 << 20) && !kestrel_plan::can_plan_within(&spec, 1 << 20));
+    // However little memory there is, the sample has enough rows for each segment.
+    spec.sample_rows_max = Some(kestrel_plan::sample_rows_max(&spec, 0));
+    assert!(spec.sample_rows_max < Some(3000));
+    let Planned { plan, summary, .. } = plan_job(&spec, &points);
+    let mut sizes = vec![0; (plan.regions() * summary.chosen.layout.segments) as usize];
+    for (row, cell) in plan.assign(&points).into_iter().enumerate() {
+        sizes[plan.segment_of(cell, points.vector(row)) as usize] += 1;
+    }
+    assert!(sizes.iter().all(|size| size * 3 * (8 + 4 * DIM) < 8 << 20), "{sizes:?}");
+}

@@ -26,8 +26,14 @@ mod route;
 mod rows;
 mod scores;
 
+pub use kestrel_plan::{can_plan_within, sample_rows_max};
 use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};
+
+/// The job as the planner is told of it, which is without its queries.
+pub fn as_planned(spec: &JobSpec) -> JobSpec {
+    spec.queries.map_or_else(|| spec.clone(), |queries| queries::points_alone(spec, queries))
+}
 
 /// Runs one task of any stage.
 pub fn run(task: TaskId, spec: &JobSpec, files: &dyn Files) -> Result<TaskOutput> {

@@ -37,18 +37,14 @@ const NEIGHBOUR_BYTES: u64 = 48;
 /// The share of a worker's memory that a task's queries may take, even if all of them fall in one region.
 const MEMORY_DIVISOR: u64 = 4;
 
-/// A task of round 0, which sees only the points.
-pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOutput> {
-    let Context { spec, files, .. } = context;
-    if spec.holds_queries(task.index) {
-        return Ok(TaskOutput::default());
-    }
+/// The job as the planner is told of it.
+pub fn points_alone(spec: &JobSpec, queries: QuerySet) -> JobSpec {
     let bytes = queries.rows
         * (QUERY_COPIES * (8 + 4 * spec.dim as u64) + NEIGHBOUR_BYTES * spec.list_length() as u64);
     let parts_to_fit = bytes.div_ceil((spec.worker_memory_bytes / MEMORY_DIVISOR).max(1));
     // Few points make few regions, and then only parts can give every worker a share of many queries.
     let parts_to_share = queries.rows.div_ceil(spec.points).min(spec.workers.into());
-    let points_alone = JobSpec {
+    JobSpec {
         k: spec.k.min(PLANNED_K_MAX),
         shards: queries.first_shard,
         queries: None,
@@ -56,7 +52,16 @@ pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOut
         parts: spec.parts.or(Some(parts_to_fit.max(parts_to_share).max(1) as u32)),
         max_replication: None,
         ..spec.clone()
-    };
+    }
+}
+
+/// A task of round 0, which sees only the points.
+pub fn plan(task: TaskId, context: Context, queries: QuerySet) -> Result<TaskOutput> {
+    let Context { spec, files, .. } = context;
+    if spec.holds_queries(task.index) {
+        return Ok(TaskOutput::default());
+    }
+    let points_alone = points_alone(spec, queries);
     let mut output =
         kestrel_plan::run_for(kestrel_plan::Lists::OfQueries { k: spec.k }, task, &points_alone, files)?;
     if let Some(plan) = &mut output.plan {

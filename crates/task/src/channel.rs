@@ -41,7 +41,7 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
     /// The blocks under `key` in this task's inputs, each with the index of the task that wrote it, ascending.
     pub fn read(&self, files: &dyn Files, key: u32) -> Result<Vec<(u32, T)>> {
         let blocks = self.read_encoded(files, key)?;
-        blocks.into_par_iter().map(|block| Ok((block[0].from, self.decode(&block)?))).collect()
+        blocks.into_par_iter().map(|block| Ok((block[0].from, self.decode(block)?))).collect()
     }
 
     /// Each block owns its bytes, so that they are freed as soon as it has been decoded.
@@ -74,13 +74,16 @@ impl<T: Serialize + DeserializeOwned + Send> Channel<T> {
         TaskError::Malformed(format!("block of {:?}", self.kind))
     }
 
-    fn decode(&self, sections: &[Section]) -> Result<T> {
-        let message = match sections {
+    fn decode(&self, sections: Vec<Section>) -> Result<T> {
+        let message = match &sections[..] {
             [only] => postcard::from_bytes(block_bytes(&only.batch)?),
             _ => {
                 let pieces: Result<Vec<_>> =
                     sections.iter().map(|section| block_bytes(&section.batch)).collect();
-                postcard::from_bytes(&pieces?.concat())
+                let bytes = pieces?.concat();
+                // Or the block would be held three times.
+                drop(sections);
+                postcard::from_bytes(&bytes)
             }
         };
         message.map_err(|_| self.malformed())

@@ -57,6 +57,10 @@ pub struct JobSpec {
     pub worker_threads: u32,
     /// Shared by the tasks that a worker runs at once.
     pub worker_memory_bytes: u64,
+    /// The largest sample that the planner may draw. With `None`, that follows from a worker's memory. One process sets
+    /// it, since it tells the tasks that draw the sample only their share of the memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample_rows_max: Option<u64>,
     /// The free disk of each worker. `None` if unknown, and then no plan is refused for its disk.
     pub worker_disk_bytes: Option<u64>,
     /// Forecast other region counts even when the choice is clear. It never changes the choice.

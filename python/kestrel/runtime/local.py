@@ -44,7 +44,8 @@ def run_job(
     Raises `InputError` if an input's files have changed since it was opened.
     """
     threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
-    memory = usable_memory() // 2 if memory is None else whole_number("memory", memory)
+    is_memory_default = memory is None
+    memory = usable_memory() // 2 if is_memory_default else whole_number("memory", memory)
     if not 1 <= threads <= THREADS_MAX:
         raise InputError(f"threads is {threads}: choose from 1 to {THREADS_MAX}")
     if memory < MEMORY_MIN:
@@ -55,6 +56,7 @@ def run_job(
     settings = dataclasses.asdict(options) | {
         "threads": threads,
         "memory_bytes": memory,
+        "is_memory_default": is_memory_default,
         "disk_bytes": shutil.disk_usage(folder).free,
         "shard_rows": shard_rows,
     }

@@ -5,8 +5,8 @@ use kestrel_partition::{rounded, voronoi_biases};
 
 use crate::estimate::scan::nearest;
 use crate::stats::median;
-use crate::tuning::SHAPING_ROWS_PER_PART;
 use crate::tuning::k_means::*;
+use crate::tuning::{SHAPING_ROWS_PER_PART, rows_at_a_time};
 
 /// A diagram's pivots, row by row, and their biases.
 pub type Pivots = (Vec<f32>, Vec<f32>);
@@ -126,7 +126,6 @@ impl Cloud<'_> {
         let count = self.loads.len();
         let mut parts = vec![0; count];
         self.bisect(&mut (0..count as u32).collect::<Vec<_>>(), targets, 0, &mut parts);
-        let columns = Columns::from_rows(self.dim, self.local);
         let (mut pivots, mut bonuses) = (vec![0.0; targets.len() * self.dim], vec![0.0; targets.len()]);
         let biases = |pivots: &[f32], bonuses: &[f32]| {
             Vec::from_iter(
@@ -135,7 +134,7 @@ impl Cloud<'_> {
         };
         for round in 0..SHAPING_ROUNDS {
             self.recentre(&mut pivots, &parts, round > 0);
-            let top_two = columns.top_two_among(&pivots, &biases(&pivots, &bonuses));
+            let top_two = self.top_two(&pivots, &biases(&pivots, &bonuses));
             parts = top_two.iter().map(|top| top.first).collect();
             let shifts = self.shifts(&top_two, &self.overload(&top_two, targets));
             bonuses.iter_mut().zip(shifts).for_each(|(bonus, shift)| *bonus += 0.7 * shift);
@@ -174,11 +173,11 @@ impl Cloud<'_> {
 
     /// These pivots as a diagram will hold them, with better biases. `None` if some part stays far too heavy.
     pub fn level(&self, targets: &[f64], pivots: &[f32], mut biases: Vec<f32>) -> Option<Pivots> {
-        let (columns, pivots) = (Columns::from_rows(self.dim, self.local), rounded(pivots));
+        let pivots = rounded(pivots);
         let (mut error, mut excess, mut best) = (f64::INFINITY, 0.0, biases.clone());
         let (mut shifts, mut stride) = (Vec::new(), 1.0);
         for _ in 0..BALANCING_ROUNDS {
-            let top_two = columns.top_two_among(&pivots, &biases);
+            let top_two = self.top_two(&pivots, &biases);
             let overload = self.overload(&top_two, targets);
             if overload.iter().all(|overload| overload.abs() < TOLERANCE) {
                 return Some((pivots, biases));
@@ -204,6 +203,12 @@ impl Cloud<'_> {
         let at = self.middle(&rows, targets).clamp(1, rows.len() - 1);
         let face = dot(self.row(rows[at - 1]), &axis).midpoint(dot(self.row(rows[at]), &axis));
         ([vec![0.0; self.dim], axis].concat(), vec![0.0, -face])
+    }
+
+    /// The two pivots that score highest for each row.
+    fn top_two(&self, pivots: &[f32], biases: &[f32]) -> Vec<TopTwo> {
+        let chunks = self.local.chunks(rows_at_a_time(self.dim) * self.dim);
+        chunks.flat_map(|rows| Columns::from_rows(self.dim, rows).top_two_among(pivots, biases)).collect()
     }
 
     fn overload(&self, top_two: &[TopTwo], targets: &[f64]) -> Vec<f64> {

@@ -13,7 +13,7 @@ use super::scan;
 use super::survey::Survey;
 use crate::costs;
 use crate::stats::median;
-use crate::tuning::{DISTRICT_PROBES, SEARCHED_RADII, SLOPE_POINTS};
+use crate::tuning::{DISTRICT_PROBES, SEARCHED_RADII, SLOPE_POINTS, rows_at_a_time};
 
 /// Whose lists a job finds.
 #[derive(Clone, Copy, PartialEq)]
@@ -54,6 +54,7 @@ pub struct Sampled {
 /// The weighted sample, and the probes from which its radii and costs come.
 pub struct DensityModel {
     pub lists: Lists,
+    /// Of its sample, only the probes are left.
     pub survey: Survey,
     pub probes: Vec<Probe>,
     pub scanned: Scanned,
@@ -92,7 +93,7 @@ impl DensityModel {
         self.sample.iter().map(|sampled| sampled.points).sum()
     }
 
-    pub fn new(spec: &JobSpec, lists: Lists, survey: Survey, scanned: Scanned) -> Self {
+    pub fn new(spec: &JobSpec, lists: Lists, mut survey: Survey, scanned: Scanned) -> Self {
         let sample = &survey.sample;
         let key = |row| Key(sample.vector(row));
         let mut firsts: HashMap<Key, (u32, f64)> = HashMap::with_capacity(sample.len());
@@ -132,9 +133,11 @@ impl DensityModel {
                 Sampled { points, searches, rows: (points / mass).max(1.0), seconds, radius, candidates }
             },
         );
+        let (vectors, weights) = (sample.select(&rows), weighted.collect());
+        survey.sample = sample.select(&Vec::from_iter(0..survey.probes as u32));
         Self {
-            vectors: sample.select(&rows),
-            sample: weighted.collect(),
+            vectors,
+            sample: weights,
             dimension: if slopes.iter().any(Option::is_some) { 1.0 / typical } else { 0.0 },
             repeat_share: probes.iter().filter(|probe| probe.is_repeat).count() as f64
                 / probes.len().max(1) as f64,
@@ -257,7 +260,9 @@ fn near_pairs(survey: &Survey, probes: &[u32], rows: &[u32]) -> Vec<[u32; 2]> {
     let Survey { sample, frame, .. } = survey;
     let top_two = |rows: &[u32], among: &[u32]| {
         let pivots = frame.place_rows(sample, among);
-        frame.place_columns(sample, rows).top_two_among(&pivots, &voronoi_biases(sample.dim, &pivots))
+        let biases = voronoi_biases(sample.dim, &pivots);
+        let rank = |rows| frame.place_columns(sample, rows).top_two_among(&pivots, &biases);
+        Vec::from_iter(rows.chunks(rows_at_a_time(sample.dim)).flat_map(rank))
     };
     let capitals = &probes[..probes.len().div_ceil(DISTRICT_PROBES)];
     let districts = |rows: &[u32]| {

@@ -1,12 +1,14 @@
 //! Brute force between a few thousand probes and many points, for estimates only.
 
+use std::ops::Range;
+
 use kestrel_partition::lanes::{Columns, dot, flat, padded, square, squares};
 use kestrel_partition::{Diagram, Frame, grouped, rounded, voronoi_biases};
 use kestrel_search::Points;
 use kestrel_search::simd::{Floats, Kernel, LANES, Simd, set_bits, vectorised, with_simd};
 use rayon::prelude::*;
 
-use crate::tuning::PROBES_PER_DISTRICT;
+use crate::tuning::{PROBES_PER_DISTRICT, rows_at_a_time};
 
 /// Rows tried against a block of probes together.
 const ROWS: usize = 8;
@@ -116,6 +118,28 @@ pub fn nearest(
             })
         });
     batches.collect()
+}
+
+/// As [`nearest`] without limits, among these `rows`. Their vectors are asked of `local` a few at a time.
+pub fn nearest_among(
+    dim: usize,
+    probes: &[f32],
+    rows: Range<usize>,
+    local: impl Fn(Range<usize>) -> Vec<f32>,
+    count: usize,
+) -> Vec<Vec<(f32, u32)>> {
+    let mut all: Vec<Vec<(f32, u32)>> = vec![Vec::new(); probes.len() / dim];
+    for first in rows.clone().step_by(rows_at_a_time(dim)) {
+        let limits =
+            Vec::from_iter(all.iter().map(|kept| kept.get(count - 1).map_or(f32::INFINITY, |last| last.0)));
+        let vectors = local(first..rows.end.min(first + rows_at_a_time(dim)));
+        for (kept, found) in all.iter_mut().zip(nearest(dim, probes, &limits, &vectors, count)) {
+            kept.extend(found.into_iter().map(|(square, at)| (square, first as u32 + at)));
+            kept.sort_by_key(|&(square, row)| (square.to_bits(), row));
+            kept.truncate(count);
+        }
+    }
+    all
 }
 
 struct Search {

@@ -6,20 +6,54 @@ use kestrel_task::messages::{JoinedSample, PROBE_SAMPLE, PROBES, Probes, SAMPLE,
 use kestrel_task::{Files, JobSpec, PRESAMPLE_STRIDE, Result};
 
 use super::probes::scan_stride;
-use super::scan::nearest;
-use crate::costs::task_memory;
-use crate::sizes::{regions_max, segments_min};
+use super::scan::nearest_among;
+use crate::costs::{point_bytes, task_memory};
+use crate::sizes::{capacity, regions_for, regions_max, segments_min};
 use crate::stats::{frame_around, uniform};
 use crate::tuning::*;
 
 /// How many points to sample, all shards together.
 fn sample_size(spec: &JobSpec) -> f64 {
+    let most = spec.sample_rows_max.unwrap_or_else(|| sample_rows_max(spec, spec.worker_memory_bytes));
+    sample_size_wanted(spec).min(most as f64)
+}
+
+/// The same where memory is plentiful.
+fn sample_size_wanted(spec: &JobSpec) -> f64 {
     let (regions, points) = (f64::from(regions_max(spec).max(segments_min(spec))), spec.points as f64);
     let large = f64::from(spec.regions.unwrap_or(spec.workers).max(segments_min(spec))).min(regions);
     let wanted = (SAMPLED_ROWS_PER_SMALL_REGION * regions).max(SAMPLED_ROWS_PER_LARGE_REGION * large);
     let ample = if regions == 1.0 { 4096.0 } else { 16384.0 + wanted };
     let affordable = (ample * 32.0 / spec.dim as f64).min(points / 32.0);
-    ample.min(affordable.max(1024.0 + 48.0 * regions)).min((1 << 24) as f64 / spec.dim as f64).min(points)
+    ample.min(affordable.max(rows_to_size(regions))).min((1 << 24) as f64 / spec.dim as f64).min(points)
+}
+
+/// The fewest rows that tell the sizes of so many regions or segments.
+fn rows_to_size(count: f64) -> f64 {
+    SAMPLED_ROWS_MIN + SAMPLED_ROWS_PER_SEGMENT_MIN * count
+}
+
+/// The smallest sample that still keeps segments within memory. Only as many count as memory calls for: any more are
+/// smaller than they may be, and so have room for a rougher size.
+fn sample_size_min(spec: &JobSpec) -> f64 {
+    sample_size_wanted(spec).min(rows_to_size(regions_for(spec.points as f64, capacity(spec)).into()))
+}
+
+/// The rows with which `survey` and `plan` keep within so many bytes, beside the probes' lists.
+fn rows_within(spec: &JobSpec, bytes: u64) -> f64 {
+    let lists = if has_scan(spec) { probes_wanted(spec) * list_bytes(spec) } else { 0 };
+    let room = (bytes as f64 - LISTS_COPIES * lists as f64).max(0.0);
+    room / (SAMPLE_COPIES * point_bytes(spec) + SAMPLED_ROW_BYTES)
+}
+
+/// Whether the job can be planned within so many bytes.
+pub fn can_plan_within(spec: &JobSpec, bytes: u64) -> bool {
+    sample_size_min(spec) <= rows_within(spec, bytes)
+}
+
+/// The largest sample for planning within so many bytes, or the smallest that will do if it [cannot be](can_plan_within).
+pub fn sample_rows_max(spec: &JobSpec, bytes: u64) -> u64 {
+    rows_within(spec, bytes).max(sample_size_min(spec)).ceil() as u64
 }
 
 /// About how many of its nearest points in the whole dataset each probe looks for.
@@ -40,11 +74,15 @@ fn has_probe_sample(spec: &JobSpec) -> bool {
     has_scan(spec) && spec.points as f64 / pool > listed_points(spec) as f64 / 2.0
 }
 
-/// How many probes the job wants. A listed point takes a byte for each dimension, so wide vectors may get fewer than usual.
+/// The memory of one probe's list. A listed point takes a byte for each dimension.
+fn list_bytes(spec: &JobSpec) -> usize {
+    listed_points(spec) / scan_stride(spec) * (spec.dim + 8)
+}
+
+/// How many probes the job wants. Wide vectors may get fewer than usual.
 fn probes_wanted(spec: &JobSpec) -> usize {
     let usual = (spec.points as usize / POINTS_PER_PROBE).clamp(PROBES_MIN, PROBES_MAX);
-    let list_bytes = listed_points(spec) / scan_stride(spec) * (spec.dim + 8);
-    let fitting = (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes;
+    let fitting = (LISTS_MEMORY_SHARE * task_memory(spec)) as usize / list_bytes(spec);
     if has_scan(spec) { usual.min(fitting.max(PROBES_IN_SHORT_MEMORY_MIN)) } else { usual }
 }
 
@@ -118,22 +156,26 @@ impl Survey {
     }
 }
 
-/// The `Survey` stage.
-pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
+/// The shards' shares of the sample, in random order.
+fn shuffled_sample(spec: &JobSpec, files: &dyn Files) -> Result<Vec<f32>> {
     let shares = SAMPLE.read(files, 0)?;
     let mut vectors = Vec::from_iter(shares.iter().flat_map(|(_, share)| share.0.chunks_exact(spec.dim)));
     for last in 1..vectors.len() {
         vectors.swap(last, (uniform(u64::MAX, last as u64) * (last + 1) as f64) as usize);
     }
-    let survey = Survey::of(spec, vectors.concat());
+    Ok(vectors.concat())
+}
+
+/// The `Survey` stage.
+pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
+    let survey = Survey::of(spec, shuffled_sample(spec, files)?);
     let probes = survey.local(0..survey.probes);
-    let unlimited = vec![f32::INFINITY; survey.probes];
     // A limit that the probe sample will shorten can afford to be generous.
     let rank = listed_points(spec) * if has_probe_sample(spec) { 3 } else { 1 };
     let last = if has_scan(spec) { (rank as f64 / survey.pool_mass(spec)) as usize } else { 0 };
     // With long lists that is beyond the usual neighbours, which may all lie in a group of fewer than k points.
     let count = NEIGHBOURS.max(survey.pool().len().min(last + 1));
-    let found = nearest(spec.dim, &probes, &unlimited, &survey.local(survey.pool()), count);
+    let found = nearest_among(spec.dim, &probes, survey.pool(), |rows| survey.local(rows), count);
 
     if has_scan(spec) && survey.probes > 0 {
         let limits = found.iter().map(|found| found[last.min(found.len() - 1)].0);
@@ -144,6 +186,6 @@ pub fn survey(spec: &JobSpec, files: &dyn Files) -> Result<()> {
         )?;
     }
     let neighbours = found.iter().flat_map(|found| found.iter().take(NEIGHBOURS));
-    let neighbours = neighbours.map(|found| found.1 + survey.probes as u32).collect();
+    let neighbours = neighbours.map(|found| found.1).collect();
     SURVEY.write(files, [(0, JoinedSample { sample: Vectors(survey.sample.coords), neighbours })])
 }

@@ -144,6 +144,7 @@ pub fn cluster_job(dim: usize, points: u64, shards: u32, workers: u32) -> JobSpe
         worker_threads: 1,
         worker_memory_bytes: 4 << 30,
         worker_disk_bytes: None,
+        sample_rows_max: None,
         explain: false,
         pace: None,
     }

@@ -106,6 +106,7 @@ pub fn spec(k: usize, regions: Option<u32>) -> JobSpec {
         worker_threads: 1,
         worker_memory_bytes: 1 << 32,
         worker_disk_bytes: None,
+        sample_rows_max: None,
         explain: false,
         pace: None,
     }

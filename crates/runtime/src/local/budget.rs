@@ -1,7 +1,7 @@
 //! How `--memory` is divided.
 
 use kestrel_tables::Input;
-use kestrel_task::{Exchange, PlanSummary, Width};
+use kestrel_task::{Exchange, JobSpec, PlanSummary, Width};
 
 use super::Options;
 
@@ -11,6 +11,8 @@ const SHARD_COPIES: u64 = 4;
 const THREAD_BYTES: u64 = 16 << 20;
 /// The planner's sample, while it is searched, is as large as so many vectors.
 const SURVEY_VECTORS: u64 = 4096;
+/// What `plan` was measured to hold beyond its sample and its lists: its drafts, and pages that are partly free.
+const PLANNING_SLACK_BYTES: u64 = 8 << 20;
 /// The interpreter and the libraries. A limit under eight times this is too small to pay for all of them.
 const PROCESS_BYTES: u64 = 64 << 20;
 const ID_BUCKET_BYTES: u64 = 64 << 20;
@@ -23,6 +25,8 @@ pub(super) struct MemoryBudget {
     pub shelf_bytes: u64,
     /// For all the tasks that run at once.
     pub task_bytes: u64,
+    /// For `survey` and `plan`. They run alone and search no index, so they also have the threads' room for that.
+    pub planning_bytes: u64,
     pub shards: u64,
     /// Fewer than were asked for, if memory is too short for them all.
     pub threads: u64,
@@ -40,6 +44,19 @@ pub(super) fn memory_bytes_min(input: &Input) -> u64 {
     (thread_bytes(input) + survey_bytes) * 4 / 3
 }
 
+/// The least `--memory`, from `least` on, that holds as large a sample as this job's segments call for. More memory
+/// means fewer segments, so each amount is tried with its own.
+pub(super) fn memory_bytes_to_plan(input: &Input, options: &Options, spec: &JobSpec, least: u64) -> u64 {
+    let will_do = |&memory_bytes: &u64| {
+        let budget = MemoryBudget::new(input, &Options { memory_bytes, ..options.clone() });
+        let spec = JobSpec { worker_memory_bytes: budget.task_bytes, ..spec.clone() };
+        kestrel_rounds::can_plan_within(&kestrel_rounds::as_planned(&spec), budget.planning_bytes)
+    };
+    let whole_mibs = (least.div_ceil(1 << 20)..).map(|mibs| mibs << 20);
+    let first = (least == options.memory_bytes).then_some(least);
+    first.into_iter().chain(whole_mibs).find(will_do).expect("the sample is bounded")
+}
+
 impl MemoryBudget {
     pub fn new(input: &Input, options: &Options) -> Self {
         let (rows, memory_bytes) = (input.rows(), options.memory_bytes);
@@ -49,6 +66,8 @@ impl MemoryBudget {
         let shelf_bytes = (memory_bytes / 8).max((memory_bytes / 4).saturating_sub(256 << 20));
         let fixed_bytes = shelf_bytes + threads * thread_bytes + PROCESS_BYTES.min(memory_bytes / 8);
         let task_bytes = memory_bytes.saturating_sub(fixed_bytes);
+        let planning_bytes =
+            (task_bytes + threads * (thread_bytes - THREAD_BYTES)).saturating_sub(PLANNING_SLACK_BYTES);
         let row_bytes = SHARD_COPIES * (8 + 4 * input.dim().max(24) as u64);
         let shards = match options.shard_rows {
             Some(shard_rows) => rows.div_ceil(shard_rows),
@@ -58,7 +77,7 @@ impl MemoryBudget {
             }
         };
         let shard_task_bytes = rows.div_ceil(shards) * row_bytes;
-        Self { shelf_bytes, task_bytes, shards, shard_task_bytes, threads }
+        Self { shelf_bytes, task_bytes, planning_bytes, shards, shard_task_bytes, threads }
     }
 
     /// Allows for the shards of a second input, and returns their number.

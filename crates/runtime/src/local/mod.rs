@@ -57,6 +57,9 @@ pub struct Options {
     pub threads: usize,
     /// The memory that the whole process should keep within.
     pub memory_bytes: u64,
+    /// Whether the user gave no limit. The default leaves as much again unused, so the planner's sample may pass it.
+    #[serde(default)]
+    pub is_memory_default: bool,
     /// The disk that is free for scratch files and the result, if that is known.
     pub disk_bytes: Option<u64>,
     /// Chosen from the input and the memory, unless it is set.
@@ -101,33 +104,14 @@ pub fn run(
     cancelled: &AtomicBool,
 ) -> Result<Report> {
     assert!(matrices.is_none() || options.scores.is_none(), "scores need the rows in files");
-    let needed = queries.into_iter().chain([input]).map(budget::memory_bytes_min).max().unwrap_or(0);
-    if options.memory_bytes < needed && !options.insist {
-        return Err(TaskError::BadInput(format!(
-            "vectors of {} dimensions need {} MiB of memory or more, but {} MiB is allowed. To run it anyway, pass --insist",
-            input.dim(),
-            needed.div_ceil(1 << 20),
-            options.memory_bytes >> 20
-        )));
-    }
     let mut budget = MemoryBudget::new(input, options);
-    let mut shards = Vec::from_iter(input.cut(budget.shards).into_iter().map(|rows| (input, rows)));
-    let query_set =
-        queries.map(|queries| QuerySet { rows: queries.rows(), first_shard: shards.len() as u32 });
-    if let Some(queries) = queries {
-        assert!(
-            options.scores.is_none() && (queries.dim(), queries.metric()) == (input.dim(), input.metric())
-        );
-        let count = budget.add_input(queries, options);
-        shards.extend(queries.cut(count).into_iter().map(|rows| (queries, rows)));
-    }
-    let spec = JobSpec {
+    let mut spec = JobSpec {
         k: options.k,
         dim: input.dim(),
         points: input.rows(),
         metric: input.metric(),
-        shards: shards.len() as u32,
-        queries: query_set,
+        shards: 0,
+        queries: queries.map(|queries| QuerySet { rows: queries.rows(), first_shard: 0 }),
         regions: options.regions,
         segments: options.segments,
         parts: options.parts,
@@ -141,10 +125,26 @@ pub fn run(
         host_workers_max: 0,
         worker_threads: budget.threads as u32,
         worker_memory_bytes: budget.task_bytes,
+        sample_rows_max: None,
         worker_disk_bytes: options.disk_bytes,
         explain: false,
         pace: None,
     };
+    if !options.insist {
+        check_memory(input, queries, options, &spec)?;
+    }
+    let mut shards = Vec::from_iter(input.cut(budget.shards).into_iter().map(|rows| (input, rows)));
+    spec.queries = spec.queries.map(|queries| QuerySet { first_shard: shards.len() as u32, ..queries });
+    if let Some(queries) = queries {
+        assert!(
+            options.scores.is_none() && (queries.dim(), queries.metric()) == (input.dim(), input.metric())
+        );
+        let count = budget.add_input(queries, options);
+        shards.extend(queries.cut(count).into_iter().map(|rows| (queries, rows)));
+    }
+    spec.shards = shards.len() as u32;
+    spec.sample_rows_max =
+        Some(kestrel_rounds::sample_rows_max(&kestrel_rounds::as_planned(&spec), budget.planning_bytes));
     let pool =
         rayon::ThreadPoolBuilder::new().num_threads(budget.threads as usize).stack_size(STACK_BYTES).build();
     let pool = pool.map_err(|error| TaskError::BadInput(format!("{error}; ask for fewer threads")))?;
@@ -186,6 +186,25 @@ pub fn run(
         )));
     }
     Ok(metrics.report(&graph, started.elapsed().as_secs_f64(), 1))
+}
+
+/// Refuses a limit that is too small to plan the job in, and names one that will do.
+fn check_memory(input: &Dataset, queries: Option<&Dataset>, options: &Options, spec: &JobSpec) -> Result<()> {
+    let for_width = queries.into_iter().chain([input]).map(budget::memory_bytes_min).max().unwrap_or(0);
+    let mut needed = for_width.max(options.memory_bytes);
+    if !options.is_memory_default {
+        needed = budget::memory_bytes_to_plan(input, options, spec, needed);
+    }
+    if needed == options.memory_bytes {
+        return Ok(());
+    }
+    Err(TaskError::BadInput(format!(
+        "{} vectors of {} dimensions need {} MiB of memory or more, but {} MiB is allowed. To run it anyway, pass --insist",
+        input.rows(),
+        input.dim(),
+        needed.div_ceil(1 << 20),
+        options.memory_bytes >> 20
+    )))
 }
 
 /// A thread that waits for its task's subtasks may start another task on the same stack.

@@ -20,7 +20,8 @@ from kestrel.io.lake.listing import REQUESTS_AT_ONCE
 
 #: Threads share a file in spans of this size.
 _SPAN_BYTES = 64 << 20
-_DISK_READ_BYTES = 1 << 20
+#: The C library keeps about this much for each thread afterwards, which counts against a job's memory.
+_DISK_READ_BYTES = 512 << 10
 _BUCKET_READ_BYTES = 16 << 20
 
 
@@ -77,6 +78,7 @@ def _hashed(files: list[store.Object]) -> tuple[list[int], list[bytes]]:
         for at in range(start, min(start + _SPAN_BYTES, file.size), step):
             digest.update(data := store.read(file, at, at + step))
             hashes.append(_native.hash_blocks(data))
+            del data  # Or each thread holds two reads.
         return digest.intdigest(), hashes
 
     spans = [
