@@ -1,24 +1,41 @@
-# The planner's sample can outgrow a small `--memory` (open)
+# The planner's sample outgrew a small `--memory`
 
-**How it showed.** Beyond the interpreter, at k = 5, `plan` took so many times its limit. `survey` took nearly as much.
+**How it showed.** At k = 5, `plan` took up to 2.7 times its limit beyond the interpreter, and `survey` nearly as much.
+These are peaks over the limit, in single runs of whole jobs on a loaded machine. Each job gave the same digest before and after.
 
-| Points | Dimensions | `--regions` | Limit, MiB | Peak over limit |
-|---|---|---|---|---|
-| 300,000 | 256 | | 65 | 1.0 |
-| 1,200,000 | 256 | | 65 | 2.4 |
-| 10,000,000 | 24 | | 64 | 1.8 |
-| 400,000 | 1,024 | 2 | 160 | 1.2 |
-| 20,000 | 1,024 | 256 | 129 | 1.7 |
+| Points | Dimensions | `--regions` | Limit, MiB | Planning, before | After | Later stages, before | After |
+|---|---|---|---|---|---|---|---|
+| 300,000 | 256 | | 65 | 1.21 | @A1 | 1.17 | @A2 |
+| 1,200,000 | 256 | | 65 | 2.66 | refused: needs 76 | 1.51 | |
+| The same | | | 76 | | 0.94 | | 1.11 |
+| 10,000,000 | 24 | | 64 | 2.08 | 0.88 | 1.44 | 1.12 |
+| 400,000 | 1,024 | 2 | 160 | 1.22 | @D1 | 1.17 | @D2 |
+| 20,000 | 1,024 | 256 | 129 | 1.87 | @E1 | 0.97 | @E2 |
 
-**Cause.** `sample_size` in `crates/plan/src/estimate/survey.rs` wants at least 48 rows for each region or segment, up to 64 MiB of vectors. Less memory means more segments, and so a larger sample.
-`survey` and `plan` hold it about four times. The least memory that a job is accepted with allows for only 4,096 vectors.
+**Cause.** `sample_size` in `crates/plan/src/estimate/survey.rs` wanted at least 48 rows for each region or segment, up to 64 MiB of vectors. Less memory meant more segments, and so a larger sample.
+`survey` and `plan` held it about four times. The least memory that a job was accepted with allowed for only 4,096 vectors.
 
-**Fix.** None yet, and none was tried. A smaller sample gives rougher sizes, so regions would need more segments, or overrun in their turn. Holding fewer copies would only move the threshold.
-Refusing would stop jobs that finish today. Since the sample is bounded, so is the overrun: with the full 64 MiB of it, in 1,024 dimensions, planning took 280 MiB.
+Besides, the twelve threads that hash a large input each held two reads of 1 MiB. The C library kept those 24 MiB to the end of the job.
 
-`profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
-With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.
+**Fix.**
 
-**Test.** `test_hundreds_of_regions_are_planned_within_memory` is expected to fail.
+- The sample is held twice. Searches lay out 1 MiB of it at a time, and copies are dropped as soon as they have been used. That changes no plan.
+- The sample is no larger than memory holds, beside the probes' lists. But it keeps 48 rows for each segment that *memory* calls for, since with fewer, segments would overrun in their turn.
+  Regions that only `--regions` asks for are smaller than they may be, and so can do with rougher sizes.
+- If even that sample does not fit, a job in one process is refused before any work, with the least `--memory` that holds it. `--insist` overrides that.
+- The default limit and a worker's memory cap the sample too, but refuse nothing.
+- A hashing thread holds one read of 512 KiB.
 
-**Cost.** None.
+**Test.** `test_hundreds_of_regions_are_planned_within_memory` and `test_a_limit_that_is_short_of_the_sample_is_refused_with_one_that_planning_keeps` in `tests/local/test_memory.py`.
+`a_sample_that_memory_caps_still_gives_segments_that_fit` in `crates/plan/tests/planner.rs` plans with the smallest sample.
+
+**Cost.** Some jobs that overran their limit, and finished, are now refused. Others get a smaller sample, and may get more segments or parts: the job of 10 million points went from two parts to three.
+Fifteen plans with 512 MiB to 4 GiB, on five sets of points, had the same forecasts to the bit as before.
+Hashing an input makes twice as many reads. On a loaded machine 1.2 GB took 0.5 to 1.1 seconds, against 0.3 to 0.6.
+
+**What was left.**
+
+- Near the least limit, the later stages of a job of 15 times its memory still pass it by up to 8 MiB, as the table shows. That is about what opening the input leaves behind.
+- A worker is never refused for the sample. So one of under about 250 MiB can pass its share while it plans, if the smallest sample does not fit. That sample is at most 64 MiB, and is held twice.
+- `profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
+  With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.
