@@ -5,12 +5,12 @@ These are peaks over the limit, in single runs of whole jobs on a loaded machine
 
 | Points | Dimensions | `--regions` | Limit, MiB | Planning, before | After | Later stages, before | After |
 |---|---|---|---|---|---|---|---|
-| 300,000 | 256 | | 65 | 1.21 | @A1 | 1.17 | @A2 |
+| 300,000 | 256 | | 65 | 1.21 | 0.91 | 1.17 | 1.07 |
 | 1,200,000 | 256 | | 65 | 2.66 | refused: needs 76 | 1.51 | |
 | The same | | | 76 | | 0.94 | | 1.11 |
 | 10,000,000 | 24 | | 64 | 2.08 | 0.88 | 1.44 | 1.12 |
-| 400,000 | 1,024 | 2 | 160 | 1.22 | @D1 | 1.17 | @D2 |
-| 20,000 | 1,024 | 256 | 129 | 1.87 | @E1 | 0.97 | @E2 |
+| 400,000 | 1,024 | 2 | 160 | 1.22 | 0.85 | 1.17 | 1.14 |
+| 20,000 | 1,024 | 256 | 129 | 1.87 | 0.75 | 0.97 | 0.89 |
 
 **Cause.** `sample_size` in `crates/plan/src/estimate/survey.rs` wanted at least 48 rows for each region or segment, up to 64 MiB of vectors. Less memory meant more segments, and so a larger sample.
 `survey` and `plan` held it about four times. The least memory that a job was accepted with allowed for only 4,096 vectors.
@@ -35,7 +35,8 @@ Hashing an input makes twice as many reads. On a loaded machine 1.2 GB took 0.5 
 
 **What was left.**
 
-- Near the least limit, the later stages of a job of 15 times its memory still pass it by up to 8 MiB, as the table shows. That is about what opening the input leaves behind.
+- The stages after the plan still passed the limit by 7 to 14% (5 to 22 MiB) in the four jobs that have segments, most often in `search`. They passed it by more before.
+  Up to 8 MiB of that is what opening the input leaves behind. The rest was not traced.
 - A worker is never refused for the sample. So one of under about 250 MiB can pass its share while it plans, if the smallest sample does not fit. That sample is at most 64 MiB, and is held twice.
 - `profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
   With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.
