@@ -2,6 +2,7 @@
 
 **How it showed.** At k = 5, `plan` took up to 2.7 times its limit beyond the interpreter, and `survey` nearly as much.
 These are peaks over the limit, in single runs of whole jobs on a loaded machine. Each job gave the same digest before and after.
+They were taken in a script that idles at 57 MiB, less the command's 45, so each is up to 12 MiB too high. The command's own are at the end.
 
 | Points | Dimensions | `--regions` | Limit, MiB | Planning, before | After | Later stages, before | After |
 |---|---|---|---|---|---|---|---|
@@ -22,11 +23,14 @@ Besides, the twelve threads that hash a large input each held two reads of 1 MiB
 - The sample is held twice. Searches lay out 1 MiB of it at a time, and copies are dropped as soon as they have been used. That changes no plan.
 - The sample is no larger than memory holds, beside the probes' lists. But it keeps 48 rows for each segment that *memory* calls for, since with fewer, segments would overrun in their turn.
   Regions that only `--regions` asks for are smaller than they may be, and so can do with rougher sizes.
-- If even that sample does not fit, a job in one process is refused before any work, with the least `--memory` that holds it. `--insist` overrides that.
+- If even that sample does not fit, a job in one process is refused before any work, with the least `--memory` from which on it always fits. `--insist` overrides that.
+  An amount that just affords a further thread leaves the planner less than the one before, so the first that fits may not do: 10 million points at k = 1,000 fitted in 126 MiB, and not in 138.
+- 12 MiB are set aside for what else `plan` holds. With 8, as in the table, it came within 4 MiB of the limit, and its peaks differ by 6 MiB from run to run. The job that needed 76 MiB now needs 81.
 - The default limit and a worker's memory cap the sample too, but refuse nothing.
 - A hashing thread holds one read of 512 KiB.
 
 **Test.** `test_hundreds_of_regions_are_planned_within_memory` and `test_a_limit_that_is_short_of_the_sample_is_refused_with_one_that_planning_keeps` in `tests/local/test_memory.py`.
+`test_no_limit_above_the_one_that_a_refusal_names_is_refused` is there too.
 `a_sample_that_memory_caps_still_gives_segments_that_fit` in `crates/plan/tests/planner.rs` plans with the smallest sample.
 
 **Cost.** Some jobs that overran their limit, and finished, are now refused. Others get a smaller sample, and may get more segments or parts: the job of 10 million points went from two parts to three.
@@ -35,8 +39,9 @@ Hashing an input makes twice as many reads. On a loaded machine 1.2 GB took 0.5 
 
 **What was left.**
 
-- The stages after the plan still passed the limit by 7 to 14% (5 to 22 MiB) in the four jobs that have segments, most often in `search`. They passed it by more before.
-  Up to 8 MiB of that is what opening the input leaves behind. The rest was not traced.
+- Run as commands, and beyond an idle command, the first four jobs of the table peak at 0.78 (with 66 MiB), 0.89 (with 81 MiB), 0.89 and 1.03 times their limits, over all stages.
+  The last, with 61 segments in each region, is 5 MiB over. That was not traced, and a tenth of its points does not show it.
 - A worker is never refused for the sample. So one of under about 250 MiB can pass its share while it plans, if the smallest sample does not fit. That sample is at most 64 MiB, and is held twice.
+  A worker of 64 MiB grew by 85 MiB for 3,200 points in 4,096 dimensions. `test_a_small_worker_plans_within_its_memory` is expected to fail.
 - `profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
   With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.

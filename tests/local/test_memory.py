@@ -12,6 +12,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
+from kestrel.core.options import JobOptions
+from kestrel.io import inputs
+from kestrel.runtime import local
 
 #: `ru_maxrss` would include the parent's memory, which a child has until it executes.
 MEASURED = (
@@ -199,6 +202,27 @@ def test_a_limit_that_is_short_of_the_sample_is_refused_with_one_that_planning_k
     assert peak - interpreter < needed < 100
 
 
+def test_no_limit_above_the_one_that_a_refusal_names_is_refused(tmp_path):
+    """From 138 MiB on there is a second thread, which takes some of the planner's room."""
+
+    class Started(Exception):
+        pass
+
+    def stop(event):
+        raise Started
+
+    def start(mib: int):
+        local.run_job(source.points, tmp_path, JobOptions(1000), threads=2, memory=mib << 20, observe=stop)
+
+    with inputs.opened(np.zeros((10_000_000, 24), np.float32)) as source:
+        with pytest.raises(errors.InputError, match="MiB of memory or more") as refusal:
+            start(64)
+        needed = int(re.search(r"need (\d+) MiB", str(refusal.value))[1])
+        for mib in range(needed, needed + 80, 4):
+            with pytest.raises(Started):
+                start(mib)
+
+
 def tiny_groups(rows: int) -> np.ndarray:
     """Most are near-duplicates. With k = 1 they fall into groups of a few points, and borders cut about half of those."""
     points = np.random.default_rng(0).standard_normal((rows, 8), np.float32)
@@ -227,6 +251,15 @@ def test_too_little_memory_is_refused_with_an_amount_that_will_do(tmp_path, caps
     assert cli.main([*command, "--memory=64MiB"]) == errors.InputError.exit_code
     needed = re.search(r"need (\d+) MiB", capsys.readouterr().err)[1]
     assert not (tmp_path / "out").exists() and cli.main([*command, f"--memory={needed}MiB"]) == 0
+
+
+def test_queries_that_insist_on_too_little_memory_are_not_cut_into_more_parts_than_they_have_rows(tmp_path):
+    """The one thread takes all of the limit."""
+    np.save(queries := tmp_path / "queries.npy", cloud(2, 1024, 2))
+    points, options = cloud(50, 1024, 2), ["--queries", queries, "--k=5"]
+    _, expected = run(points, tmp_path / "ample", *options)
+    _, report = run(points, tmp_path / "tight", *options, "--memory=64MiB", "--insist")
+    assert report["plan"]["chosen"]["parts"] <= 2 and report["digest"] == expected["digest"]
 
 
 def test_long_kept_text_stays_within_memory_even_beyond_what_one_array_holds(tmp_path):

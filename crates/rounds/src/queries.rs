@@ -36,12 +36,14 @@ const QUERY_COPIES: u64 = 4;
 const NEIGHBOUR_BYTES: u64 = 48;
 /// The share of a worker's memory that a task's queries may take, even if all of them fall in one region.
 const MEMORY_DIVISOR: u64 = 4;
+/// But they may always take this much. A job that insists on too little memory is left with none for its tasks.
+const PART_BYTES_MIN: u64 = 1 << 20;
 
 /// The job as the planner is told of it.
 pub fn points_alone(spec: &JobSpec, queries: QuerySet) -> JobSpec {
     let bytes = queries.rows
         * (QUERY_COPIES * (8 + 4 * spec.dim as u64) + NEIGHBOUR_BYTES * spec.list_length() as u64);
-    let parts_to_fit = bytes.div_ceil((spec.worker_memory_bytes / MEMORY_DIVISOR).max(1));
+    let parts_to_fit = bytes.div_ceil((spec.worker_memory_bytes / MEMORY_DIVISOR).max(PART_BYTES_MIN));
     // Few points make few regions, and then only parts can give every worker a share of many queries.
     let parts_to_share = queries.rows.div_ceil(spec.points).min(spec.workers.into());
     JobSpec {

@@ -9,10 +9,13 @@ use super::Options;
 const SHARD_COPIES: u64 = 4;
 /// A thread's shortlists, its row group, and what the allocator keeps for it.
 const THREAD_BYTES: u64 = 16 << 20;
+/// The threads together may take one part in so many of the memory.
+const THREADS_DIVISOR: u64 = 4;
 /// The planner's sample, while it is searched, is as large as so many vectors.
 const SURVEY_VECTORS: u64 = 4096;
-/// What `plan` was measured to hold beyond its sample and its lists: its drafts, and pages that are partly free.
-const PLANNING_SLACK_BYTES: u64 = 8 << 20;
+/// What `plan` holds beyond its sample and its lists: its drafts, and pages that are partly free. That was measured at up
+/// to 8 MiB, and the peaks of one job differ by 6 MiB from run to run.
+const PLANNING_SLACK_BYTES: u64 = 12 << 20;
 /// The interpreter and the libraries. A limit under eight times this is too small to pay for all of them.
 const PROCESS_BYTES: u64 = 64 << 20;
 const ID_BUCKET_BYTES: u64 = 64 << 20;
@@ -44,24 +47,29 @@ pub(super) fn memory_bytes_min(input: &Input) -> u64 {
     (thread_bytes(input) + survey_bytes) * 4 / 3
 }
 
-/// The least `--memory`, from `least` on, that holds as large a sample as this job's segments call for. More memory
-/// means fewer segments, so each amount is tried with its own.
+/// Whether this `--memory` holds as large a sample as the job's segments call for. More memory means fewer segments,
+/// so each amount is tried with its own.
+pub(super) fn can_plan_with(input: &Input, options: &Options, spec: &JobSpec, memory_bytes: u64) -> bool {
+    let budget = MemoryBudget::new(input, &Options { memory_bytes, ..options.clone() });
+    let spec = JobSpec { worker_memory_bytes: budget.task_bytes, ..spec.clone() };
+    kestrel_rounds::can_plan_within(&kestrel_rounds::as_planned(&spec), budget.planning_bytes)
+}
+
+/// The least `--memory`, from `least` on, with which the job can be planned, and with any more too. An amount that just
+/// affords a further thread leaves the planner less than the one before it, so that one is tried as well.
 pub(super) fn memory_bytes_to_plan(input: &Input, options: &Options, spec: &JobSpec, least: u64) -> u64 {
-    let will_do = |&memory_bytes: &u64| {
-        let budget = MemoryBudget::new(input, &Options { memory_bytes, ..options.clone() });
-        let spec = JobSpec { worker_memory_bytes: budget.task_bytes, ..spec.clone() };
-        kestrel_rounds::can_plan_within(&kestrel_rounds::as_planned(&spec), budget.planning_bytes)
+    let will_do = |&bytes: &u64| {
+        let further_thread = bytes.next_multiple_of(THREADS_DIVISOR * thread_bytes(input));
+        [bytes, further_thread].into_iter().all(|bytes| can_plan_with(input, options, spec, bytes))
     };
-    let whole_mibs = (least.div_ceil(1 << 20)..).map(|mibs| mibs << 20);
-    let first = (least == options.memory_bytes).then_some(least);
-    first.into_iter().chain(whole_mibs).find(will_do).expect("the sample is bounded")
+    (least.div_ceil(1 << 20)..).map(|mibs| mibs << 20).find(will_do).expect("the sample is bounded")
 }
 
 impl MemoryBudget {
     pub fn new(input: &Input, options: &Options) -> Self {
         let (rows, memory_bytes) = (input.rows(), options.memory_bytes);
         let thread_bytes = thread_bytes(input);
-        let threads = (memory_bytes / 4 / thread_bytes).clamp(1, options.threads as u64);
+        let threads = (memory_bytes / THREADS_DIVISOR / thread_bytes).clamp(1, options.threads as u64);
         // Files that do not fit go to the page cache, which costs little, so tasks have the first claim.
         let shelf_bytes = (memory_bytes / 8).max((memory_bytes / 4).saturating_sub(256 << 20));
         let fixed_bytes = shelf_bytes + threads * thread_bytes + PROCESS_BYTES.min(memory_bytes / 8);

@@ -191,13 +191,12 @@ pub fn run(
 /// Refuses a limit that is too small to plan the job in, and names one that will do.
 fn check_memory(input: &Dataset, queries: Option<&Dataset>, options: &Options, spec: &JobSpec) -> Result<()> {
     let for_width = queries.into_iter().chain([input]).map(budget::memory_bytes_min).max().unwrap_or(0);
-    let mut needed = for_width.max(options.memory_bytes);
-    if !options.is_memory_default {
-        needed = budget::memory_bytes_to_plan(input, options, spec, needed);
-    }
-    if needed == options.memory_bytes {
+    let holds_sample =
+        options.is_memory_default || budget::can_plan_with(input, options, spec, options.memory_bytes);
+    if options.memory_bytes >= for_width && holds_sample {
         return Ok(());
     }
+    let needed = budget::memory_bytes_to_plan(input, options, spec, for_width.max(options.memory_bytes));
     Err(TaskError::BadInput(format!(
         "{} vectors of {} dimensions need {} MiB of memory or more, but {} MiB is allowed. To run it anyway, pass --insist",
         input.rows(),
