@@ -222,6 +222,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [An outage during `verify` hung every later `drain`](bug-verify-open-folder.md)
 - [`verify` passed a result in which one id had two rows](bug-verify-repeated-id.md)
 - [One stuck read hung every `verify`](bug-verify-stuck-node.md)
+- [`verify` took a stuck worker's other threads for progress, and never ended](bug-verify-took-background-for-progress.md)
 
 ### Replication and memory
 

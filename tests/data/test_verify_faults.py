@@ -1,5 +1,6 @@
 """`kestrel verify` goes round one sick node, keeps to the nodes' memory, and always ends."""
 
+import itertools
 import os
 import signal
 
@@ -40,6 +41,14 @@ def test_a_read_that_never_returns_holds_up_neither_this_verify_nor_the_next(sta
     rig.caught("verify.before_read").unlink()
 
 
+def test_verify_tries_another_worker_before_it_gives_up_on_a_share_that_is_not_yet_late(start_rig):
+    """As when long passes have raised the time after which a share is late far above `stall_seconds`."""
+    rig = with_a_result(start_rig(4, stall_seconds=4, **NO_MAINTENANCE))
+    rig.arm("verify.before_read")
+    assert "every score" in rig.kestrel("verify", "nightly").stdout
+    rig.caught("verify.before_read").unlink()
+
+
 def test_verify_ends_when_every_worker_is_stuck(start_rig):
     rig = with_a_result(start_rig(2, stall_seconds=5, **NO_MAINTENANCE))
     armed = rig.arm("verify.before_read", "always hold")
@@ -47,6 +56,23 @@ def test_verify_ends_when_every_worker_is_stuck(start_rig):
     assert refused.returncode == errors.UnavailableError.exit_code and "stuck" in refused.stderr
     armed.unlink()
     rig.kestrel("verify", "nightly")
+
+
+def test_stuck_verifications_end_although_their_workers_compute_for_jobs(start_rig):
+    rig = with_a_result(start_rig(2, stall_seconds=5, **NO_MAINTENANCE))
+    rig.arm("verify.before_read", "always hold")
+    numbers = itertools.count()
+    with rig.cluster.popen("verify", "nightly") as verify:
+
+        def has_ended() -> bool:
+            rig.client.run("cards", f"meanwhile-{next(numbers)}", 4, regions=6)
+            return verify.poll() is not None
+
+        try:
+            rig.until(has_ended)
+        finally:
+            verify.kill()
+        assert verify.returncode == errors.UnavailableError.exit_code and "stuck" in verify.stderr.read()
 
 
 def test_a_request_that_ends_its_verifiers_is_given_up(start_rig):

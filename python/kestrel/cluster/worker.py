@@ -6,6 +6,7 @@ import contextlib
 import logging
 import os
 import threading
+import time
 
 import ray
 
@@ -38,6 +39,9 @@ JOIN_PATIENCE_SECONDS = 60
 )
 class NodeWorker(TaskRunner):
     """The actor of one node of a managed cluster. It takes tasks once `join` has returned."""
+
+    #: The CPU clock of the one thread that runs `call`, once it has.
+    _call_clock: int | None = None
 
     def join(self, config_path: str, node_name: str, incarnation: int, epoch: int, actor_name: str) -> int:
         """Becomes the worker of that stay of the node. Returns the revision at which all can see it."""
@@ -96,7 +100,13 @@ class NodeWorker(TaskRunner):
     @ray.method(concurrency_group="calls")
     def call(self, function, *arguments):
         """Calls `function(config, node, *arguments)` here, beside this node's files."""
+        self._call_clock = time.pthread_getcpuclockid(threading.get_ident())
         return function(self._config, self._node, *arguments)
+
+    @ray.method(concurrency_group="control")
+    def call_seconds(self) -> float:
+        """The CPU time that `call` has had. The whole process's also grows with tasks, and while it is idle."""
+        return 0.0 if self._call_clock is None else time.clock_gettime(self._call_clock)
 
 
 def _exit_with_node(node: Process, session: Session) -> None:

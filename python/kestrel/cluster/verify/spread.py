@@ -24,8 +24,9 @@ from kestrel.runtime.member import Member
 _LATE_SECONDS = 10
 #: How often the work on one piece may fail.
 _FAILURES_MAX = 6
-#: A worker that uses less than this much of a core is not computing. An idle one uses about a hundredth.
-_COMPUTING_CORES = 0.05
+#: A call whose thread uses less than this much of a core is not computing. Those that read for it do not count,
+#: so this is low enough for one that only takes in their files.
+_COMPUTING_CORES = 0.002
 _REMEDY = "see `kestrel status`; try again, or use --here"
 
 
@@ -86,18 +87,21 @@ class OnWorkers:
             yield answer
 
     def _run(self, work: _Pass) -> None:
-        moved_at = time.monotonic()
+        moved_at, has_hurried = time.monotonic(), False
         while len(work.answers) < len(work.pieces):
             if not self._is_wanted():
                 raise UnavailableError("the client has gone")
             self._deal(work)
             if self._collect(work):
-                moved_at = time.monotonic()
+                moved_at, has_hurried = time.monotonic(), False
             elif (seconds := time.monotonic() - moved_at) > self._context.config.settings.stall_seconds:
                 if not self._is_computing(work.calls.values(), seconds):
-                    raise UnavailableError(
-                        f"every worker that could verify the job is down or stuck; {_REMEDY}"
-                    )
+                    if has_hurried or not self._idle(work):
+                        raise UnavailableError(
+                            f"every worker that could verify the job is down or stuck; {_REMEDY}"
+                        )
+                    # The stuck shares may not count as late yet, and so have been offered to nobody else.
+                    work.late_seconds, has_hurried = min(_LATE_SECONDS, seconds), True
                 moved_at = time.monotonic()
 
     def _deal(self, work: _Pass) -> None:
@@ -178,13 +182,13 @@ class OnWorkers:
             raise error
 
     def _is_computing(self, calls: Iterable[_Call], seconds: float) -> bool:
-        """Whether a worker of these calls has computed in the last `seconds`, or is asked for the first time."""
-        asked = {call.member.worker: call.actor.meters.remote() for call in calls}
+        """Whether one of these calls has computed in the last `seconds`, or its worker is asked for the first time."""
+        asked = {call.member.worker: call.actor.call_seconds.remote() for call in calls}
         ray.wait(list(asked.values()), num_returns=len(asked), timeout=_LATE_SECONDS)
         before, self._cpu_seconds = self._cpu_seconds, {}
         for name, reply in asked.items():
             with contextlib.suppress(ray.exceptions.RayError):
-                self._cpu_seconds[name] = ray.get(reply, timeout=0)["cpu_seconds"]
+                self._cpu_seconds[name] = ray.get(reply, timeout=0)
         least = _COMPUTING_CORES * seconds / self._context.config.oversubscription
         return any(
             name not in before or now - before[name] > least for name, now in self._cpu_seconds.items()
