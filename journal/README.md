@@ -269,7 +269,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)
 - [A job ran again and again if no disk could sync](bug-failed-fsync-repeated-the-job.md)
 - [The marker of a folder in a bucket was taken for a Parquet file](bug-folder-markers.md)
-- [Another cluster's folder passed for a restore (partly open)](bug-foreign-etcd-folder.md)
+- [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
+- [So did the empty marker that an earlier release left on its spare host](bug-foreign-empty-marker.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)

@@ -6,8 +6,7 @@
 
 **Fix.** Both now do, and another cluster's count as none. For a note of an earlier release, the keys in the database say whose it is. The foreign data is moved aside, and not deleted. A marker that an earlier release left is empty. If the foreign data is of that very restore, the supervisor signs the marker as that cluster's when it starts.
 
-**Still open.** In the folder of a host that was no member an empty marker still counts, since nothing tells whose it is. Other credentials do not: a `rotate` leaves those too.
-To pass over it could let members that missed a real restore start again. `test_an_empty_marker_from_another_cluster_is_not_taken_for_a_restore` shows it, as expected to fail.
+For the folder of a host that was no member, see [bug-foreign-empty-marker.md](bug-foreign-empty-marker.md).
 
 **Test.** `test_the_folder_of_another_cluster_is_not_taken_for_a_restore`, in `tests/cluster/test_half_alive.py`.
 

@@ -14,9 +14,8 @@ import kestrel
 import numpy as np
 import pytest
 from kestrel import errors
-from kestrel.cli import main
 from kestrel.cluster import web
-from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config, Host
+from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Host
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Session, connect, connect_to, disk, generation
 from kestrel.cluster.etcd.fence import Fence
@@ -90,19 +89,6 @@ def test_the_folder_of_another_cluster_is_not_taken_for_a_restore(
     cluster.wait_for(lambda _: kept_aside(cluster, "host3"))
     assert held_by_each_member(cluster) == ["kept"] * 3
     assert not any(kept_aside(cluster, host) for host in ("host0", "host1", "host2"))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells whose the marker is")
-def test_an_empty_marker_from_another_cluster_is_not_taken_for_a_restore(tmp_path):
-    """The folder is that of a spare host of the other cluster, on which an earlier release saw a restore."""
-    main(["init", str(tmp_path / "ours"), "--host", "127.0.0.1", f"--data={tmp_path}"])
-    config = Config.load(tmp_path / "ours/cluster.toml")
-    (host,) = config.hosts.values()
-    host.dir.mkdir(parents=True)
-    (host.dir / f"restored-{int(time.time())}").touch()
-    spare = disk.EtcdDisk(config, host.name)
-    spare.disown_foreign_markers()
-    assert not spare.report().seen
 
 
 def test_an_ingest_ends_although_the_disk_of_a_spare_host_is_stuck(start_cluster, tmp_path):

@@ -15,6 +15,7 @@ from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Delete, Get, Modified, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.host import markers
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
@@ -55,6 +56,8 @@ class NodeProcess:
         self._stop = stop_on_signals()
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
+        if not markers.settle(registry, [node.name], self._stop):
+            return self._release_supervisor()
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
         self._etcd = connect(config, patience=3, fence=fence)

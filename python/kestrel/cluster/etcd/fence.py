@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from kestrel.cluster.config import Config
@@ -27,6 +27,12 @@ def admits(seen: int, generation: int) -> bool:
 def _signature(cluster_id: str) -> str:
     """Twice, so that damage does not make it another's."""
     return f"{cluster_id}\n{cluster_id}\n"
+
+
+def _is_empty(marker: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return marker.is_file() and not marker.stat().st_size
+    return False
 
 
 class Fence:
@@ -51,20 +57,36 @@ class Fence:
         state = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         return Fence(config.settings.id, [Path(state, "kestrel", config.settings.id)], must_persist=False)
 
-    def seen(self) -> int:
-        """Read from disk each time, since another process may have raised it. 0 if no restore was seen."""
-        numbers = [self._seen]
+    def seen(self, empty_in: Collection[Path] | None = None) -> int:
+        """Read from disk each time, since another process may have raised it. 0 if no restore was seen.
+
+        If `empty_in` is given, an empty marker counts only in those folders.
+        """
+        numbers = [
+            generation
+            for marker, generation in self._markers()
+            if not self._is_foreign(marker)
+            and (empty_in is None or marker.parent in empty_in or not _is_empty(marker))
+        ]
+        return max([self._seen, *numbers])
+
+    def _markers(self) -> Iterator[tuple[Path, int]]:
         for folder in self.folders:
             with contextlib.suppress(OSError):
-                names = (
-                    name.removeprefix(_MARKER) for name in os.listdir(folder) if name.startswith(_MARKER)
-                )
-                numbers += [
-                    int(name)
-                    for name in names
-                    if name.isdecimal() and not self._is_foreign(folder / f"{_MARKER}{name}")
-                ]
-        return max(numbers)
+                for name in os.listdir(folder):
+                    if name.startswith(_MARKER) and (number := name.removeprefix(_MARKER)).isdecimal():
+                        yield folder / name, int(number)
+
+    def empty_markers(self) -> dict[Path, int]:
+        """The markers that do not say whose they are, with their generations."""
+        return {marker: generation for marker, generation in self._markers() if _is_empty(marker)}
+
+    def sign(self, up_to: int) -> None:
+        """Signs as this cluster's the empty markers up to that generation, where the disk allows."""
+        for marker, generation in self.empty_markers().items():
+            if generation <= up_to:
+                with contextlib.suppress(OSError):
+                    write_durably(marker, self._signature)
 
     def _is_foreign(self, marker: Path) -> bool:
         with contextlib.suppress(OSError):

@@ -41,21 +41,34 @@ class EtcdSupervisor:
         )
         find_binary(self._config)
         self._disk = EtcdDisk(self._config, self._me)
-        self._disk.disown_foreign_markers()
+        #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
+        self._settled = self._disk.fence.seen()
         self._hosts = [host.name for host in self._config.control_hosts]
         self._other_hosts = [host for host in self._hosts if host != self._me]
         self._own = connect_to(self._config, [self._me], 0)
         self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
         #: What the disk held when this host came up, and so what may have been replaced while it was off.
-        self._generation_at_start = self._disk.report().generation
+        self._generation_at_start = self._report().generation
         #: The index of the log that the member was last seen to have applied. 0 until it has served.
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
         self._waiting, self._watches_waited = "", 0
 
+    def _report(self, exact: bool = False) -> Report:
+        """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
+        report = self._disk.report(exact)
+        if report.seen > self._settled:
+            if report.seen > self._disk.fence.seen(empty_in=[self._registry.host.dir]):
+                why = f"a node's folder has gained an empty restored-{report.seen}"
+                log.error("%s stops, since %s: start it again", self._me, why)
+                self._stop.set()
+                raise UnavailableError(why)
+            self._settled = report.seen
+        return report
+
     def answer(self, body: bytes) -> str:
         """This host's `Report`, in JSON."""
-        report = self._disk.report(exact=body == b"exact")
+        report = self._report(exact=body == b"exact")
         report = report._replace(
             is_running=self._registry.find("etcd") is not None,
             is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
@@ -84,7 +97,7 @@ class EtcdSupervisor:
         if self._disk.incoming.exists():
             self._failures = self._reached = 0
             self._disk.take_incoming()
-        if (own := self._disk.report()).without is not None:
+        if (own := self._report()).without is not None:
             self._disk.fence.advance(own.generation)
         if time.monotonic() < self._retry_at:
             return
@@ -93,7 +106,7 @@ class EtcdSupervisor:
             desired = self._others.get(DESIRED_MEMBERS).value
         except UnavailableError:
             desired = None
-        reports = ask_hosts(self._config, exact=not desired) or {self._me: self._disk.report()}
+        reports = ask_hosts(self._config, exact=not desired) or {self._me: self._report()}
         own, latest = self._compare(reports)
         latest = max(latest, desired["generation"] if desired else 0)
         if self._disk.incoming.exists():
@@ -110,14 +123,14 @@ class EtcdSupervisor:
         """Records any restore that `reports` tell of. Returns this disk's report, and the latest generation."""
         with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
             self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
-        own = self._disk.report()
+        own = self._report()
         return own, quorum.latest_generation(reports | {self._me: own})
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
         retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()
         allowed, reason = quorum.starters(reports, self._hosts, retired)
         if self._me in allowed:
-            if (own := self._disk.report()).without is not None:
+            if (own := self._report()).without is not None:
                 self._disk.save(own._replace(without=None))
                 self._reached = 1  # It is current, and stays trusted if etcd should fail at first.
             return self._start("resume", [self._me])
@@ -136,7 +149,7 @@ class EtcdSupervisor:
     def _join(self, desired: dict) -> None:
         others, current, self._waiting = self._others, members(self._config, self._others), ""
         if mine := current.get(self._me):
-            report, reached = self._disk.report(exact=True), others.get(REACHED + self._me)
+            report, reached = self._report(exact=True), others.get(REACHED + self._me)
             self._disk.save(report)  # A disk that is merely full stops here, and keeps its member.
             is_old = reached and not mine.is_learner and report.position[1] < reached.value
             # etcd itself exits if its leader remembers more of this disk than the disk does.
@@ -170,7 +183,7 @@ class EtcdSupervisor:
         started, self._waiting = time.monotonic(), ""
         while not self._stop.is_set() and not process.wait(0.4 if self._has_served else 0.05):
             with contextlib.suppress(UnavailableError, Rejected, OSError):
-                if (report := self._disk.report()).generation:
+                if (report := self._report()).generation:
                     self._observe(report)
                 elif time.monotonic() - started > _JOIN_SECONDS_MAX:
                     process.kill()

@@ -62,13 +62,18 @@ def check(registry: ProcessRegistry) -> set[str]:
     return changed
 
 
-def take_up(registry: ProcessRegistry) -> bool:
-    """Notes the credentials with which this host starts, and says whether the authority is new."""
-    changed = check(registry)
+def last_started_with_this_authority(registry: ProcessRegistry) -> bool:
+    """If so, the host's folder is this cluster's. If not, it may still be: a `rotate` changes the authority."""
+    with contextlib.suppress(OSError, ValueError):
+        return json.loads(_record_path(registry).read_text()).get("ca.pem") == _digests(registry)["ca.pem"]
+    return False
+
+
+def take_up(registry: ProcessRegistry) -> None:
+    """Notes the credentials with which this host starts."""
     with contextlib.suppress(OSError):  # A full disk must not keep the host from running.
         registry.host.dir.mkdir(parents=True, exist_ok=True)
         write_private(_record_path(registry), json.dumps(_digests(registry)))
-    return "ca.pem" in changed
 
 
 def _record_path(registry: ProcessRegistry) -> Path:

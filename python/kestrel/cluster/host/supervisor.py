@@ -25,7 +25,7 @@ from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
-from kestrel.cluster.host import credentials
+from kestrel.cluster.host import credentials, markers
 from kestrel.cluster.host.ray_host import RayHost
 from kestrel.cluster.host.roll_call import RollCall
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
@@ -78,7 +78,7 @@ class HostSupervisor:
         registry = self._registry
         if registry.lock() is None:
             raise ConflictError(f"{registry.host.name} is already running here")
-        if credentials.take_up(registry):
+        if "ca.pem" in credentials.check(registry):
             # What outlived the last supervisor would go on admitting the old credential.
             for name in ("etcd", *(self._nodes if self._with_nodes else ())):
                 registry.kill(name)
@@ -89,6 +89,11 @@ class HostSupervisor:
         for name in RAY_PROCESSES:  # A dead supervisor's. Its etcd is adopted.
             registry.kill(name)
         try:
+            # Only a control host tells the others what its nodes' disks have seen.
+            nodes = self._nodes if registry.host in self._config.control_hosts else []
+            if not markers.settle(registry, nodes, self._stop, on_doubt=lambda: registry.kill("etcd")):
+                return
+            credentials.take_up(registry)
             self._start_services()
             for tick in itertools.count():
                 self._start_nodes(first=tick == 0)
