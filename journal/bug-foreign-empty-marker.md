@@ -21,11 +21,14 @@ its present authority. In any folder, a marker is harmless if one that is signed
 With any other, the host and its nodes serve nothing, log one line, and look again each second. They leave the digests as they were, or the next start would take those for proof.
 A control host stops if a node's disk brings such a marker while it runs.
 
+Each process signs only in its own folder. When the host signed its nodes' markers too, a node's stuck disk kept it from answering, and so held up a cold start.
+A new marker's text is synced, and not only its name. Otherwise a power cut soon after a restore emptied both it and the digests, and this release put its own markers in doubt.
+
 This is safe whoever wrote the marker, since the others cannot tell that host from one that is off: members that may have missed a restore wait for it, as for any other.
 An upgrade is unattended even with a `rotate`: the members have their data for proof, and answer the rest while they wait for them.
 
 **Test.** `tests/cluster/test_empty_markers.py`. Its first test replaces one that put a marker alone in a folder, and wanted it passed over. Our own spare's folder can be just like that,
-if it has lost its digests and logs, so no safe code could pass. That case now asserts what matters, that the members keep the catalog, and the last test shows the same folder holding back an old one.
+if it has lost its digests and logs, so no safe code could pass. That case now asserts what matters, that the members keep the catalog, and another test shows the same folder holding back an old one.
 The tests make an earlier release's folders from this one's. We ran the same stories once on folders that `6ea3dbd` wrote.
 
 **Cost.** A host with a foreign marker is off until a person removes it, and holds up a cold start as a dead one does. A person is also needed if our own marker has no proof and no other

@@ -1,7 +1,10 @@
 """Markers of restores that an earlier release left empty, so that they do not say whose they are."""
 
 import json
+import os
 import shutil
+import subprocess
+import sys
 import time
 
 import pytest
@@ -148,3 +151,36 @@ def test_this_clusters_empty_marker_keeps_the_old_catalog_from_starting(start_cl
         (cluster.dir / f"host3/restored-{generation}").write_text("ours\n")
     wait_until_waiting(cluster, MEMBERS, "`kestrel restore` a backup")
     until(lambda: all(kept_aside(cluster, host) for host in MEMBERS))
+
+
+def test_a_host_starts_although_its_nodes_disk_is_too_stuck_to_sign_a_marker(start_cluster, tmp_path):
+    """A cold start waits for every control host."""
+    cluster = start_cluster(4)
+    generation = restore(cluster, tmp_path)
+    cluster.down()
+    as_an_earlier_release_left_it(cluster)
+    start_hosts(cluster, *MEMBERS)
+    draft = cluster.dir / f"node3/.restored-{generation}"  # Whoever writes to the FIFO waits for ever.
+    script = f"mkfifo {draft}.$$ && exec {sys.executable} -m kestrel host --name host3 --no-nodes"
+    cluster.children.append(subprocess.Popen(["sh", "-c", script], env=cluster.env))
+    until(lambda: disk.ask_hosts(cluster.config, ["host3"]))
+    connect(cluster.config, patience=120).put("test", "kept")
+
+
+POWER_CUT = """
+import sys
+from pathlib import Path
+from kestrel.cluster.etcd.fence import Fence
+from tests.faults.machines import Disk
+
+disk = Disk(Path(sys.argv[1]))
+Fence("ours", [disk.path / "host"]).advance(7)
+disk.lose_power(), disk.unmount(), disk.mount()
+print((disk.path / "host/restored-7").read_text())
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it mounts a disk")
+def test_a_power_cut_does_not_empty_a_marker(tmp_path, request):
+    command = ["unshare", "--mount", sys.executable, "-c", POWER_CUT, tmp_path]
+    assert "ours" in subprocess.check_output(command, cwd=request.config.rootpath, text=True)

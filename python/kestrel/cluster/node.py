@@ -56,7 +56,7 @@ class NodeProcess:
         self._stop = stop_on_signals()
         self._all_cores = os.sched_getaffinity(0)
         self._ensure_supervisor()
-        if not markers.settle(registry, [node.name], self._stop):
+        if not markers.settle(registry, node.dir, [node.name], self._stop):
             return self._release_supervisor()
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])

@@ -81,10 +81,10 @@ class Fence:
         """The markers that do not say whose they are, with their generations."""
         return {marker: generation for marker, generation in self._markers() if _is_empty(marker)}
 
-    def sign(self, up_to: int) -> None:
-        """Signs as this cluster's the empty markers up to that generation, where the disk allows."""
+    def sign(self, folder: Path, up_to: int) -> None:
+        """Signs as this cluster's that folder's empty markers up to that generation, if the disk allows."""
         for marker, generation in self.empty_markers().items():
-            if generation <= up_to:
+            if marker.parent == folder and generation <= up_to:
                 with contextlib.suppress(OSError):
                     write_durably(marker, self._signature)
 
@@ -112,6 +112,7 @@ class Fence:
                     marker.touch()
                     with contextlib.suppress(OSError):  # On a full disk, the name is enough.
                         marker.write_text(self._signature)
+                        sync(marker)
                     sync(folder)
                     sync(folder.parent)
             except OSError:

@@ -21,6 +21,7 @@ _RETRY_SECONDS = 1
 
 def settle(
     registry: ProcessRegistry,
+    folder: Path,
     nodes: Sequence[str],
     stop: threading.Event,
     on_doubt: Callable[[], object] = lambda: None,
@@ -28,10 +29,11 @@ def settle(
     """Waits until no marker of this host or of those `nodes` is in doubt. False if it is to stop instead.
 
     Call it before serving anything, and before `credentials.take_up` replaces the evidence.
+    It signs only in the caller's own `folder`, so that a node's stuck disk does not hold up its host.
     """
     config, said = registry.config, []
     fence = Fence.of_host(config, registry.host.name, nodes)
-    while not config.settings.etcd_endpoints and (doubtful := _in_doubt(registry, fence)):
+    while not config.settings.etcd_endpoints and (doubtful := _in_doubt(registry, fence, folder)):
         if doubtful != said:
             on_doubt()
             log.error(
@@ -46,7 +48,7 @@ def settle(
     return True
 
 
-def _in_doubt(registry: ProcessRegistry, fence: Fence) -> list[Path]:
+def _in_doubt(registry: ProcessRegistry, fence: Fence, folder: Path) -> list[Path]:
     """Signs the empty markers that can be shown to be this cluster's, or to tell it nothing new. Returns the rest."""
     if not fence.empty_markers():
         return []
@@ -57,5 +59,5 @@ def _in_doubt(registry: ProcessRegistry, fence: Fence) -> list[Path]:
     known = fence.seen(empty_in=[registry.host.dir] if is_own_folder else [])
     if known < fence.seen():
         known = max([known, *(report.seen for report in ask_hosts(registry.config).values())])
-    fence.sign(known)
+    fence.sign(folder, known)
     return sorted(marker for marker, generation in fence.empty_markers().items() if generation > known)

@@ -91,7 +91,9 @@ class HostSupervisor:
         try:
             # Only a control host tells the others what its nodes' disks have seen.
             nodes = self._nodes if registry.host in self._config.control_hosts else []
-            if not markers.settle(registry, nodes, self._stop, on_doubt=lambda: registry.kill("etcd")):
+            if not markers.settle(
+                registry, registry.host.dir, nodes, self._stop, on_doubt=lambda: registry.kill("etcd")
+            ):
                 return
             credentials.take_up(registry)
             self._start_services()
