@@ -49,6 +49,12 @@ def test_verify_tries_another_worker_before_it_gives_up_on_a_share_that_is_not_y
     rig.caught("verify.before_read").unlink()
 
 
+def test_reads_that_are_slow_but_end_are_not_taken_for_stuck(start_rig):
+    rig = with_a_result(start_rig(2, stall_seconds=3, **NO_MAINTENANCE))
+    rig.arm("verify.before_read", "always sleep 1500")
+    assert "every score" in rig.kestrel("verify", "nightly").stdout
+
+
 def test_verify_ends_when_every_worker_is_stuck(start_rig):
     rig = with_a_result(start_rig(2, stall_seconds=5, **NO_MAINTENANCE))
     armed = rig.arm("verify.before_read", "always hold")

@@ -19,6 +19,7 @@ from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.jobs import coordinator
 from kestrel.cluster.membership import HEAD_KEY, NODES, WORKERS
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
+from kestrel.cluster.verify import reads
 from kestrel.cluster.verify import service as verifier
 from kestrel.core.background import keep_running
 from kestrel.core.system import Process, wait_for_any
@@ -104,9 +105,9 @@ class NodeWorker(TaskRunner):
         return function(self._config, self._node, *arguments)
 
     @ray.method(concurrency_group="control")
-    def call_seconds(self) -> float:
-        """The CPU time that `call` has had. The whole process's also grows with tasks, and while it is idle."""
-        return 0.0 if self._call_clock is None else time.clock_gettime(self._call_clock)
+    def call_meters(self) -> tuple[float, int]:
+        """The CPU time that `call` has had, and the files read for it. The process's time also grows with tasks."""
+        return 0.0 if self._call_clock is None else time.clock_gettime(self._call_clock), reads.ended
 
 
 def _exit_with_node(node: Process, session: Session) -> None:

@@ -24,8 +24,7 @@ from kestrel.runtime.member import Member
 _LATE_SECONDS = 10
 #: How often the work on one piece may fail.
 _FAILURES_MAX = 6
-#: A call whose thread uses less than this much of a core is not computing. Those that read for it do not count,
-#: so this is low enough for one that only takes in their files.
+#: A call whose thread uses less than this much of a core is not computing.
 _COMPUTING_CORES = 0.002
 _REMEDY = "see `kestrel status`; try again, or use --here"
 
@@ -70,7 +69,8 @@ class OnWorkers:
         self._lost: set[str] = set()
         #: The calls that have not returned though their pass has ended, by worker.
         self._overdue: dict[str, ray.ObjectRef] = {}
-        self._cpu_seconds: dict[str, float] = {}
+        #: By worker, its last `call_meters`.
+        self._meters: dict[str, tuple[float, int]] = {}
 
     def __call__(self, function: Callable, pieces: Sequence, *arguments) -> Iterator:
         """Yields `function(piece, *arguments)` for each piece in turn, or raises what that found wrong."""
@@ -95,7 +95,7 @@ class OnWorkers:
             if self._collect(work):
                 moved_at, has_hurried = time.monotonic(), False
             elif (seconds := time.monotonic() - moved_at) > self._context.config.settings.stall_seconds:
-                if not self._is_computing(work.calls.values(), seconds):
+                if not self._is_moving(work.calls.values(), seconds):
                     if has_hurried or not self._idle(work):
                         raise UnavailableError(
                             f"every worker that could verify the job is down or stuck; {_REMEDY}"
@@ -181,17 +181,18 @@ class OnWorkers:
         if any(work.failures[place] >= _FAILURES_MAX for place in places):
             raise error
 
-    def _is_computing(self, calls: Iterable[_Call], seconds: float) -> bool:
-        """Whether one of these calls has computed in the last `seconds`, or its worker is asked for the first time."""
-        asked = {call.member.worker: call.actor.call_seconds.remote() for call in calls}
+    def _is_moving(self, calls: Iterable[_Call], seconds: float) -> bool:
+        """Whether one of these calls has computed or read in the last `seconds`, or is asked for the first time."""
+        asked = {call.member.worker: call.actor.call_meters.remote() for call in calls}
         ray.wait(list(asked.values()), num_returns=len(asked), timeout=_LATE_SECONDS)
-        before, self._cpu_seconds = self._cpu_seconds, {}
+        before, self._meters = self._meters, {}
         for name, reply in asked.items():
             with contextlib.suppress(ray.exceptions.RayError):
-                self._cpu_seconds[name] = ray.get(reply, timeout=0)
+                self._meters[name] = ray.get(reply, timeout=0)
         least = _COMPUTING_CORES * seconds / self._context.config.oversubscription
         return any(
-            name not in before or now - before[name] > least for name, now in self._cpu_seconds.items()
+            name not in before or cpu_seconds - before[name][0] > least or reads != before[name][1]
+            for name, (cpu_seconds, reads) in self._meters.items()
         )
 
 

@@ -20,6 +20,7 @@ from kestrel.cluster.storage.failures import explain
 from kestrel.cluster.storage.manifest import DurableFile, Result, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.results import JobResult
+from kestrel.cluster.verify import reads
 from kestrel.errors import NotFoundError, UnavailableError, WrongResultError
 from kestrel.verify.check import Effort, Spread, Verdict, check, spread_on_threads
 from kestrel.verify.links import STEP_BYTES, check_links, rows_that_fit
@@ -58,11 +59,13 @@ class Access:
         """A file that `put` stored, perhaps on a node that was appended after this process read its settings."""
         _native.failpoint("verify.before_read")
         try:
-            return self._disk.get(name) if node == self._node else self._client.get([(node, endpoint)], name)
+            data = self._disk.get(name) if node == self._node else self._client.get([(node, endpoint)], name)
         except _native.StoreError as error:
             raise ScratchLost(
                 f"a file of the verification cannot be read ({error}); try again", node
             ) from None
+        reads.note()
+        return data
 
     def read(self, folder: str, owner: str, file: DurableFile) -> bytes | _native.Blob:
         """A durable file: from this node's disk if it is good there, and else from another holder."""
@@ -164,6 +167,7 @@ class StoredPiece:
 
     def _open(self, file: DurableFile) -> pq.ParquetFile:
         data = self.access.read(self.folder, self.owner, file)
+        reads.note()
         return pq.ParquetFile(pa.BufferReader(pa.py_buffer(data)))
 
 
