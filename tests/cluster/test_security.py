@@ -269,7 +269,11 @@ def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
     files = [
         path
         for registry in registries
-        for path in (*registry.host.dir.glob("logs/*"), *registry.folder.glob("*/*/logs/*"))
+        for path in (
+            *registry.host.dir.glob("logs/*"),
+            *registry.folder.glob("*/*/logs/*"),
+            *registry.folder.glob("*.log"),
+        )
     ]
     for registry in registries:
         files += [

@@ -1,6 +1,7 @@
 """What starts, what stops, and what a death costs."""
 
 import contextlib
+import itertools
 import os
 import signal
 import time
@@ -149,6 +150,24 @@ def test_a_killed_head_is_replaced(cluster):
     after = cluster.status()
     assert after["ray"]["epoch"] > before["ray"]["epoch"]
     assert [node["pid"] for node in after["nodes"]] == [node["pid"] for node in before["nodes"]]
+
+
+def test_ray_goes_on_although_no_log_of_its_own_can_be_written_to_a_data_disk(start_cluster):
+    """Each is a pipe that is full, so a write waits for ever, as on a stuck disk."""
+    cluster = start_cluster(3)
+    before = cluster.status()
+    with contextlib.ExitStack() as pipes:
+        for host, name in itertools.product(cluster.config.hosts.values(), ("head", "launcher", "raylet")):
+            (log := host.dir / f"logs/{name}.log").unlink(missing_ok=True)
+            os.mkfifo(log)
+            pipes.callback(os.close, pipe := os.open(log, os.O_RDWR | os.O_NONBLOCK))
+            os.write(pipe, bytes(1 << 20))
+        os.kill(before["ray"]["pid"], signal.SIGKILL)
+        wait_for_new_workers(cluster, workers(before), workers(before))
+        # The head logs the death of a worker, and is then needed to start another.
+        before = workers(cluster.status())
+        os.kill(before["node0"], signal.SIGKILL)
+        wait_for_new_workers(cluster, before, ["node0"])
 
 
 def test_a_killed_supervisor_is_replaced_and_adopts_its_etcd(cluster):

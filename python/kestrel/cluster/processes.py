@@ -24,6 +24,8 @@ from kestrel.core.files import write_private
 from kestrel.core.system import Process
 
 LOG_BYTES_MAX = 16 << 20
+#: Ray's processes stop while a write to their log waits, and the whole cluster may depend on this host's.
+_LOGGED_OFF_THE_DISK = ("head", "launcher", "raylet")
 #: Becomes the command that follows once it reads a line, and ends if its parent dies before writing one.
 #: So no server runs without a record: nothing could stop it, and it would hold its ports for good.
 _GATE = ("/bin/sh", "-c", 'read -r line && exec "$@" </dev/null', "sh")
@@ -131,8 +133,8 @@ class ProcessRegistry:
                 self._children.remove(child)
 
     def log_path(self, name: str) -> Path:
-        """Where the process of that name logs, on the host's data disk."""
-        return self.host.dir / "logs" / f"{name}.log"
+        """Where the process of that name logs, on the host's data disk, unless it is Ray's."""
+        return (self.folder if name in _LOGGED_OFF_THE_DISK else self.host.dir / "logs") / f"{name}.log"
 
     def open_log(self, name: str):
         """That log, open for appending; or the null device, if it cannot be written."""
@@ -145,7 +147,7 @@ class ProcessRegistry:
     def trim_logs(self) -> None:
         """Moves the text of each long log to `.log.1`. It truncates in place, as writers keep their logs
         open."""
-        for path in self.log_path("").parent.glob("*.log"):
+        for path in (*self.folder.glob("*.log"), *self.log_path("").parent.glob("*.log")):
             with contextlib.suppress(OSError):
                 if path.stat().st_size > LOG_BYTES_MAX:
                     path.with_suffix(".log.1").write_bytes(path.read_bytes())
