@@ -306,6 +306,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`status` did not say that only a restore could help](bug-status-omits-restore.md)
 - [One stuck disk hung ingest, export, verify and repair](bug-stuck-disk-hangs.md)
 - [One stuck disk stopped Ray's head, and so failed a job](bug-stuck-disk-stopped-the-head.md)
+- [A host with a stuck disk won Ray's head, and never started it](bug-stuck-host-won-the-head.md)
 - [One stuck disk under etcd stopped the whole cluster](bug-stuck-etcd-disk.md)
 - [Two tests copied a node's folder while the node changed it](bug-test-copied-a-live-disk.md)
 - [A job of four points was warned of its replication](bug-tiny-job-warned.md)

@@ -10,4 +10,4 @@ The head's host still held its lease, and the other hosts still had workers, so 
 
 **Test.** `test_ray_goes_on_although_no_log_of_its_own_can_be_written_to_a_data_disk` in `tests/cluster/test_supervision.py`.
 
-**Cost.** Those three logs go when the host is stopped, or when `run_dir` is emptied at a reboot. Each takes up to 32 MiB there. If `run_dir` is on the data disk, nothing is gained.
+**Cost.** Those three logs go with `kestrel down`, or when `run_dir` is emptied at a reboot. So a `kestrel up` that fails leaves none of them, and neither does the promise check. Each takes up to 32 MiB there. If `run_dir` is on the data disk, nothing is gained.

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import fcntl
 import json
 import multiprocessing
 import os
@@ -96,6 +97,20 @@ def test_an_ingest_ends_although_the_disk_of_a_spare_host_is_stuck(start_cluster
     np.save(tmp_path / "points.npy", POINTS)
     os.mkfifo(cluster.dir / "host3/restored-0")  # Whoever asks this disk what it has seen waits for ever.
     cluster.kestrel("ingest", "d", tmp_path / "points.npy")
+
+
+def test_a_host_whose_log_cannot_be_written_still_starts_the_head_that_it_has_won(start_cluster):
+    """Its log is a pipe that is full, so a write waits for ever, as on a stuck disk."""
+    cluster = start_cluster(1)
+    before = cluster.status()["ray"]["epoch"]
+    crash(cluster, "host0")
+    reader, writer = os.pipe()
+    with open(reader, "rb"), open(writer, "wb", buffering=0) as log:
+        log.write(bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+        cluster.children.append(cluster.popen("host", "--name", "host0", stdout=None, stderr=log))
+        cluster.wait_for(
+            lambda status: (status["ray"].get("epoch") or 0) > before and status["ray"].get("pid")
+        )
 
 
 def append_host(cluster, tmp_path):

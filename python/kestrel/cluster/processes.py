@@ -6,15 +6,18 @@ and never by its name.
 
 from __future__ import annotations
 
+import atexit
 import contextlib
 import fcntl
 import itertools
 import json
 import logging
 import os
+import queue
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
+from logging.handlers import QueueHandler, QueueListener
 from pathlib import Path
 
 from kestrel import _native
@@ -139,7 +142,8 @@ class ProcessRegistry:
     def open_log(self, name: str):
         """That log, open for appending; or the null device, if it cannot be written."""
         try:
-            self.log_path(name).parent.mkdir(parents=True, exist_ok=True)
+            if name not in _LOGGED_OFF_THE_DISK:  # Only `create` makes that folder, and private.
+                self.log_path(name).parent.mkdir(parents=True, exist_ok=True)
             return open(self.log_path(name), "ab", buffering=0)
         except OSError:  # A full disk must not keep the host from running.
             return open(os.devnull, "ab")
@@ -164,10 +168,18 @@ class ProcessRegistry:
         return tuple(map(str, paths))
 
 
-def log_to_stderr() -> None:
-    """Sends Kestrel's log to stderr, and ignores failures to write it, as on a full disk."""
+def log_to_stderr(*, without_waiting: bool = False) -> None:
+    """Sends Kestrel's log to stderr, and ignores failures to write it, as on a full disk.
+
+    `without_waiting` leaves the writing to a thread of its own, for a process that must go on beside a stuck disk.
+    """
     handler = logging.StreamHandler(sys.stderr)
     handler.setFormatter(logging.Formatter("%(asctime)s %(levelname)s %(name)s: %(message)s"))
+    if without_waiting:
+        writer = QueueListener(queue.SimpleQueue(), handler)
+        writer.start()
+        atexit.register(writer.stop)
+        handler = QueueHandler(writer.queue)
     logger = logging.getLogger("kestrel")
     logger.handlers, logger.propagate = [handler], False
     logger.setLevel(logging.INFO)

@@ -83,7 +83,7 @@ class HostSupervisor:
             for name in ("etcd", *(self._nodes if self._with_nodes else ())):
                 registry.kill(name)
         registry.record("supervisor", os.getpid(), linger=self._linger)
-        log_to_stderr()
+        log_to_stderr(without_waiting=True)  # It may hold the lease of Ray's head.
         allow_many_connections()
         self._stop = stop_on_signals()
         for name in RAY_PROCESSES:  # A dead supervisor's. Its etcd is adopted.
