@@ -44,6 +44,8 @@ def _lines(state: dict):
     for node in nodes:
         if node["disk_fault"]:
             yield f"DISK    of {node['name']} has failed, and its copies do not count: {node['disk_fault']}"
+    if silent := [node["name"] for node in nodes if node["is_silent"]]:
+        yield f"SILENT  no answer from {', '.join(silent)}, so the copies there do not count"
     if state["etcd"]:
         roles = {(True, True): " (leader)", (True, False): ""}
         seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])

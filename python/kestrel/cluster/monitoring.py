@@ -6,6 +6,7 @@ import contextlib
 import os
 import shutil
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
@@ -18,7 +19,7 @@ from kestrel.cluster.host import status
 from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import catalog, orphans
-from kestrel.cluster.storage.health import short_of_copies
+from kestrel.cluster.storage.health import short_of_copies, silent_members
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -33,10 +34,13 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
         members, failing = membership.members_and_failing(etcd)
     except UnavailableError as error:
         raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
-    state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
+    with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
+        asking = pool.submit(silent_members, config, members)
+        state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
+    silent = asking.result()
     for node in state["nodes"]:
-        node["draining"] = node["name"] in draining
-    short = short_of_copies(etcd, members)
+        node.update(draining=node["name"] in draining, is_silent=node["name"] in silent)
+    short = short_of_copies(etcd, members, silent)
     return state | {
         "short_of_copies": len(short),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),

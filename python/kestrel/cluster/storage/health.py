@@ -3,10 +3,14 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
 from kestrel.runtime.member import Member
+
+#: On a busy host a new connection alone can take a second.
+_SILENCE_SECONDS = 3.0
 
 
 class ShortFile(NamedTuple):
@@ -16,19 +20,32 @@ class ShortFile(NamedTuple):
     name: str
     #: The batch or result that it is part of.
     owner: str
-    #: The hosts that serve a copy now.
+    #: The hosts that have a copy on a member, even if that is silent.
     live: int
 
 
-def short_of_copies(etcd: Etcd, members: Mapping[str, Member]) -> list[ShortFile]:
-    """The durable files that too few of the hosts of `members` hold, but for those that nobody can miss."""
+def silent_members(config: Config, members: Mapping[str, Member]) -> set[str]:
+    """Those that do not say, when asked now, that they serve. A lease outlasts the loss of its host.
+
+    A node owns up to the copies that it has lost before it serves, so read the catalog after this.
+    """
+    answers = config.store_client().ping([member.peer for member in members.values()], _SILENCE_SECONDS)
+    return {name for name, has_answered in zip(members, answers, strict=True) if not has_answered}
+
+
+def short_of_copies(
+    etcd: Etcd, members: Mapping[str, Member], silent: Collection[str] = ()
+) -> list[ShortFile]:
+    """The durable files that too few hosts hold on `members` that are not `silent`, but for those that nobody can miss."""
     files = list(all_files(etcd))
+    answering = {name: member for name, member in members.items() if name not in silent}
     broken = {folder for folder, _, file in files if not file.nodes}
     spent = broken and broken & datasets.dropped_and_unread(etcd)
     return [
         ShortFile(folder, file.name, owner, live)
         for folder, owner, file in files
-        if (live := len(hosts_of(file.nodes, members))) < COPY_COUNT and (live or folder not in spent)
+        if len(hosts_of(file.nodes, answering)) < COPY_COUNT
+        and ((live := len(hosts_of(file.nodes, members))) or folder not in spent)
     ]
 
 

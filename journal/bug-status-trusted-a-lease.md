@@ -1,0 +1,18 @@
+# `status` counted the copies of a host that had just been lost
+
+**How it showed.** Seed 2002 of the promise check failed once in CI, at `468f063`, and committed results were gone. The check empties one host's disk, waits until `status` shows no file short of a copy,
+and then destroys a second host, as the manual allows. By the times in its history, less than two seconds lay between the two, which is too short for a host to restart, let alone for a repair.
+
+**Cause.** `status` took the members from etcd, and counted every copy that the catalog placed on one of them. A node stays a member until a neighbour finds its port closed, which takes a fraction of a second,
+or, if its host has lost power or is frozen, until its lease ends. For that long `status` said "every one is on two hosts" of files that had one copy. It did so at `6ea3dbd` too.
+The check usually spends some seconds waiting for its clients at that point, which hid it.
+
+**Fix.** `status` and `/metrics/cluster` ask every member whether it is serving, and count only the copies of those that say so. They read the lists of copies afterwards.
+A node that has restarted strikes out what it has lost before it serves, so an answer from its next life is safe too. The others are marked `is_silent`, and named in a line `SILENT`.
+Their `state` stays `up` while their leases last, and silence alone does not make a batch count as unreadable.
+
+`drain` needs no such question. It waits for two hosts besides the drained one, so one that has just been lost still leaves a copy.
+
+**Test.** `tests/data/test_silent_holders.py` freezes a holder whose lease outlasts the test. Seed 2002 is unchanged.
+
+**Cost.** One connection to each member for each `status`, and up to three seconds while one is silent. A client that cannot reach a node's store is told that the files there are short, though the nodes may see them.
