@@ -1,7 +1,9 @@
 # `status` counted the copies of a host that had just been lost
 
 **How it showed.** Seed 2002 of the promise check failed once in CI, at `468f063`, and committed results were gone. The check empties one host's disk, waits until `status` shows no file short of a copy,
-and then destroys a second host, as the manual allows. By the times in its history, less than two seconds lay between the two, which is too short for a host to restart, let alone for a repair.
+and then destroys a second host, as the manual allows. The history was not kept, so the cause is inferred: the times in the
+failure leave about two seconds between the two losses, and six results had a file on the second host alone, as most would that shared one with the first.
+In that seed's cluster, a `status` sent straight after a disk was emptied called the cluster whole in 5 of 80 tries.
 
 **Cause.** `status` took the members from etcd, and counted every copy that the catalog placed on one of them. A node stays a member until a neighbour finds its port closed, which takes a fraction of a second,
 or, if its host has lost power or is frozen, until its lease ends. For that long `status` said "every one is on two hosts" of files that had one copy. It did so at `6ea3dbd` too.
@@ -13,6 +15,6 @@ Their `state` stays `up` while their leases last, and silence alone does not mak
 
 `drain` needs no such question. It waits for two hosts besides the drained one, so one that has just been lost still leaves a copy.
 
-**Test.** `tests/data/test_silent_holders.py` freezes a holder whose lease outlasts the test. Seed 2002 is unchanged.
+**Test.** `tests/data/test_silent_holders.py` freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
 
 **Cost.** One connection to each member for each `status`, and up to three seconds while one is silent. A client that cannot reach a node's store is told that the files there are short, though the nodes may see them.
