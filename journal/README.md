@@ -189,6 +189,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### Lost data
 
 - [`status` counted the copies of a host that had just been lost](bug-status-trusted-a-lease.md)
+- [A job committed copies on a host that had just been lost](bug-commit-counted-a-silent-holder.md)
+- [`status` vouched for the copies of orphans](bug-status-vouched-for-orphans.md)
 - [`adopt --all` could prefer a batch that was never acknowledged](bug-cut-short-batch-adopted-first.md)
 - [A dead disk under a running node counted as a copy for ever](bug-dead-disk-counted.md)
 - [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)
@@ -264,6 +266,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Narrow dictionaries inside a kept column failed the job](bug-narrow-dictionaries.md)
 - [`verify` held every matrix file open](bug-verify-open-matrices.md)
 - [After a restore, a dropped batch stayed short of copies](bug-dropped-batch-short-after-restore.md)
+- [A reader never got past a silent first host](bug-reader-stopped-at-a-silent-host.md)
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)

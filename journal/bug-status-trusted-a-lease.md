@@ -10,11 +10,15 @@ or, if its host has lost power or is frozen, until its lease ends. For that long
 The check usually spends some seconds waiting for its clients at that point, which hid it.
 
 **Fix.** `status` and `/metrics/cluster` ask every member whether it is serving, and count only the copies of those that say so. They read the lists of copies afterwards.
-A node that has restarted strikes out what it has lost before it serves, so an answer from its next life is safe too. The others are marked `is_silent`, and named in a line `SILENT`.
-Their `state` stays `up` while their leases last, and silence alone does not make a batch count as unreadable.
+A node that has restarted strikes out what it has lost before it serves, so an answer from its next life is safe too. The others have the state `silent`, and are named in a line `SILENT`.
+Silence alone does not make a batch count as unreadable. The first form of this fix left them `up`, so one that held only the files of an unfinished job still left `status` clear.
 
 `drain` needs no such question. It waits for two hosts besides the drained one, so one that has just been lost still leaves a copy.
 
-**Test.** `tests/data/test_silent_holders.py` freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
+**What stays.** A node that runs on while its disk dies, or loses files, answers until it next looks: a second for the disk, `maintenance_seconds` for a file, and a round of the scrub for a flipped bit.
+To know sooner, `status` would have to read every copy through, and the disk could still fail before the answer is used. So that gap can be moved but not closed. It is a known issue, and
+`test_status_knows_at_once_of_files_that_vanish_under_a_running_node` shows it.
+
+**Test.** `test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease`, in `tests/data/test_silent_holders.py`, freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
 
 **Cost.** One connection to each member for each `status`, and up to three seconds while one is silent. A client that cannot reach a node's store is told that the files there are short, though the nodes may see them.

@@ -13,4 +13,4 @@ The promise check deposes a coordinator at `commit.after_last_look`. Held any ea
 
 **Test.** `test_a_job_does_not_commit_files_that_vanished_alone` and `test_an_ingest_does_not_acknowledge_files_that_vanished_a_moment_before`, in `tests/data/test_failing_disks.py`.
 
-**Cost.** One more call to each holder. A commit waits up to five seconds for one that is silent, and then counts it, like one that dies just afterwards.
+**Cost.** One more call to each holder. A commit waits for one that is silent, and [does not count it](bug-commit-counted-a-silent-holder.md).

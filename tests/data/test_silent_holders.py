@@ -1,38 +1,111 @@
-"""`status` counts a copy only if its holder answers. A lease outlasts the loss of its host."""
+"""A lease outlasts the loss of its host, so `status` and a commit count a copy only if its holder answers."""
 
+import contextlib
 import json
 import os
 import signal
 
 import pytest
 from kestrel.cluster import membership, web
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.storage import keys
 
 
-@pytest.fixture
-def rig(start_rig):
+def with_a_batch(start_rig, **settings):
     """Its leases outlast the test. A frozen node refuses no connection, so nothing revokes its lease either."""
-    rig = start_rig(4, lease_seconds=600)
-    rig.client.ingest("cards", rig.points(8000))
+    rig = start_rig(4, lease_seconds=600, **settings)
+    rig.client.ingest("cards", rig.points(9000))
     return rig
 
 
-def test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease(rig):
-    lost = max(node for nodes in rig.listed().values() for node in nodes)
-    held = [name for name, nodes in rig.listed().items() if lost in nodes]
-    pid = rig.cluster.signal(lost, signal.SIGSTOP)
+@contextlib.contextmanager
+def frozen(rig, node: str):
+    pid = rig.cluster.signal(node, signal.SIGSTOP)
     try:
-        status = json.loads(rig.kestrel("status", "--json").stdout)
-        shown = rig.kestrel("status").stdout
-        asked = rig.config.nodes["node0"]
-        page = web.fetch(rig.config, (asked.address, asked.metrics_port), "/metrics/cluster", timeout=60)
-        assert lost in membership.members(rig.etcd)
+        yield
     finally:
         os.killpg(pid, signal.SIGCONT)
+
+
+def last_holder(rig) -> str:
+    """Never `node0`, since each file has two."""
+    return max(node for nodes in rig.listed().values() for node in nodes)
+
+
+def cluster_metrics(rig) -> list[str]:
+    node = rig.config.nodes["node0"]
+    return web.fetch(
+        rig.config, (node.address, node.metrics_port), "/metrics/cluster", timeout=60
+    ).splitlines()
+
+
+def test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease(start_rig):
+    rig = with_a_batch(start_rig)
+    lost = last_holder(rig)
+    held = [name for name, nodes in rig.listed().items() if lost in nodes]
+    with frozen(rig, lost):
+        status, shown, metrics = rig.cluster.status(), rig.kestrel("status").stdout, cluster_metrics(rig)
+        assert lost in membership.members(rig.etcd)
     assert status["short_of_copies"] >= len(held) > 0
-    assert next(node for node in status["nodes"] if node["name"] == lost)["is_silent"]
+    assert next(node for node in status["nodes"] if node["name"] == lost)["state"] == "silent"
     assert not status["without_a_live_copy"]
-    assert "every one is on two hosts" not in shown
+    assert "every one is on two hosts" not in shown and "4 of 4 up" not in shown
     assert any(line.startswith("SILENT") and lost in line for line in shown.splitlines())
-    assert "kestrel_files_short_of_copies 0.0" not in page
+    assert {"kestrel_files_short_of_copies 0.0", "kestrel_nodes_up 4.0"}.isdisjoint(metrics)
 
     rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+
+
+def test_a_job_does_not_commit_copies_on_a_node_that_has_fallen_silent(start_rig):
+    rig = with_a_batch(start_rig)
+    rig.arm("commit.before")
+    with rig.cluster.popen("run", "cards", "--job=job", "--regions=12") as client:
+        before = rig.caught("commit.before")
+        others = [
+            m.name for m in membership.members(rig.etcd).values() if m.worker_pid != int(before.suffix[1:])
+        ]
+        holder = max(others, key=lambda node: len(list(rig.path(node).glob("job-*/*-rows-*.parquet"))))
+        with frozen(rig, holder):
+            rig.arm("commit.after")
+            before.unlink()
+            after = rig.caught("commit.after")
+            result = rig.etcd.get(keys.result("job"))
+        after.unlink()
+        assert client.wait() == 0, client.stderr.read()
+    assert not result
+    assert len(rig.client.result("job").to_arrow()) == 9000
+
+
+def test_the_read_only_credential_gets_a_status_while_the_first_host_is_silent(start_rig):
+    rig = start_rig(3, lease_seconds=600)
+    supervisor = ProcessRegistry(rig.config, "host0").find("supervisor")
+    supervisor.signal(signal.SIGSTOP)
+    try:
+        reply = rig.kestrel("status", "--json", "--cluster", rig.cluster.dir / "read-only")
+    finally:
+        supervisor.signal(signal.SIGCONT)
+    assert len(json.loads(reply.stdout)["nodes"]) == 3
+
+
+def test_status_does_not_vouch_for_the_copies_of_orphans(start_rig, tmp_path):
+    rig = start_rig(3, lease_seconds=4)
+    rig.kestrel("backup", tmp_path / "backup")
+    rig.client.ingest("cards", rig.points(500))
+    rig.kestrel("restore", tmp_path / "backup", "--overwrite")
+    rig.cluster.wait_for(lambda status: status["orphans"] and all(n["worker_pid"] for n in status["nodes"]))
+    shown = rig.kestrel("status").stdout
+    assert "every one is on two hosts" not in shown and "not repaired" in shown
+    rig.until(lambda: "kestrel_orphans 1.0" in cluster_metrics(rig))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a node knows of a loss only once it next looks"
+)
+def test_status_knows_at_once_of_files_that_vanish_under_a_running_node(start_rig):
+    rig = with_a_batch(start_rig, maintenance_seconds=1000)
+    holder = last_holder(rig)
+    for name, nodes in rig.listed().items():
+        if holder in nodes:
+            rig.path(holder, name).unlink()
+    status = rig.cluster.wait_for(lambda now: all(node["state"] == "up" for node in now["nodes"]) and now)
+    assert status["short_of_copies"]

@@ -44,7 +44,7 @@ def _lines(state: dict):
     for node in nodes:
         if node["disk_fault"]:
             yield f"DISK    of {node['name']} has failed, and its copies do not count: {node['disk_fault']}"
-    if silent := [node["name"] for node in nodes if node["is_silent"]]:
+    if silent := [node["name"] for node in nodes if node["state"] == "silent"]:
         yield f"SILENT  no answer from {', '.join(silent)}, so the copies there do not count"
     if state["etcd"]:
         roles = {(True, True): " (leader)", (True, False): ""}
@@ -58,11 +58,13 @@ def _lines(state: dict):
     if draining := [node["name"] for node in nodes if node["draining"]]:
         yield f"drain   {', '.join(draining)}"
     short = state["short_of_copies"]
-    yield f"files   {f'{short:,} short of a copy' if short else 'every one is on two hosts'}"
+    all_is_well = "those in the catalog are on two hosts" if state["orphans"] else "every one is on two hosts"
+    yield f"files   {f'{short:,} short of a copy' if short else all_is_well}"
     for owner in state["without_a_live_copy"]:
         yield f"        part of {owner} is on no host that is up"
     if count := len(state["orphans"]):
         yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
+        yield "        they are not repaired, and may have one copy: adopt them before you stop a host"
 
     if shown := [node for node in nodes if len(nodes) <= NODE_ROWS_MAX or not node["worker_pid"]]:
         yield ""

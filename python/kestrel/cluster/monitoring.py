@@ -39,7 +39,9 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
         state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
     silent = asking.result()
     for node in state["nodes"]:
-        node.update(draining=node["name"] in draining, is_silent=node["name"] in silent)
+        node["draining"] = node["name"] in draining
+        if node["name"] in silent:
+            node["state"] = "silent"
     short = short_of_copies(etcd, members, silent)
     return state | {
         "short_of_copies": len(short),
@@ -126,6 +128,7 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
         "Batches and results with a file that no host serves.",
         len(state["without_a_live_copy"]),
     )
+    page.add("orphans", "Folders that the catalog does not know, and nothing repairs.", len(state["orphans"]))
     jobs = state["jobs"]
     for job in jobs:
         if job in jobs[-_JOBS_SHOWN:] or job["state"] in (records.QUEUED, records.RUNNING):

@@ -64,13 +64,14 @@ class Gateway(Etcd):
         return json.loads(self._post(ALARMS_PATH))
 
     def _post(self, path: str, body: str = "") -> str:
+        """Tries every host at least once, since one that is silent may use up all the patience."""
         deadline = time.monotonic() + self.patience
-        while True:
+        for tries in itertools.count(1):
             host, *others = self._hosts
             try:
                 return web.fetch(self._config, (host.address, host.port), path, body, timeout=4)
             except UnavailableError as error:
-                if time.monotonic() > deadline:
+                if tries >= len(self._hosts) and time.monotonic() > deadline:
                     raise UnavailableError(
                         f"no host answers ({error}): check that the cluster is up"
                     ) from None

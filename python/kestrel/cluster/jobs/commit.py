@@ -45,9 +45,9 @@ def have_vanished(
     files: list[DurableFile],
     holder: Callable[[str], Member],
 ) -> bool:
-    """Whether a node that has stayed says that it lacks one of the files that it confirmed.
+    """Whether a node that has stayed says that it lacks one of the files that it confirmed, or has fallen silent.
 
-    The commit's own comparisons answer for one that has left. One that is silent is like one that dies just after.
+    The commit's own comparisons answer for one that has left, but a lease outlasts the loss of its host.
     """
     members, store = membership.members(context.etcd), store.impatient(timeout=_LAST_LOOK_SECONDS)
     held = defaultdict(list)
@@ -58,8 +58,8 @@ def have_vanished(
     def lacks_any(node: str) -> bool:
         try:
             return bool(store.confirm(members[node].peer, held[node]))
-        except _native.StoreError:
-            return False
+        except _native.StoreError:  # Its disk may only be slow, and a ping touches none.
+            return not store.ping([members[node].peer], _LAST_LOOK_SECONDS)[0]
 
     stayed = [node for node in held if membership.has_stayed(holder(node), members)]
     return any(in_parallel(lacks_any, stayed, NODES_ASKED_AT_ONCE))
