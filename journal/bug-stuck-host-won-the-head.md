@@ -9,3 +9,4 @@
 **Test.** `test_a_host_whose_log_cannot_be_written_still_starts_the_head_that_it_has_won` in `tests/cluster/test_half_alive.py`.
 
 **Cost.** Lines wait in memory while the disk is stuck, and a supervisor that is killed loses those that are waiting.
+A supervisor whose log is stuck stops its children on SIGTERM, but does not exit until the log drains.

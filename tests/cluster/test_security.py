@@ -4,6 +4,7 @@ The cluster is laid out as for separate machines.
 """
 
 import contextlib
+import dataclasses
 import http.client
 import itertools
 import json
@@ -260,6 +261,19 @@ def test_ray_wants_the_full_token_on_every_port_of_a_cluster_without_tls(start_c
     for port, kind in ports.items():
         for token in (None, stranger.token, secrets.read_token):
             assert call(port, token) == grpc.StatusCode.UNAUTHENTICATED, kind
+
+
+@pytest.mark.parametrize("name", ["head", "launcher", "raylet"])
+def test_opening_a_log_does_not_make_the_folder_for_keys_open_to_others(cluster, tmp_path, name):
+    """`run_dir` may be emptied under a running host. A folder that is not private would keep it from starting again."""
+    settings = dataclasses.replace(cluster.config.settings, run_dir=str(tmp_path))
+    registry = ProcessRegistry(dataclasses.replace(cluster.config, settings=settings), "host0")
+    with registry.open_log(name) as log:
+        log.write(b"lost\n")
+    assert not registry.folder.exists()
+    with registry.create().open_log(name) as log:
+        log.write(b"kept\n")
+    assert registry.log_path(name).read_bytes() == b"kept\n"
 
 
 def test_no_secret_is_in_an_argument_an_environment_or_a_log(cluster):
