@@ -26,11 +26,11 @@ Besides, the twelve threads that hash a large input each held two reads of 1 MiB
 - If even that sample does not fit, a job in one process is refused before any work, with the least `--memory` from which on it always fits. `--insist` overrides that.
   An amount that just affords a further thread leaves the planner less than the one before, so the first that fits may not do: 10 million points at k = 1,000 fitted in 126 MiB, and not in 138.
 - 12 MiB are set aside for what else `plan` holds. With 8, as in the table, it came within 4 MiB of the limit, and its peaks differ by 6 MiB from run to run. The job that needed 76 MiB now needs 81.
-- The default limit and a worker's memory cap the sample too, but refuse nothing.
+- The default limit caps the sample too, but refuses nothing for it. If it is too small for the vectors' width, the refusal names a limit that also holds the sample.
 - A hashing thread holds one read of 512 KiB.
 
 **Test.** `test_hundreds_of_regions_are_planned_within_memory` and `test_a_limit_that_is_short_of_the_sample_is_refused_with_one_that_planning_keeps` in `tests/local/test_memory.py`.
-`test_no_limit_above_the_one_that_a_refusal_names_is_refused` is there too.
+`test_no_limit_above_the_one_that_a_refusal_names_is_refused` and `test_the_default_limit_is_refused_only_for_the_width_and_then_with_one_that_will_do` are there too.
 `a_sample_that_memory_caps_still_gives_segments_that_fit` in `crates/plan/tests/planner.rs` plans with the smallest sample.
 
 **Cost.** Some jobs that overran their limit, and finished, are now refused. Others get a smaller sample, and may get more segments or parts: the job of 10 million points went from two parts to three.
@@ -40,8 +40,10 @@ Hashing an input makes twice as many reads. On a loaded machine 1.2 GB took 0.5 
 **What was left.**
 
 - Run as commands, and beyond an idle command, the first four jobs of the table peak at 0.78 (with 66 MiB), 0.89 (with 81 MiB), 0.89 and 1.03 times their limits, over all stages.
-  The last, with 61 segments in each region, is 5 MiB over. That was not traced, and a tenth of its points does not show it.
-- A worker is never refused for the sample. So one of under about 250 MiB can pass its share while it plans, if the smallest sample does not fit. That sample is at most 64 MiB, and is held twice.
-  A worker of 64 MiB grew by 85 MiB for 3,200 points in 4,096 dimensions. `test_a_small_worker_plans_within_its_memory` is expected to fail.
+  The last, with 61 segments in each region, is 5 MiB over. A tenth of its points does not show it.
+  Its peak is in `price`, which holds the region's sample as a message, as vectors and as an index. That sample is as large as two of 64 segments, up to 16,384 points, and the forecast leaves it out.
+  `profile` and `search` come within 12 MiB of that peak. 300,000 such points took 0.97 to 1.07 times a limit of 140 MiB, and 800,000 took 0.97 times 240 MiB.
+  This is not mended, and `test_a_wide_region_of_sixty_segments_is_priced_within_memory` is expected to fail.
+- Workers were not refused at first. [Now they are](bug-small-worker-outgrew-memory.md).
 - `profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
   With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.

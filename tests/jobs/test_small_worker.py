@@ -1,29 +1,41 @@
-"""A worker plans within its memory."""
+"""A worker plans within its memory, or the job is refused with what it would need."""
 
 import re
 from pathlib import Path
 
 import kestrel
 import numpy as np
-import pytest
+from kestrel import errors
+
+JOB = "wide", "--k=5", "--regions=40"
 
 
 def peak_mib(pid: int) -> float:
     return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="a worker draws the smallest sample even if it does not fit"
-)
-def test_a_small_worker_plans_within_its_memory(start_cluster):
+def with_wide_points(start_cluster, mib: int):
     """Wide vectors stand in for data of many times the memory, which has as large a sample but takes longer to make."""
-    cluster = start_cluster(2, 2, "--memory=64MiB", "--cores=1", confine=False)
+    cluster = start_cluster(2, 2, f"--memory={mib}MiB", "--cores=1", confine=False)
     client = kestrel.connect(cluster.file)
     points = np.random.default_rng(0).standard_normal((3200, 4096), np.float32)
     # Small batches, so that reading one takes little.
     for ids in np.split(np.arange(len(points)), 8):
         client.ingest("wide", points[ids], ids=ids)
+    return cluster
+
+
+def test_a_small_worker_is_refused_with_a_memory_that_it_plans_within(start_cluster):
+    cluster = with_wide_points(start_cluster, 160)
+    for command in (["plan"], ["run", "--job=night", "--quiet"]):
+        done = cluster.kestrel(*command, *JOB, check=False)
+        assert (done.returncode, done.stderr.count("\n")) == (errors.JobFailedError.exit_code, 1), done.stderr
+        needed = int(re.search(r"needs (\d+) MiB of memory or more, but one has 160 MiB", done.stderr)[1])
+    cluster.kestrel("plan", *JOB, "--insist")
+    cluster.down()
+
+    cluster = with_wide_points(start_cluster, needed)
     workers = [node["worker_pid"] for node in cluster.status()["nodes"]]
     before = max(map(peak_mib, workers))
-    cluster.kestrel("plan", "wide", "--k=5", "--regions=40")
-    assert max(map(peak_mib, workers)) - before < 64
+    cluster.kestrel("plan", *JOB)
+    assert max(map(peak_mib, workers)) - before < needed < 256

@@ -172,6 +172,11 @@ def test_too_few_cpus_is_one_line(sandbox, points):
     assert "too few CPUs" in line and "64 CPUs" in line
 
 
+def test_workers_that_are_too_small_to_plan_are_one_line(sandbox, points):
+    line = refusal(sandbox, errors.JobFailedError, points, "s3://lake/small", "--memory", "64MiB")
+    assert "MiB of memory or more, but one has 64 MiB" in line
+
+
 def test_a_worker_without_kestrel_is_one_line(sandbox, points, tmp_path):
     # This Python finds every other package, wherever Kestrel is installed.
     (tmp_path / "kestrel.py").write_text("raise ModuleNotFoundError(\"No module named 'kestrel'\")")

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -36,6 +37,26 @@ def observe(event):
 
 with inputs.opened(path) as source:
     local.run_job(source.points, pathlib.Path(folder), JobOptions(k, regions=regions or None), memory=mib << 20, observe=observe)
+"""
+#: Prints the refusal, or "started". A limit of 0 is the default one.
+STARTED_OR_REFUSED = """
+import os, pathlib, sys
+import numpy as np
+from kestrel import errors
+from kestrel.core.options import JobOptions
+from kestrel.io import inputs
+from kestrel.runtime import local
+
+def observe(event):
+    print("started", flush=True)
+    os._exit(0)
+
+folder, memory = pathlib.Path(sys.argv[1]), int(sys.argv[2]) << 20 or None
+with inputs.opened(np.zeros((1_200_000, 256), np.float32)) as source:
+    try:
+        local.run_job(source.points, folder, JobOptions(5), threads=2, memory=memory, observe=observe)
+    except errors.InputError as refusal:
+        print(refusal)
 """
 
 
@@ -180,6 +201,24 @@ def test_the_search_of_a_large_region_is_priced_within_memory(tmp_path):
     assert share_of_limit_before("balance", tmp_path, (1_100_000, 24), 20, 2, 80) < 1
 
 
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="the forecast leaves out the sample that `price` holds of a region",
+)
+def test_a_wide_region_of_sixty_segments_is_priced_within_memory(tmp_path):
+    """Most runs pass the limit, by up to 7%."""
+    source, peaks = tmp_path / "in.npy", []
+    for shape, stage in [((10, 2), "route"), ((300_000, 1024), "balance")]:
+        np.save(source, cloud(*shape, 2))
+        (folder := tmp_path / stage).mkdir()
+        command = [sys.executable, "-c", UNTIL_STAGE, source, folder, stage, "5", "2", "140"]
+        peaks.append(peak_mib(subprocess.check_output(command, text=True)))
+        shutil.rmtree(folder)
+    source.unlink()
+    assert peaks[1] - peaks[0] < 140
+
+
 def test_wide_vectors_are_planned_within_memory(tmp_path):
     assert share_of_limit_before("route", tmp_path, (48_000, 1024), 50, 4, 160) < 1
 
@@ -221,6 +260,26 @@ def test_no_limit_above_the_one_that_a_refusal_names_is_refused(tmp_path):
         for mib in range(needed, needed + 80, 4):
             with pytest.raises(Started):
                 start(mib)
+
+
+def test_the_default_limit_is_refused_only_for_the_width_and_then_with_one_that_will_do(tmp_path):
+    """It is half of what the container has. These vectors need 65 MiB for their width, and more for their sample."""
+    private, mount = (
+        ["unshare", "--map-root-user", "--mount", "sh", "-c"],
+        "mount -t tmpfs limits /sys/fs/cgroup",
+    )
+    if subprocess.run([*private, mount], check=False).returncode:
+        pytest.skip("this machine allows no private mounts")
+
+    def outcome(*, container_mib: int, mib: int = 0) -> str:
+        script = f'{mount} && echo {container_mib << 20} > /sys/fs/cgroup/memory.max && exec "$@"'
+        job = [sys.executable, "-c", STARTED_OR_REFUSED, tmp_path, str(mib)]
+        return subprocess.check_output([*private, script, "sh", *job], text=True)
+
+    needed = int(re.search(r"need (\d+) MiB .* but 64 MiB is allowed", outcome(container_mib=128))[1])
+    assert "started" in outcome(container_mib=128, mib=needed)
+    assert f"need {needed} MiB" in outcome(container_mib=140, mib=70)
+    assert "started" in outcome(container_mib=140)
 
 
 def tiny_groups(rows: int) -> np.ndarray:

@@ -42,7 +42,7 @@ mod _native {
         attach_columns, attach_columns_in_place, cast_ids, cast_ids_in_place, common_id_type, count_rows,
     };
     #[pymodule_export]
-    use crate::schedule::Schedule;
+    use crate::schedule::{Schedule, can_plan};
     #[pymodule_export]
     use crate::store::{
         Blob, DiskWatch, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint,

@@ -29,6 +29,13 @@ fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, Failure> {
     catch_unwind(AssertUnwindSafe(work)).map_err(|panic| Failure::from_panic(&*panic))
 }
 
+/// Whether the workers of a job with this spec have the memory for the smallest sample that it can be planned from.
+#[pyfunction]
+pub fn can_plan(spec: &str) -> PyResult<bool> {
+    let spec = kestrel_rounds::as_planned(&serde_json::from_str(spec).map_err(malformed)?);
+    Ok(guarded(|| kestrel_rounds::can_plan_within(&spec, spec.worker_memory_bytes))?)
+}
+
 #[pymethods]
 impl Schedule {
     #[new]

@@ -26,11 +26,12 @@ from kestrel.ray.stalls import Stalls
 from kestrel.ray.uploads import join_kept, upload_results
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
-    TASK_MEMORY_SHARE,
     Driver,
     Excluded,
     describe_hosts,
     explain,
+    memory_for_tasks,
+    require_memory_to_plan,
 )
 from kestrel.runtime.failure_detector import FailureDetector
 
@@ -220,9 +221,10 @@ class _Run:
             "workers": len(pool.members()) or self.shape.workers,
             **describe_hosts(pool.members().values()),
             "worker_threads": self.shape.threads,
-            "worker_memory_bytes": int(self.shape.memory * TASK_MEMORY_SHARE),
+            "worker_memory_bytes": memory_for_tasks(self.shape.memory),
             "worker_disk_bytes": pool.disk_bytes() or None,
         }
+        require_memory_to_plan(spec, self.shape.memory)
         shards = [
             {"path": f"input/{index}", "bytes": rows * row_bytes, "checksum": "", "rows": rows, "nodes": []}
             for index, rows in enumerate(source.shard_rows)

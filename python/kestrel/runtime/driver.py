@@ -4,6 +4,7 @@ answers become its events. Every decision is the schedule's (`crates/scheduler/s
 from __future__ import annotations
 
 import contextlib
+import itertools
 import json
 import logging
 import queue
@@ -15,13 +16,18 @@ from functools import partial
 from typing import NamedTuple
 
 from kestrel import _native
+from kestrel.errors import JobFailedError
 from kestrel.runtime.failure_detector import FailureDetector, LiveNode
 from kestrel.runtime.member import Member
 
 log = logging.getLogger(__name__)
 
 #: Of a node's memory, what is left for tasks beside Python, Ray and the store.
-TASK_MEMORY_SHARE = 0.8
+_TASK_MEMORY_SHARE = 0.8
+#: But a small worker keeps this much for itself: 80 MiB when idle, 20 for a task's threads and free pages, and a margin.
+_WORKER_OWN_BYTES = 128 << 20
+#: A worker that has less than this beside its own runs only jobs that insist.
+_TASK_BYTES_MIN = 16 << 20
 #: A turn numbers its attempts from its etcd revision times this, so no two turns share a number.
 ATTEMPTS_PER_TURN = 10**7
 _TICK_SECONDS = 0.05
@@ -46,6 +52,29 @@ def describe_hosts(nodes: Iterable[Member]) -> dict:
     """The fields of a job's spec that say how its nodes are spread over hosts."""
     counts = Counter(node.host for node in nodes)
     return {"hosts": len(counts), "host_workers_max": max(counts.values(), default=0)}
+
+
+def memory_for_tasks(memory: int) -> int:
+    """How many of a worker's bytes its tasks may have."""
+    beside_its_own = max(memory - _WORKER_OWN_BYTES, _TASK_BYTES_MIN)
+    return min(int(memory * _TASK_MEMORY_SHARE), beside_its_own)
+
+
+def require_memory_to_plan(spec: dict, memory: int) -> None:
+    """Refuses a job whose smallest sample would not fit in a worker of this memory, and names one that will do."""
+
+    def will_do(memory: int) -> bool:
+        sized = spec | {"worker_memory_bytes": memory_for_tasks(memory)}
+        return memory >= _WORKER_OWN_BYTES + _TASK_BYTES_MIN and _native.can_plan(json.dumps(sized))
+
+    if spec.get("insist") or will_do(memory):
+        return
+    # The sample is bounded, so this ends.
+    needed = next(mib for mib in itertools.count(memory >> 20) if will_do(mib << 20))
+    raise JobFailedError(
+        f"to plan for {spec['points']} vectors of {spec['dim']} dimensions, each worker needs {needed} MiB of memory "
+        f"or more, but one has {memory >> 20} MiB. To run it anyway, pass --insist"
+    )
 
 
 class Driver:

@@ -13,6 +13,8 @@ from kestrel.core.system import Process
 #: The scheduler sends about two tasks at a time. The rest is room for cancelled ones to wind down.
 CALLS_MAX = 4
 TRIM_SECONDS = 1.0
+#: A worker with less keeps no freed memory, since that could fill it between two trims.
+_AMPLE_BYTES = 640 << 20
 
 
 class TaskRunner:
@@ -22,7 +24,7 @@ class TaskRunner:
 
     def _trim(self, memory: int) -> None:
         """Tasks keep freed memory and decoded files for each other, but not once half of the node's is in use."""
-        self._worker.trim(at_once=_is_short_of_memory(memory))
+        self._worker.trim(at_once=memory < _AMPLE_BYTES or _is_short_of_memory(memory))
         if _is_short_of_memory(memory):
             self._worker.release(None)
 

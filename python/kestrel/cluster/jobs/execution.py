@@ -27,11 +27,12 @@ from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
 from kestrel.errors import JobFailedError, KestrelError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
-    TASK_MEMORY_SHARE,
     Driver,
     Excluded,
     describe_hosts,
     explain,
+    memory_for_tasks,
+    require_memory_to_plan,
 )
 from kestrel.runtime.failure_detector import FailureDetector
 from kestrel.runtime.member import Member
@@ -146,11 +147,13 @@ class Execution:
         return Excluded(tasks=draining | ({self._context.node.name} if is_large else set()), files=draining)
 
     def _spec(self, snapshot: Snapshot, options: dict, excluded: Excluded) -> dict:
+        """Raises `JobFailedError` if a worker is too small to plan the job."""
         members = [
             live.member for name, live in self._detector.live_nodes().items() if name not in excluded.tasks
         ]
         nodes = members or [self._context.node]
-        return {
+        memory = min(node.memory for node in nodes)
+        spec = {
             **options,
             "dim": snapshot.dim,
             "metric": snapshot.metric,
@@ -159,9 +162,11 @@ class Execution:
             "workers": len(nodes),
             **describe_hosts(nodes),
             "worker_threads": min(node.cores for node in nodes),
-            "worker_memory_bytes": int(min(node.memory for node in nodes) * TASK_MEMORY_SHARE),
+            "worker_memory_bytes": memory_for_tasks(memory),
             "worker_disk_bytes": self._typical_disk_bytes(members),
         }
+        require_memory_to_plan(spec, memory)
+        return spec
 
     def _typical_disk_bytes(self, members: list[Member]) -> int | None:
         """A node's share of its host's free space, on the median host: the schedule goes round a disk that fills."""
