@@ -155,6 +155,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One damaged record could shorten a listing, change a retry, or stop a node's repairs](bug-damaged-record-listed.md)
 - [A damaged pin or dropped batch could change what a job read](bug-damaged-dropped-record.md)
 - [A purge or a drop could make one member's damage last](bug-damage-outlives-its-member.md)
+- [A command could copy one member's damage to all](bug-records-without-checksums.md)
 - [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
@@ -281,6 +282,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [One damaged member of etcd failed a job, although two were well](bug-damaged-member-failed-a-job.md)
 - [A record of etcd that was no longer JSON was called a bug](bug-unreadable-record.md)
+- [A job's record that no member could read had every run wait without a word](bug-unreadable-job-stopped-the-queue.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)

@@ -12,3 +12,4 @@
 
 **What is left.** Only the batches get a second opinion, and only from the coordinator. Damage to the job's own record still fails the job, and a client that meets the damaged member still gets an error.
 A member compares and answers from its own database, so to mask all damage every transaction would have to be answered by two members. That was not tried.
+Since then, any client asks another member for a record that [fails its checksum](bug-records-without-checksums.md).

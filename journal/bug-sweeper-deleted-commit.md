@@ -30,3 +30,4 @@ The sweeper could empty a row file by compare-and-swap first, but may be paused 
 **The limit.** Someone who also picks the tombstone out of the run's Parquet files has removed every trace of the sweeper. Once the paused write lands, the store holds
 a report and its rows and nothing else, just as after any commit, so no rule can refuse the one and take the other, as long as a commit is one write and a dead run's rows are swept.
 Whoever deletes a run's Parquet files can ruin any result in any case. Readers refuse it with exit 12, and running the job again mends it.
+The case of `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` that also removes the tombstone is expected to fail.

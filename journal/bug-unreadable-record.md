@@ -12,8 +12,8 @@ left out one that had garbled the list of members, so it was never replaced. Bot
 
 **Test.** `test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs` and `test_a_restore_does_not_take_an_unreadable_record_for_a_silent_etcd`
 in `tests/data/test_one_damaged_member.py`, and `test_a_member_that_cannot_read_the_list_of_members_is_replaced_too` in `tests/cluster/test_etcd_corruption.py`.
+For the mirror, `test_a_mirror_follows_again_once_an_unreadable_record_is_mended` in `tests/cluster/test_etcd_client.py`.
 
 **Cost.** None.
 
-**What is left.** A record that is still JSON, but has lost the name of a field that it needs, can give exit 1. Only those of batches are checked for that.
-`test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged` is expected to fail.
+**Later.** A record that was still JSON, but had lost the name of a field, gave exit 1. Records now [have a checksum](bug-records-without-checksums.md).

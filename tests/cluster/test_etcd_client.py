@@ -1,5 +1,7 @@
 """Transactions, watches and elections against a real etcd."""
 
+import itertools
+import json
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -7,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from kestrel.cluster import etcd as store
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign
+from kestrel.cluster.etcd import Absent, Created, Get, Mirror, Modified, Put, Session, campaign, checksum
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -82,6 +84,28 @@ def test_a_candidate_that_holds_back_leaves_the_seat_to_another(etcd):
         finally:
             stop.set()
         assert waiting.result() is None
+
+
+def test_a_mirror_follows_again_once_an_unreadable_record_is_mended(etcd):
+    mirror = Mirror(etcd, "mirrored/")
+    assert mirror.wait(timeout=120)
+    etcd.txn(then=[Put("mirrored/key", None)._replace(text="{|")], idempotent=True)
+    etcd.put("mirrored/key", "mended")
+    assert mirror.wait(lambda entries: [entry.value for entry in entries.values()] == ["mended"], timeout=120)
+    mirror.close()
+
+
+def test_no_flipped_bit_changes_a_record_unnoticed():
+    key, record = "jobs/night", {"k": 20, "metric": "cosine"}
+    stored = checksum.appended(key, Put(key, record).text)
+    assert json.loads(stored) == record and checksum.holds(key, stored)
+    assert not checksum.holds("jobs/Night", stored)
+    for place, bit in itertools.product(range(len(stored)), range(8)):
+        data = bytearray(stored.encode())
+        data[place] ^= 1 << bit
+        if checksum.holds(key, text := data.decode(errors="replace")):
+            with pytest.raises(json.JSONDecodeError):
+                json.loads(text)
 
 
 def test_counting_stays_exact_while_each_member_is_paused_in_turn(cluster, etcd):

@@ -255,3 +255,44 @@ def test_a_damaged_report_keeps_its_datasets_kept_columns_and_holds_up_nothing_e
     assert outlasts_collection(rig, files["report-a"])
     rig.client.delete("report-a")
     rig.until(lambda: not rig.listed("batch-report-a"))
+
+
+def is_refused_or_gives(rig, job: str, points: int, k: int) -> bool:
+    """Waits for a job that is queued, and looks at its result if it has one."""
+    rig.until(lambda: not records.find(rig.etcd, job).is_active)
+    summary = records.find(rig.etcd, job).summary
+    return not summary or (summary["points"], summary["k"]) == (points, k)
+
+
+def queue_behind_another(rig, dataset: str, k: int):
+    """Leaves a job named like its dataset, which starts once the path that is returned is unlinked."""
+    rig.arm("commit.before")
+    rig.kestrel("run", dataset, "--job", f"{dataset}-ahead", "--k", 2, "--detach")
+    held = rig.caught("commit.before")
+    rig.kestrel("run", dataset, "--job", dataset, "--k", k, "--detach")
+    return held
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revision has no checksum, and one witness")
+def test_no_job_leaves_out_a_batch_for_two_damaged_revisions(rig):
+    rig.client.ingest("two-revisions", rig.points(100), batch="monday")
+    tuesday = rig.client.ingest("two-revisions", rig.points(50, 100), batch="tuesday")
+    held = queue_behind_another(rig, "two-revisions", k=2)
+    both = [
+        rig.etcd.get(key) for key in (keys.batch("two-revisions", "tuesday"), keys.manifest(tuesday.folder))
+    ]
+    rig.etcd.txn(then=[Delete(entry.key) for entry in both])
+    rig.etcd.txn(then=[Put(entry.key, entry.value) for entry in both])
+    held.unlink()
+    assert is_refused_or_gives(rig, "two-revisions", points=150, k=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release wrote k only once")
+def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(rig):
+    rig.client.ingest("earlier-k", rig.points(100))
+    held = queue_behind_another(rig, "earlier-k", k=3)
+    record = rig.etcd.get(keys.JOBS + "earlier-k")
+    damaged = record.value | {"options": record.value["options"] | {"k": 2}}
+    rig.etcd.txn(then=[Put(keys.pin("earlier-k", "earlier-k"), {}), Put(record.key, damaged)])
+    held.unlink()
+    assert is_refused_or_gives(rig, "earlier-k", points=100, k=3)

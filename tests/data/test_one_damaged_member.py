@@ -1,22 +1,28 @@
 """One member of etcd has a flipped bit, and the other two are well."""
 
+import json
 import mmap
 
 import pytest
-from kestrel.cluster.etcd import Put, connect_to
-from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel import errors
+from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.jobs import client, records
-from kestrel.cluster.storage import keys
+from kestrel.cluster.storage import datasets, keys
 from kestrel.core.options import JobOptions
 
 REFUSED, UNAVAILABLE = 4, 7
+DATABASE = "etcd/data/member/snap/db"
 
 
 def damage(rig, host: str, good: bytes, bad: bytes) -> None:
     """Changes every occurrence in the database of a running member."""
-    database = rig.cluster.dir / host / "etcd/data/member/snap/db"
-    rig.until(lambda: good in database.read_bytes())
-    with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+    rig.until(lambda: good in (rig.cluster.dir / host / DATABASE).read_bytes())
+    overwrite(rig, host, good, bad)
+
+
+def overwrite(rig, host: str, good: bytes, bad: bytes) -> None:
+    with open(rig.cluster.dir / host / DATABASE, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
         while (at := data.find(good)) >= 0:
             data[at : at + len(bad)] = bad
 
@@ -57,13 +63,133 @@ def test_a_restore_does_not_take_an_unreadable_record_for_a_silent_etcd(start_ri
     assert restore.returncode == REFUSED and "--overwrite" in restore.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a record is not checked for the fields it needs"
-)
-def test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged(start_rig):
+@pytest.mark.parametrize("name", ["folder", "state"])
+def test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged(start_rig, name):
+    rig = start_rig(2)
+    rig.client.ingest("cards", rig.points(100), batch="b")
+    rig.client.run("cards", "night", k=2)
+    for key, lost in ((keys.JOBS + "night", name), (keys.batch("cards", "b"), "folder")):
+        record = rig.etcd.get(key).value
+        record[lost.title()] = record.pop(lost)
+        rig.etcd.put(key, record)
+
+    for command in ("jobs", "cancel night", "batches cards", "drop cards b"):
+        done = rig.kestrel(*command.split(), check=False)
+        assert done.returncode == UNAVAILABLE and "etcd is damaged" in done.stderr, command
+
+
+def asking_first(rig, host: str) -> Etcd:
+    """A command's client, which turns to the other members only for a second opinion."""
+    etcd = connect(rig.config, patience=120)
+    etcd.client = connect_to(rig.config, [host], 0).client
+    return etcd
+
+
+def as_an_earlier_release_wrote_it(rig, key: str) -> None:
+    """Without a checksum."""
+    text = Put(key, rig.etcd.get(key).value).text
+    write = ("put", f"/kestrel/{rig.config.settings.id}/{key}", False, text, 0)
+    rig.etcd.call(rig.etcd.client.txn, [], [write], [], idempotent=True)
+
+
+def damage_folder(rig, host: str, key: str, folder: str) -> None:
+    """Returns once the member gives that record with another folder, and just after it was last compared."""
+    note = rig.cluster.dir / host / "etcd/data/agreed.json"
+    rig.until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == 3)
+    member, bad = connect_to(rig.config, [host], patience=120), f'"folder":"{folder[:-1]}g'
+    read = ("get", f"/kestrel/{rig.config.settings.id}/{key}", False, "", 0)
+
+    def is_damaged() -> bool:  # The last write may not have been in the file yet.
+        overwrite(rig, host, f'"folder":"{folder}'.encode(), bad.encode())
+        return bad in str(member.call(member.client.txn, [], [read], [], idempotent=True))
+
+    rig.until(is_damaged)
+
+
+def test_a_drop_does_not_copy_a_damaged_record_to_the_other_members(start_rig):
+    rig = start_rig(3)
+    monday = rig.client.ingest("cards", rig.points(100), batch="monday")
+    rig.client.ingest("cards", rig.points(50, 100), batch="tuesday")
+    damage_folder(rig, "host1", keys.batch("cards", "monday"), monday.folder)
+    datasets.drop(asking_first(rig, "host1"), "cards", ["monday"])
+
+    assert len(rig.client.run("cards", "night", k=2)) == 50
+    rig.until(lambda: monday.folder not in rig.folders_on_disks())
+
+
+def test_a_write_that_reads_a_damaged_record_is_answered_by_another_member(start_rig):
+    """As when an ingest opens its folder, and counts the batches in the same step."""
+    rig, key = start_rig(3), keys.batch("cards", "b")
+    batch = rig.client.ingest("cards", rig.points(100), batch="b")
+    damage_folder(rig, "host1", key, batch.folder)
+    ((record,),) = asking_first(rig, "host1").txn(then=[Put("note", 1), Get(key)], idempotent=True).reads
+    assert record.value["folder"] == batch.folder
+
+
+def earlier_batch_damaged_on(rig, host: str) -> None:
+    batch = rig.client.ingest("cards", rig.points(100), batch="b")
+    as_an_earlier_release_wrote_it(rig, keys.batch("cards", "b"))
+    damage_folder(rig, host, keys.batch("cards", "b"), batch.folder)
+
+
+def test_a_job_commits_although_the_coordinators_member_has_damaged_a_batch_of_an_earlier_release(start_rig):
+    rig = start_rig(3)
+    first = rig.until(lambda: rig.etcd.get(records.COORDINATOR)).value["pid"] % 3
+    earlier_batch_damaged_on(rig, f"host{first}")
+    assert len(rig.client.run("cards", "night", k=2)) == 100
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="such a record has no checksum")
+def test_a_listing_succeeds_although_its_member_has_damaged_a_batch_of_an_earlier_release(start_rig):
+    rig = start_rig(3)
+    earlier_batch_damaged_on(rig, "host1")
+    datasets.list_batches(asking_first(rig, "host1"), "cards")
+
+
+def test_a_drop_does_not_copy_a_damaged_folder_from_the_record_of_an_earlier_release(start_rig):
+    rig = start_rig(2)
+    monday = rig.client.ingest("cards", rig.points(100), batch="monday")
+    record = rig.etcd.get(keys.batch("cards", "monday"))
+    rig.etcd.put(record.key, record.value | {"folder": monday.folder[:-1] + "g"})
+    as_an_earlier_release_wrote_it(rig, record.key)
+    with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+        rig.client.drop("cards", "monday")
+
+    rig.etcd.put(record.key, record.value)  # As when the member is replaced.
+    as_an_earlier_release_wrote_it(rig, record.key)
+    rig.client.drop("cards", "monday")
+    rig.until(lambda: monday.folder not in rig.folders_on_disks())
+
+
+def test_a_damaged_record_of_a_job_misleads_no_listing_no_backup_and_no_deletion(start_rig, tmp_path):
+    rig = start_rig(3)
+    rig.client.ingest("cards", rig.points(100))
+    folder = rig.client.run("cards", "night", k=2).record.folder
+    first = next(iter(members(rig.config, rig.etcd)))  # The one that a backup tries first.
+    damage_folder(rig, first, keys.JOBS + "night", folder)
+    etcd = asking_first(rig, first)
+
+    assert records.find(etcd, "night").folder == folder
+    rig.kestrel("backup", tmp_path / "backup")
+    client.delete(etcd, "night")
+    assert not rig.listed(folder)
+    rig.kestrel("restore", tmp_path / "backup", "--overwrite")
+    assert records.find(connect(rig.config, patience=120), "night").folder == folder
+
+
+def test_a_run_says_why_it_waits_if_no_member_can_read_the_record_of_another_job(start_rig):
     rig = start_rig(2)
     rig.client.ingest("cards", rig.points(100))
-    rig.client.run("cards", "night", k=2)
-    record = rig.etcd.get(keys.JOBS + "night")
-    rig.etcd.put(record.key, {name.replace("folder", "Folder"): each for name, each in record.value.items()})
-    assert rig.kestrel("jobs", check=False).returncode == UNAVAILABLE
+    rig.etcd.txn(then=[Put(keys.JOBS + "old", None)._replace(text="{|")])
+    run = rig.kestrel("run", "cards", "--job=night", "--k=2", check=False)
+    assert run.returncode == UNAVAILABLE and "etcd is damaged: its record 'jobs/old'" in run.stderr
+
+    rig.etcd.delete(keys.JOBS + "old")
+    assert len(rig.client.run("cards", "night", k=2)) == 100
+
+
+def test_an_unreadable_dropped_batch_holds_up_no_collection(start_rig):
+    rig = start_rig(2)
+    rig.etcd.txn(then=[Put(keys.dropped("cards", "batch-cards-0"), None)._replace(text="{|")])
+    for node in [*rig.config.nodes] * 2:  # A pass that began before the damage may take the first bait.
+        rig.wait_for_a_collection(node)

@@ -217,7 +217,13 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
     assert names(out) == {"_report.json", *sizes}
 
 
-def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(tmp_path, monkeypatch):
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace of the sweeper is left")
+
+
+@pytest.mark.parametrize("is_tombstone_removed", [False, pytest.param(True, marks=NO_TRACE)])
+def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(
+    tmp_path, monkeypatch, is_tombstone_removed
+):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
     winner, its_sizes = upload(out := str(tmp_path / "out"))
     late, sizes = upload(out)
@@ -229,6 +235,9 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(t
             winner.commit({"job_key": "same"}, its_sizes)
         delete(f"{out}/_report.json")
         delete(late.probe_url("driver"))
+        for name in names(out):
+            if is_tombstone_removed and "-swept-by-" in name:
+                delete(f"{out}/{name}")
 
     before_report(monkeypatch, win_and_pause)
     with contextlib.suppress(errors.UnavailableError):

@@ -13,6 +13,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import (
     Clause,
     Created,
@@ -56,8 +57,13 @@ def backup(config: Config, file: Path) -> None:
     problem = "no member of etcd answers"
     for host in etcd_members.members(config, connect(config)):
         with contextlib.suppress(UnavailableError):
-            # Through the log, so this member has caught up.
-            connect_to(config, [host], 0).get(DESIRED_MEMBERS)
+            try:
+                # Through the log, so this member has caught up. A restore has to read these records.
+                needed = [Get(DESIRED_MEMBERS), Get(keys.JOBS, True), Get(keys.WRITING, True)]
+                connect_to(config, [host], 0).txn(then=needed)
+            except Garbled as error:
+                problem = str(error)
+                continue
             done = etcdctl(config, [host], ["snapshot", "save", str(file)], capture_output=True, text=True)
             if not done.returncode:
                 return sync(file.parent)

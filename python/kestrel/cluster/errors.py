@@ -14,6 +14,14 @@ class Unknown(UnavailableError):
 class Garbled(Unknown):
     """The member of etcd that answered holds a record that cannot be read. A write took effect all the same."""
 
+    @classmethod
+    def of(cls, record: str) -> "Garbled":
+        """`record` is its key, or else says what it is."""
+        return cls(
+            f"etcd is damaged: its record {record} cannot be read. Try again in five minutes, "
+            "by when a damaged member has been replaced; if this stays, restore etcd from a backup"
+        )
+
 
 class Restored(UnavailableError):
     """A restore has replaced the catalog on which an operation began. What it decided there is void."""

@@ -16,6 +16,17 @@ def split(record_type: type, value: dict) -> tuple[dict, dict]:
     return known, {name: each for name, each in value.items() if name not in names}
 
 
+def lacks_a_field(record_type: type, value: dict) -> bool:
+    """Whether `value` lacks a field that has no default. Every release writes those, so it is damaged."""
+    return not value.keys() >= _required_names(record_type)
+
+
+@cache
+def _required_names(record_type: type) -> frozenset[str]:
+    parameters = inspect.signature(record_type).parameters.values()
+    return frozenset(each.name for each in parameters if each.default is each.empty)
+
+
 @cache
 def _field_names(record_type: type) -> frozenset[str]:
     return frozenset(inspect.signature(record_type).parameters)

@@ -19,7 +19,7 @@ from kestrel.cluster.etcd.client import (
     Unchanged,
     campaign,
 )
-from kestrel.cluster.etcd.connection import connect, connect_to, each_member, request_bytes_max
+from kestrel.cluster.etcd.connection import connect, connect_to, request_bytes_max
 
 __all__ = [
     "PATIENCE_SECONDS",
@@ -41,6 +41,5 @@ __all__ = [
     "campaign",
     "connect",
     "connect_to",
-    "each_member",
     "request_bytes_max",
 ]

@@ -11,17 +11,20 @@ import json
 import logging
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple, Self
 
 from kestrel import _native
 from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
+from kestrel.cluster.etcd import checksum
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
-from kestrel.errors import AccessDeniedError, UnavailableError
+from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 log = logging.getLogger(__name__)
 
 PATIENCE_SECONDS = 10.0
+#: How long to keep trying one server, when there are others to ask.
+_ONE_MEMBER_SECONDS = 2.0
 
 
 class Entry(NamedTuple):
@@ -140,6 +143,8 @@ class Etcd:
         self.patience = patience
         self._root = f"/kestrel/{cluster_id}/"
         self._generation: _Generation | None = _Generation()
+        #: Gives a connection to each single server that `client` may ask. See `each_member`.
+        self.member_clients: Callable[[], Sequence[Any]] = tuple
 
     def anew(self) -> Self:
         """A client on the same connection, for an operation that begins now."""
@@ -156,11 +161,12 @@ class Etcd:
         client._generation = None
         return client
 
-    def through(self, client: Any, patience: float) -> Self:
-        """A client on another connection, with the same fence and in the same generation."""
-        other = copy.copy(self)
-        other.client, other.patience = client, patience
-        return other
+    def each_member(self) -> Iterator[Self]:
+        """Clients with the same fence and generation that each ask only one server, which may be no member now."""
+        for client in self.member_clients():
+            other = copy.copy(self)
+            other.client, other.patience, other.member_clients = client, _ONE_MEMBER_SECONDS, tuple
+            yield other
 
     @property
     def is_outlived(self) -> bool:
@@ -224,9 +230,23 @@ class Etcd:
         reads_only = all(clause.verb in READ_VERBS for clause in (*then, *otherwise))
         if reads_only and not fast:
             otherwise = [*otherwise, _THROUGH_THE_LOG]
-        parts = [[(c[0], self._root + c[1], *c[2:]) for c in part] for part in (when, then, otherwise)]
-        succeeded, revision, reads = self.call(self.client.txn, *parts, idempotent=idempotent or reads_only)
+        parts = [[self._raw(*clause) for clause in part] for part in (when, then, otherwise)]
+        may_repeat = idempotent or reads_only
+        try:
+            return self._ask(parts, may_repeat)
+        except Garbled:
+            # A damaged member answers until it is replaced, which takes minutes.
+            for member in self.each_member() if may_repeat else ():
+                with contextlib.suppress(KestrelError):
+                    return member._ask(parts, idempotent=True)
+            raise
+
+    def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
+        succeeded, revision, reads = self.call(self.client.txn, *parts, idempotent=idempotent)
         return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
+
+    def _raw(self, verb: str, key: str, prefix: bool, text: str, number: int) -> tuple:
+        return verb, self._root + key, prefix, checksum.appended(key, text), number
 
     def get(self, key: str, *, fast: bool = False) -> Entry | None:
         """The key's entry, or None. See `txn` for `fast`."""
@@ -317,13 +337,10 @@ class Etcd:
 
     def _entry(self, key: str, text: str, created: int, modified: int, lease: int) -> Entry:
         key = key[len(self._root) :]
-        try:
-            return Entry(key, json.loads(text) if text else None, created, modified, lease)
-        except ValueError:
-            raise Garbled(
-                f"etcd is damaged: its record {key!r} cannot be read. Try again in five minutes, "
-                "by when a damaged member has been replaced; if this stays, restore etcd from a backup"
-            ) from None
+        if checksum.holds(key, text):
+            with contextlib.suppress(ValueError):
+                return Entry(key, json.loads(text) if text else None, created, modified, lease)
+        raise Garbled.of(repr(key))
 
 
 class Mirror:
@@ -339,6 +356,8 @@ class Mirror:
         self._closed = False
         #: 0 until the first load.
         self.revision = 0
+        #: Why it follows no longer, while no member of etcd can read one of the records.
+        self.damage: Garbled | None = None
         threading.Thread(target=self._follow, name=f"mirror {prefix}", daemon=True).start()
 
     def entries(self) -> dict[str, Entry]:
@@ -359,9 +378,13 @@ class Mirror:
             try:
                 loaded = self._etcd.txn(then=[Get(self._prefix, prefix=True)], fast=True)
             except (UnavailableError, AccessDeniedError, Rejected) as error:
-                log.debug("cannot load %s: %s", self._prefix, error)
+                damage = error if isinstance(error, Garbled) else None
+                level = logging.WARNING if damage and not self.damage else logging.DEBUG
+                log.log(level, "cannot load %s: %s", self._prefix, error)
+                self.damage = damage
                 time.sleep(0.2)
                 continue
+            self.damage = None
             self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
             for changes in self._etcd.changes(self._prefix, loaded.revision):
                 if self._closed:

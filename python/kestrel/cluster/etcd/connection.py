@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from functools import cache
 
 from kestrel import _native
 from kestrel.cluster.config import Config
@@ -14,8 +15,6 @@ from kestrel.cluster.etcd.fence import Fence
 OWN_REQUEST_BYTES_MAX = 8 << 20
 #: etcd's default, which is all that can be assumed of one that the user brings.
 OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
-#: How long to keep trying one server, when there are others to ask.
-_ONE_MEMBER_SECONDS = 2.0
 
 
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
@@ -30,24 +29,19 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
 
         return Gateway(config, patience, fence)
     if urls := config.settings.etcd_endpoints:
-        return Etcd(_outside_client(config, urls), config.settings.id, patience)
+        etcd = Etcd(_outside_client(config, urls), config.settings.id, patience)
+        etcd.member_clients = cache(lambda: [_outside_client(config, [url]) for url in urls])
+        return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
-    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
+    etcd = connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
+    etcd.member_clients = cache(lambda: [connect_to(config, [host.name], 0).client for host in hosts])
+    return etcd
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
     parts = ("ca", "cert", "key") if urls[0].startswith("https:") else ()
     return _native.EtcdClient(urls, tuple(config.secrets.read(f"etcd-{part}.pem") for part in parts) or None)
-
-
-def each_member(config: Config, etcd: Etcd) -> Iterator[Etcd]:
-    """Clients like `etcd` that each ask only one server. Some of those may not be members now."""
-    if urls := config.settings.etcd_endpoints:
-        clients = (_outside_client(config, [url]) for url in urls)
-    else:
-        clients = (connect_to(config, [host.name], 0).client for host in config.control_hosts)
-    return (etcd.through(client, _ONE_MEMBER_SECONDS) for client in clients)
 
 
 def request_bytes_max(config: Config) -> int:

@@ -108,6 +108,8 @@ def follow(
     try:
         while job.is_active:
             if not changed.wait(_QUIET_SECONDS):
+                if damage := jobs.damage:  # The coordinator cannot see the jobs either.
+                    raise damage
                 vigil.check(f"job {job.id} may still commit, and the same command follows it again")
                 if jobs.revision < job.revision:
                     _check_not_set_back(etcd, job)

@@ -14,7 +14,7 @@ from dataclasses import replace
 from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
-from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, each_member, request_bytes_max
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
@@ -128,7 +128,7 @@ class Execution:
         try:
             return catalog.snapshot(self._etcd, dataset, job)
         except (JobFailedError, Garbled):
-            for member in each_member(self._context.config, self._etcd):
+            for member in self._etcd.each_member():
                 with contextlib.suppress(KestrelError):
                     return catalog.snapshot(member, dataset, job)
             raise

@@ -14,6 +14,7 @@ from __future__ import annotations
 from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
+from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Get, Modified, Put
 from kestrel.cluster.storage.keys import JOBS, pin
 from kestrel.core.options import JobOptions
@@ -24,6 +25,7 @@ FORECASTS = "forecasts/"
 COORDINATOR = "coordinator"
 
 QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED = "queued", "running", "committed", "failed", "cancelled"
+_STATES = (QUEUED, RUNNING, COMMITTED, FAILED, CANCELLED)
 LAST_ROUND = 4
 
 
@@ -66,6 +68,9 @@ class Job:
     def decode(cls, entry: Entry) -> Job:
         """Reads a record, keeping the fields that a newer release may have added."""
         known, unknown = schema.split(cls, entry.value)
+        if schema.lacks_a_field(cls, known) or entry.key != JOBS + known["id"]:
+            raise Garbled.of(repr(entry.key))
+        known["state"] = _state(entry)
         return cls(**known, pinned=entry.created, revision=entry.modified, _unknown=unknown)
 
     @property
@@ -101,6 +106,12 @@ class Job:
         return [record, Delete(pin(self.dataset, self.id))] if unpins else [record]
 
 
+def _state(entry: Entry) -> str:
+    if (state := entry.value.get("state")) not in _STATES:
+        raise Garbled.of(repr(entry.key))
+    return state
+
+
 def unknown_options(options: dict) -> dict:
     """The options that a newer client has set and this release lacks. Unlike other unknown fields they
     cannot be passed over, since they may change the answer. One that is null is not set."""
@@ -124,7 +135,7 @@ def history(etcd: Etcd, job_id: str) -> dict:
 def next_job(entries: dict[str, Entry]) -> Job | None:
     """One that is running, or else the one that has been queued longest."""
     for state in (RUNNING, QUEUED):
-        if waiting := [entry for entry in entries.values() if entry.value["state"] == state]:
+        if waiting := [entry for entry in entries.values() if _state(entry) == state]:
             return Job.decode(min(waiting, key=lambda entry: entry.modified))
     return None
 

@@ -190,8 +190,17 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     if unknown := [name for name in names if name not in live]:
         raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
     chosen = [live[name] for name in names]
+    for batch in chosen:
+        _check_folder(etcd, dataset, batch)
     twins.note_drop(etcd, dataset, chosen)
     return drop_exactly(etcd, dataset, chosen)
+
+
+def _check_folder(etcd: Etcd, dataset: str, batch: Batch) -> None:
+    """A drop copies the folder's name to every member, and a record that an earlier release wrote has no checksum."""
+    traces = (keys.known, keys.manifest, keys.sealed)
+    if not any(catalog.read(etcd, [Get(key(batch.folder), keys_only=True) for key in traces]).reads):
+        raise UnavailableError(catalog.explain_damage(keys.batch(dataset, batch.name)))
 
 
 def drop_exactly(etcd: Etcd, dataset: str, chosen: list[Batch]) -> list[Batch]:

@@ -7,6 +7,7 @@ import threading
 from collections.abc import Iterable
 
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Get, Mirror
 from kestrel.cluster.membership import FAILING, assemble_failing
 from kestrel.cluster.storage import datasets, keys
@@ -85,11 +86,11 @@ def maintain(context: Context) -> None:
 
 
 @contextlib.contextmanager
-def _passing_over(what: str):
-    """One file that the disk refuses must not keep all the others from being repaired."""
+def _passing_over(what: str, failure: type[Exception] = OSError):
+    """One file that the disk refuses, or one damaged record, must not keep all files from being repaired."""
     try:
         yield
-    except OSError as error:
+    except failure as error:
         log.warning("%s is put off: %s", what, error)
 
 
@@ -177,7 +178,8 @@ class _Maintenance:
         self._load(keys.COPIES, self._holdings.load_copies)
         protect(etcd, self._holdings.unprotected())
         if node == min(members):
-            datasets.purge_dropped(etcd)
+            with _passing_over("the purge of dropped batches", Garbled):
+                datasets.purge_dropped(etcd)
         listing = self._holdings.listing(self._disk)
         unknown = []
         with _passing_over("garbage collection"):

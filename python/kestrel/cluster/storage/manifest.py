@@ -8,12 +8,15 @@ from dataclasses import asdict, dataclass, field
 from typing import NamedTuple, Self
 
 from kestrel.cluster import schema
+from kestrel.cluster.errors import Garbled
 from kestrel.errors import KestrelError
 
 #: Copies of every durable file, each on a host of its own.
 COPY_COUNT = 2
 
 FORMAT_VERSION = 1
+#: What an error calls a record whose key is not at hand.
+_UNNAMED = "of a batch, a result or their files"
 
 
 def pack(value: object) -> str:
@@ -76,6 +79,8 @@ class _Record:
     @classmethod
     def decode(cls, value: dict) -> Self:
         known, unknown = schema.split(cls, _checked(value))
+        if schema.lacks_a_field(cls, known):
+            raise Garbled.of(_UNNAMED)
         return cls(
             **{name: tuple(v) if isinstance(v, list) else v for name, v in known.items()}, _unknown=unknown
         )
@@ -112,12 +117,13 @@ class Batch(_Record):
 
     @classmethod
     def is_garbled(cls, value: dict) -> bool:
-        """Whether damage to the name of a field would have a job take its default.
+        """Whether damage to the name of a field would have a job miss it, or take its default.
 
         An earlier release's record may lack such a field, and a later one's have others, but none does both.
         """
         known, unknown = schema.split(cls, _checked(value))
-        return bool(unknown) and not known.keys() >= {"id_type", "kept_order", "metric"}
+        lacks_a_default = not known.keys() >= {"id_type", "kept_order", "metric"}
+        return schema.lacks_a_field(cls, known) or (bool(unknown) and lacks_a_default)
 
 
 @dataclass(frozen=True)
@@ -188,7 +194,8 @@ def with_current_copies(files: Iterable[DurableFile], moved: dict[str, Copies]) 
 
 def _checked(value: dict) -> dict:
     fields = dict(value)
-    version = fields.pop("version")
+    if (version := fields.pop("version", None)) is None:
+        raise Garbled.of(_UNNAMED)
     if version != FORMAT_VERSION:
         raise KestrelError(
             f"the catalog holds a record of format {version}, and this Kestrel reads format "
