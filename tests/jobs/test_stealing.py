@@ -77,8 +77,7 @@ def test_a_thief_that_dies_is_done_without(run, failpoints, shared_cluster):
             holding = [node for node in nodes if has(node, "index-*")]
             return [node for node in holding if not has(node, "profiles-*")]
 
-        shared_cluster.wait_for(thieves)
-        os.killpg(thieves(None)[0]["pid"], signal.SIGKILL)
+        os.killpg(shared_cluster.wait_for(thieves)[0]["pid"], signal.SIGKILL)
 
     old = {
         path for node in shared_cluster.status()["nodes"] for path in Path(node["dir"]).glob("files/job-*")
