@@ -36,8 +36,10 @@ def amid_a_restore(op: Op) -> Op:
     """From a restore until its orphans are adopted, the catalog may deny what it knew. What it affirms still binds."""
     if op.kind == "status" and op.ok:
         return replace(op, got={"jobs": {job: s for job, s in op.got["jobs"].items() if s == "committed"}})
+    if op.kind == "batches" and op.ok:
+        return replace(op, got=op.got | {"may_lack": True})
     is_denial = op.outcome in (Outcome.REFUSED, Outcome.NOT_COMMITTED, Outcome.FAILED)
-    if (is_denial and op.kind in ("run", *READS)) or (op.ok and op.kind in ("batches", "cancel")):
+    if (is_denial and op.kind in ("run", *READS)) or (op.ok and op.kind == "cancel"):
         return replace(op, outcome=Outcome.UNKNOWN)
     return op
 
@@ -86,6 +88,7 @@ class View:
     batches: frozenset[int]
     start: float
     end: float
+    may_lack: bool = False
 
 
 class Checker:
@@ -217,7 +220,7 @@ class Checker:
     def views(self) -> Iterator[View]:
         for op in self.of("batches"):
             if op.ok:
-                yield View(str(op), frozenset(op.got["batches"]), op.start, op.end)
+                yield View(str(op), frozenset(op.got["batches"]), op.start, op.end, "may_lack" in op.got)
         for job in self.jobs:
             start, end = job.submitted_between()
             # A restore may forget a job that has not committed, which then takes its batches anew.
@@ -242,7 +245,7 @@ class Checker:
             for view in views:
                 span = f"{view.who}, between {view.start:.2f} and {view.end:.2f},"
                 if batch not in view.batches:
-                    if there < view.start and view.end < first_start(drops[batch]):
+                    if there < view.start and view.end < first_start(drops[batch]) and not view.may_lack:
                         yield Violation("included", f"{span} lacks batch {batch}, there since {there:.2f}")
                 elif view.end < first_start(sent):
                     yield Violation("pinned", f"{span} has batch {batch}, which was refused or sent later")

@@ -268,6 +268,20 @@ def test_the_catalog_may_deny_what_it_knew_only_until_its_orphans_are_adopted(st
     assert story.export(0, span=(21, 22)).broken() == broken
 
 
+@pytest.mark.parametrize(
+    ("listed", "broken"), [([0, 0], {"once"}), ([0, 1], {"pinned"}), ([0, 2], {"pinned"})]
+)
+def test_a_listing_may_not_repeat_revive_or_invent_a_batch_even_amid_a_restore(story, listed, broken):
+    story.ingest(1).op("drop", 1).op("restore", span=(6, 20)).op("batches", got={"batches": listed})
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("span", "broken"), [((10, 11), set()), ((21, 22), {"included"})])
+def test_a_batch_that_was_listed_amid_a_restore_is_there_after_it(story, span, broken):
+    story.ingest(1, Outcome.UNKNOWN).op("restore", span=(5, 20)).op("batches", got={"batches": [0, 1]})
+    assert story.op("batches", span=span, got={"batches": [0]}).broken() == broken
+
+
 def test_no_job_may_leave_out_a_batch_even_amid_a_restore(story):
     assert story.ingest(1).op("restore", span=(5, 20)).run().export(0).broken() == {"included"}
 
