@@ -8,7 +8,7 @@ builds the report, stores the label, and may wait a minute for hosts. Nobody loo
 
 **Fix.** As its last step before the transaction, the coordinator has each holder confirm its files once more, and an ingest has each list them. If one lacks a file, the job is taken up again,
 and the ingest sends it again. Only holders that have stayed are asked. The comparisons answer for the others, so the tests and the planted bugs that aim at those comparisons still depend on them alone.
-The planted early acknowledgement now also skips the listing, and its second copy starts late, or storing the label would give it time to end.
+The planted early acknowledgement now also skips the listing, which would otherwise cover for it. The label hides it too: see [promise-check.md](promise-check.md).
 The promise check deposes a coordinator at `commit.after_last_look`. Held any earlier, one that wakes is ended before it reaches its transaction, and the lease check goes untested.
 
 **Test.** `test_a_job_does_not_commit_files_that_vanished_alone` and `test_an_ingest_does_not_acknowledge_files_that_vanished_a_moment_before`, in `tests/data/test_failing_disks.py`.

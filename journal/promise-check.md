@@ -35,6 +35,11 @@ nothing; four did not pass for the check's own reasons, which [the earlier resul
 [a dead disk that still counted](bug-dead-disk-counted.md), nor [a job that ran before the orphans were adopted](bug-jobs-before-the-catalog-is-whole.md).
 Seeds from four billion on have both. A copy that is counted wrongly shows only if it is needed, so one fault takes `status` at its word and destroys a second host's files.
 Amid a restore the checker excuses what the catalog denies, and nothing that it affirms.
+At first it set listings aside whole. Now one may lack a batch, but what it shows binds like any other: once each, neither dropped nor unsent, and there from then on.
+
+**A copy that ends in time by luck.** The ambush holds up syncs, and an ingest now stores a label on the nodes of its shards. That waits behind a second copy that the ingest itself
+did not wait for, so the ambush missed that bug. For a while the planted bug was eased instead, by starting its copy a minute late. Now it starts at once, and is planted twice:
+without the label, for that ambush, and with it. Seeds from five billion on catch the second by making reads slow, which holds up the copy and not the label.
 
 Small jobs never reach the search's planes. So 207 jobs of 50,000 to 160,000 points in 10 to 33 dimensions, with ties, repeats and extreme scales, were run at 24ca090
 in random layouts on all three kernels. Each had the digest that 9dd3fd9 gives with one region.

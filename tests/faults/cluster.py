@@ -1,5 +1,6 @@
 """A Kestrel cluster on simulated hosts, set up and started as on separate machines."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -44,6 +45,7 @@ class Cluster:
         self.hosts = [Host(number) for number in range(rng.choice([5, 6, 7] if large else [3, 4, 4]))]
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
+        self.is_impatient = settings == IMPATIENT_WITH_DISKS
         self._kestrel = kestrel
         self._logs = logs
         self._supervisors: dict[Host, subprocess.Popen] = {}
@@ -109,6 +111,9 @@ class Cluster:
         life.mkdir()
         for log in (host.disk.path / host.name / "logs").glob("*"):
             shutil.copyfile(log, life / log.name)
+        with contextlib.suppress(OSError):  # Ray's are in the run folder, which goes if the host stops.
+            for log in SCRATCH.glob(f"kestrel-*-{host.name}/*.log"):
+                shutil.copyfile(log, life / log.name)
 
     def stored_files(self, host: Host) -> list[Path]:
         """Unlike `Path.glob`, `os.walk` carries on when a folder is collected under it."""

@@ -5,6 +5,7 @@ and waits until that is removed.
 """
 
 import contextlib
+import math
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -37,6 +38,14 @@ class Failpoints:
         (self.folder / "draft").write_text(f"always sleep {round(1000 * seconds)}")
         (self.folder / "draft").rename(self.folder / name)
 
+    @contextlib.contextmanager
+    def slow(self, name: str, seconds: float) -> Iterator[None]:
+        self.slow_down(name, seconds)
+        try:
+            yield
+        finally:
+            self.release_all(name)
+
     def catch(self, name: str, provoke: Callable[[], object], seconds: float) -> int | None:
         """The first process to reach the failpoint, now held there; or None if none comes in time."""
         (self.folder / name).touch()
@@ -48,8 +57,10 @@ class Failpoints:
         return next(iter(self.held(name)), None)
 
     @contextlib.contextmanager
-    def gate(self, name: str, one_through_every: float = float("inf")) -> Iterator[None]:
-        """Holds every process that comes, and lets them go one by one at the given pace."""
+    def gate(
+        self, name: str, one_through_every: float = math.inf, longest: float = math.inf
+    ) -> Iterator[None]:
+        """Holds every process that comes, and lets them go one by one at the given pace. None is held beyond `longest`."""
         opened = threading.Event()
 
         def keep_shut() -> None:
@@ -65,6 +76,9 @@ class Failpoints:
                     self.release(name, chosen)
                     del arrivals[chosen]
                     since = time.monotonic()
+                for pid in [pid for pid, came in arrivals.items() if now > came + longest]:
+                    self.release(name, pid)
+                    del arrivals[pid]
 
         (self.folder / name).touch()
         gatekeeper = threading.Thread(target=keep_shut, daemon=True)

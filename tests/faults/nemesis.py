@@ -1,6 +1,7 @@
 """Carries out a schedule: provokes work, catches it at a failpoint, strikes, mends, and records it all."""
 
 import contextlib
+import math
 import threading
 import time
 from collections import defaultdict
@@ -28,6 +29,7 @@ from .schedule import (
     READERS,
     RETURN,
     SCRIPTS,
+    SLOW_COPY,
     STAGE_POINTS,
     STAGES,
     Fault,
@@ -38,6 +40,8 @@ from .workload import SCORED, Workload
 CATCH_SECONDS = 10
 HOLD_SECONDS = 5
 POLL_SECONDS = 1
+#: Longer than the rest of an ingest takes, and shorter than the 4 s after which an ailing run's disk counts as stuck.
+SLOW_DISK_SECONDS = 2.5
 
 
 class Nemesis:
@@ -97,7 +101,7 @@ class Nemesis:
         rng = Random(fault.seed)
         if fault.action in (*OPERATIONS, *ORDEALS, DRAINED_DEPOSAL, RETURN):
             return getattr(self._operations, fault.action.replace(" ", "_"))(fault, rng)
-        if fault.action in SCRIPTS:
+        if fault.action in (*SCRIPTS, SLOW_COPY):
             scripts = {"depose a coordinator": self.depose, "amnesia": self.amnesia}
             return scripts.get(fault.action, self.ambush)(fault, rng)
         with contextlib.ExitStack() as mend:
@@ -260,6 +264,8 @@ class Nemesis:
         """Cuts all power the moment Kestrel says "stored", then destroys the disk it can least spare.
 
         Writes are let through one by one, so one that the answer did not wait for is still unfinished.
+        But a later write to the same node waits behind it, and so hides it. In a `SLOW_COPY` reads are slow
+        instead, which holds up only the copy that one node takes from another.
         """
         cluster, workload = self.cluster, self.workload
         if fault.phase == "ingest":
@@ -269,9 +275,13 @@ class Nemesis:
             job = workload.new_job(rng, regions=2)
             store, pace = (lambda: self.client.run(job, workload.jobs[job])), 0.2
         everything = Victim(cluster.hosts)
-        with self._failpoint_locks["store.before_sync"], self.having(cluster.hosts):
+        point, longest = "store.before_sync", SLOW_DISK_SECONDS if cluster.is_impatient else math.inf
+        hindrance = partial(self.failpoints.gate, one_through_every=pace, longest=longest)
+        if fault.action == SLOW_COPY:
+            point, hindrance = "store.read", partial(self.failpoints.slow, seconds=SLOW_DISK_SECONDS)
+        with self._failpoint_locks[point], self.having(cluster.hosts):
             with contextlib.ExitStack() as mend:
-                with self.alone(), self.failpoints.gate("store.before_sync", pace):
+                with self.alone(), hindrance(point):
                     before = cluster.holders()
                     stored: Op = workload.persist(store)
                     since = self.history.now()

@@ -16,6 +16,7 @@ SEGMENTED = schedule.FIRST_SEGMENTED_SEED
 BUGS = {
     # The patch in planted/: the fault that should expose it, the promises that it should break, and a first seed.
     "early-acknowledgement": ("ambush an acknowledgement", {"durable"}, 2),
+    "unawaited-copy": (schedule.SLOW_COPY, {"durable"}, schedule.FIRST_LAGGING_SEED),
     "no-lease-check": (schedule.DRAINED_DEPOSAL, {"fenced"}, schedule.FIRST_STAGED_SEED),
     "early-result": ("depose a coordinator", {"atomic"}, 2),
     "unchecked-commit-holders": ("replace disks before a commit", {"durable"}, 2),

@@ -188,6 +188,15 @@ DISK_AILMENTS = ["dead disk", "read-only disk", "emptied disk", "stuck disk"]
 ORDEALS = ["loss after an ailment", "lasting cut", "restore under load"]
 """The faults of ailing runs that have several steps. See `operations`."""
 
+FIRST_LAGGING_SEED = 5 * 10**9
+SLOW_COPY = "ambush a slow copy"
+"""The first fault of a lagging run. See `Nemesis.ambush`."""
+
+
+def is_lagging(seed: int) -> bool:
+    """Seeds from five billion on are ailing too, but begin with a `SLOW_COPY`."""
+    return seed >= FIRST_LAGGING_SEED
+
 
 @dataclass(frozen=True)
 class Fault:
@@ -250,6 +259,8 @@ def draw(seed: int, lease_seconds: float) -> Schedule:
         chosen = Random(f"{seed} ailments").sample([*DISK_AILMENTS, *ORDEALS], len(faults[::2]))
         for index, action in enumerate(chosen):
             faults[2 * index] = as_ailment(faults[2 * index], action, lease_seconds)
+    if is_lagging(seed) and not only:
+        faults.insert(0, Fault(SLOW_COPY, "", "ingest", "", 0, 0, Random(f"{seed} lag").getrandbits(32)))
     if any(fault.action == "restore" for fault in faults):
         faults.append(Fault(RETURN, "", "", "", 0, 0, Random(f"{seed} return").getrandbits(32)))
     return Schedule(one_at_a_time, faults, closing_fault(seed))
