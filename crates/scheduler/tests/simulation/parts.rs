@@ -114,6 +114,23 @@ fn light_regions_that_send_first_do_not_make_room_that_is_not_there() {
     }
 }
 
+/// Those seeds meet their bug only while the schedule makes the very same choices. This looks at the cause.
+#[test]
+fn light_regions_that_send_first_do_not_lower_the_projection() {
+    (0..16).into_par_iter().map(|half| 2 * half + 1).for_each(|seed| {
+        // In the odd models, some regions have nothing to send.
+        let mut model = Model::with_parts(seed, 6, 6, 3, 16);
+        (model.hardness, model.spec.max_replication) = (10.0, Some(PARTED_REPLICATION + 0.01));
+        model.surprises.insert(0, 4.0);
+        let mut world = World::new(&model, 1, 0);
+        let report = world.run(&[]).unwrap();
+        let needed = report.replication - moved_bytes(&report) as f64 / report.input_bytes as f64;
+        let projections = world.progress.iter().filter_map(|(_, progress)| progress.expected_replication);
+        let least = projections.min_by(f64::total_cmp).unwrap();
+        assert!(least > needed - 0.01, "model {seed} needs {needed}, and was projected {least}");
+    });
+}
+
 #[test]
 fn helpers_get_no_copies_once_a_new_owner_has_used_up_the_room() {
     simulate(485_003_469);
