@@ -6,6 +6,14 @@
 over 30 s for one `fsync`. Kestrel rightly counted their disks as stuck, and had too few left. The check had staged four lasting faults where it meant to stage none.
 
 **Fix.** The gate lets a process go first once it has been overtaken for 15 s. Its pace, the seeds and the checker's limits are the same.
-Someone else reviewed the change. With it, that seed passed, and the planted early acknowledgement was still caught in 3 runs of 3.
+Someone else reviewed the change. With it, that seed passed.
 
-**Test.** `test_a_paced_gate_serves_every_process_although_each_comes_back_at_once`.
+**Is it as strict?** Until a process has waited 15 s, the gate chooses exactly as it did. So it could miss only an answer that comes over 15 s after the write that it did not wait for, which the old gate
+caught only if that process happened to be listed last. The first runs with the early acknowledgement planted proved little, since its second copy then started a minute late.
+With a copy that starts at once, the ambush still catches it: [the promises](../docs/promises.md#results) have the counts.
+
+**The same again, where a disk is stuck after 4 s.** Seeds from four billion on have eight nodes or more, and turns come every 0.8 s, so no order keeps every wait under 4 s. With nothing but this ambush,
+seed 4,000,000,002 counted disks as stuck 138 times, and two ingests took 172 s and 156 s of retries. It passed, but 180 s is the limit for a command, and one fault had become many.
+In those seeds alone, the gate now lets go of any process that it has held for 2.5 s. The same run then had no stuck disk, and no ambushed ingest over 10 s. Seed 4,000,000,112 catches the planted bug that way.
+
+**Test.** `test_a_paced_gate_serves_every_process_although_each_comes_back_at_once` and `test_a_gate_lets_all_go_out_of_turn_who_have_been_held_for_its_longest`.
