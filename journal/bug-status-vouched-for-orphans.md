@@ -1,13 +1,19 @@
-# `status` vouched for the copies of orphans
+# The copies of orphans were neither counted nor repaired
 
 **How it showed.** A batch was acknowledged after a backup, and the catalog was restored, which made it an orphan. Its two holders' disks were then emptied in turn, each after `status` had said
 "every one is on two hosts". The batch was lost, and no alert fired.
 
-**Cause.** `status` counts the copies of what the catalog lists. An orphan is not listed, and is not repaired until it is adopted. The manual said so, but `status` spoke of every file.
+**Cause.** `status` and repair both go by the catalog's lists of copies, and an orphan has none.
 
-**Fix.** While there are orphans, `status` speaks only for the catalog's files, says that an orphan may have one copy, and tells the operator to adopt them before stopping a host.
-The metric `kestrel_orphans` counts them, and is among the alerts. They are not added to `short_of_copies`: that number falls by itself, and operators wait for it before they adopt.
+**Fix.** An orphan's label names its files, and the nodes that have reported the folder are asked which of those they hold. `status` adds the ones that are on one host to `short_of_copies`.
+The first member has another host fetch each, after `repair_after_seconds`, and once no node is unheard of since the restore. Counting without repairing would have left an operator who waits for
+a clear `status` before adopting to wait for ever. For the same reason a file that no node shows is counted only while a node that has the folder does not answer.
 
-**Test.** `test_status_does_not_vouch_for_the_copies_of_orphans`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+Nothing is deleted. The collector keeps the new copy because the catalog has the label, and repair removes any spare after adoption. The metric `kestrel_orphans` is among the alerts.
 
-**Cost.** None. Orphans are still not repaired, so one survives the loss of one host, and no more, until it is adopted.
+An orphan without a label cannot be counted, since nothing says what it should hold. It was never acknowledged, or was written by an earlier release, or has lost both labels.
+So while there are orphans, `status` says only that no file is known to be short.
+
+**Test.** `test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+
+**Cost.** One more read of etcd for `status`, and for one node in each pass. While there are orphans, `status` lists each on its holders, and waits up to five seconds for one whose disk is stuck.

@@ -87,15 +87,35 @@ def test_the_read_only_credential_gets_a_status_while_the_first_host_is_silent(s
     assert len(json.loads(reply.stdout)["nodes"]) == 3
 
 
-def test_status_does_not_vouch_for_the_copies_of_orphans(start_rig, tmp_path):
-    rig = start_rig(3, lease_seconds=4)
+def test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks(start_rig, tmp_path):
+    rig = start_rig(4, lease_seconds=4)
     rig.kestrel("backup", tmp_path / "backup")
     rig.client.ingest("cards", rig.points(500))
+    ((name, holders),) = rig.listed().items()
     rig.kestrel("restore", tmp_path / "backup", "--overwrite")
-    rig.cluster.wait_for(lambda status: status["orphans"] and all(n["worker_pid"] for n in status["nodes"]))
-    shown = rig.kestrel("status").stdout
-    assert "every one is on two hosts" not in shown and "not repaired" in shown
+
+    def status_with_every_node() -> dict:
+        def is_whole(now: dict) -> bool:
+            return now["orphans"] and all(
+                node["state"] == "up" and node["worker_pid"] for node in now["nodes"]
+            )
+
+        return rig.cluster.wait_for(lambda now: is_whole(now) and now)
+
+    status_with_every_node()
     rig.until(lambda: "kestrel_orphans 1.0" in cluster_metrics(rig))
+    for node in holders:
+        held = rig.arm("repair.before_copy", "always hold")
+        rig.kill(node)
+        rig.cluster.wipe(node)
+        rig.cluster.up(node)
+        copies = sum(rig.path(each, name).exists() for each in rig.config.nodes)
+        assert status_with_every_node()["short_of_copies"] or copies >= 2
+        held.unlink()
+        rig.until(lambda: not status_with_every_node()["short_of_copies"])
+    rig.kestrel("orphans", "adopt", "--all")
+    assert len(rig.client.run("cards", "job", k=2).to_arrow()) == 500
+    rig.until(rig.is_settled)
 
 
 @pytest.mark.xfail(

@@ -277,7 +277,9 @@ class Operations:
 
     def _counts_for_nothing(self, host: Host) -> bool:
         status = self._json("status")
-        return bool(status) and all(n["state"] != "up" for n in status["nodes"] if n["host"] == host.name)
+        return bool(status) and all(
+            n["state"] in ("failing", "down") for n in status["nodes"] if n["host"] == host.name
+        )
 
     def _has_all_copies(self) -> bool:
         status = self._json("status")

@@ -58,13 +58,13 @@ def _lines(state: dict):
     if draining := [node["name"] for node in nodes if node["draining"]]:
         yield f"drain   {', '.join(draining)}"
     short = state["short_of_copies"]
-    all_is_well = "those in the catalog are on two hosts" if state["orphans"] else "every one is on two hosts"
+    # Nothing says which files an orphan without a label should have.
+    all_is_well = "none is known to be short of a copy" if state["orphans"] else "every one is on two hosts"
     yield f"files   {f'{short:,} short of a copy' if short else all_is_well}"
     for owner in state["without_a_live_copy"]:
         yield f"        part of {owner} is on no host that is up"
     if count := len(state["orphans"]):
         yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
-        yield "        they are not repaired, and may have one copy: adopt them before you stop a host"
 
     if shown := [node for node in nodes if len(nodes) <= NODE_ROWS_MAX or not node["worker_pid"]]:
         yield ""

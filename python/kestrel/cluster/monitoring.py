@@ -20,6 +20,7 @@ from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import catalog, orphans
 from kestrel.cluster.storage.health import short_of_copies, silent_members
+from kestrel.cluster.storage.orphan_copies import lone_files
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -34,17 +35,20 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
         members, failing = membership.members_and_failing(etcd)
     except UnavailableError as error:
         raise UnavailableError(status.why_no_quorum(config) or str(error)) from None
+    client = config.store_client()
     with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
-        asking = pool.submit(silent_members, config, members)
+        asking = pool.submit(silent_members, client, members)
         state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
     silent = asking.result()
     for node in state["nodes"]:
         node["draining"] = node["name"] in draining
         if node["name"] in silent:
             node["state"] = "silent"
+    # In this order, so that an orphan that is adopted meanwhile is counted by one of them.
+    lone = lone_files(client, etcd, {name: member for name, member in members.items() if name not in silent})
     short = short_of_copies(etcd, members, silent)
     return state | {
-        "short_of_copies": len(short),
+        "short_of_copies": len(short) + len(lone),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
         "orphans": orphans.folders(etcd),
         "jobs": records.overview(etcd),
@@ -128,7 +132,9 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
         "Batches and results with a file that no host serves.",
         len(state["without_a_live_copy"]),
     )
-    page.add("orphans", "Folders that the catalog does not know, and nothing repairs.", len(state["orphans"]))
+    page.add(
+        "orphans", "Folders that the catalog does not know, which wait for a person.", len(state["orphans"])
+    )
     jobs = state["jobs"]
     for job in jobs:
         if job in jobs[-_JOBS_SHOWN:] or job["state"] in (records.QUEUED, records.RUNNING):

@@ -3,7 +3,7 @@
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from kestrel.cluster.config import Config
+from kestrel import _native
 from kestrel.cluster.etcd import Entry, Etcd, Get
 from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
@@ -24,12 +24,12 @@ class ShortFile(NamedTuple):
     live: int
 
 
-def silent_members(config: Config, members: Mapping[str, Member]) -> set[str]:
+def silent_members(client: _native.StoreClient, members: Mapping[str, Member]) -> set[str]:
     """Those that do not say, when asked now, that they serve. A lease outlasts the loss of its host.
 
     A node owns up to the copies that it has lost before it serves, so read the catalog after this.
     """
-    answers = config.store_client().ping([member.peer for member in members.values()], _SILENCE_SECONDS)
+    answers = client.ping([member.peer for member in members.values()], _SILENCE_SECONDS)
     return {name for name, has_answered in zip(members, answers, strict=True) if not has_answered}
 
 

@@ -16,6 +16,7 @@ from kestrel.cluster.storage.disk import Disk, State
 from kestrel.cluster.storage.garbage_collection import collect, protect
 from kestrel.cluster.storage.holdings import Holding, Holdings
 from kestrel.cluster.storage.labels import Labels
+from kestrel.cluster.storage.orphan_copies import OrphanRepair
 from kestrel.cluster.storage.repair import Absences, Repair
 from kestrel.cluster.storage.rescue import Rescue
 from kestrel.core.background import keep_running
@@ -139,6 +140,10 @@ class _Maintenance:
         keep_running(
             "rescue", self._run_rescue, self._closed, pause=context.config.settings.maintenance_seconds
         )
+        self._orphan_repair = OrphanRepair(context.etcd, context.config.settings.repair_after_seconds)
+        keep_running(
+            "orphans", self._repair_orphans, self._closed, pause=context.config.settings.maintenance_seconds
+        )
 
     def _save_labels(self) -> None:
         """At once, and not at the pace of maintenance: a file that repair has moved is to have its label too."""
@@ -155,6 +160,11 @@ class _Maintenance:
             self._rescue.run(
                 self._repair(members), failing, manifests, copies, lambda: self._is_outdated(members)
             )
+
+    def _repair_orphans(self) -> None:
+        members = self._membership.members()
+        if self._context.node.name == min(members, default=None):
+            self._orphan_repair.run(self._repair(members), lambda: self._is_outdated(members))
 
     def _repair(self, members: dict[str, Member]) -> Repair:
         draining = {key.removeprefix(keys.DRAINING) for key in self._mirrors[keys.DRAINING].entries()}

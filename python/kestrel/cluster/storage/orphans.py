@@ -1,7 +1,7 @@
 """Folders that the catalog does not account for, as after its restore from a backup that is older than they are.
 
-An orphan stays where it is on its nodes' disks. Nothing reads, repairs or deletes it until a person adopts it,
-which writes its records back from its label (see `labels`), or discards it.
+An orphan stays where it is on its nodes' disks. Nothing reads or deletes it until a person adopts it,
+which writes its records back from its label (see `labels`), or discards it. `orphan_copies` keeps it on two hosts.
 
 A restored catalog also names folders that have been collected since the backup. So a record is never taken for
 proof that its files exist: the disks are asked. See journal/backup.md.

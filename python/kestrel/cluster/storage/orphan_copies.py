@@ -1,0 +1,120 @@
+"""Keeps the files of orphans on two hosts until a person adopts or discards them.
+
+The catalog has no list of their copies, so the disks are asked. Copies are only ever added, and the collector keeps
+them as it keeps the first ones, since the catalog has the orphan's label. Repair removes any spare after adoption.
+"""
+
+import contextlib
+import logging
+import random
+from collections import defaultdict
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+from kestrel import _native
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage.manifest import COPY_COUNT, Manifest
+from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
+from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.core.parallel import in_parallel
+from kestrel.runtime.member import Member
+
+log = logging.getLogger(__name__)
+
+#: A node that takes longer to list a folder is taken to hold none of it.
+_LISTING_SECONDS = 5.0
+_PASSES_SKIPPED = 15
+_TARGETS_TRIED = 3
+
+
+class LoneFile(NamedTuple):
+    """A file of an orphan that at most one host has shown."""
+
+    path: str
+    checksum: str
+    holders: list[Member]
+
+
+def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Member]) -> list[LoneFile]:
+    """Of the orphans that have labels. A file that no node shows counts only while one that has the folder is silent."""
+    gets = [Get(keys.LABELS, prefix=True), Get(keys.ORPHANS, prefix=True, keys_only=True)]
+    labels, shares = etcd.txn(then=gets, fast=True).reads
+    manifests = {label.key.removeprefix(keys.LABELS): label.value["manifest"] for label in labels}
+    reported = (share.key.removeprefix(keys.ORPHANS).split("/") for share in shares)
+    asked = [(folder, node) for folder, node in reported if folder in manifests]
+    client = client.impatient(timeout=_LISTING_SECONDS)
+
+    def listing(question: tuple[str, str]) -> list[_native.StoredFile] | None:
+        folder, node = question
+        with contextlib.suppress(_native.StoreError):
+            return client.list(members[node].peer, folder) if node in members else None
+        return None
+
+    held, in_doubt = defaultdict(list), set()
+    for (folder, node), found in zip(asked, in_parallel(listing, asked, NODES_ASKED_AT_ONCE), strict=True):
+        if found is None:
+            in_doubt.add(folder)
+        for file in found or ():
+            held[file.name, file.checksum].append(members[node])
+    lone = []
+    for folder, manifest in manifests.items():
+        for file in Manifest.decode(manifest).files:
+            holders = held[file.path(folder), file.checksum]
+            if len({member.host for member in holders}) < COPY_COUNT and (holders or folder in in_doubt):
+                lone.append(LoneFile(file.path(folder), file.checksum, holders))
+    return lone
+
+
+class OrphanRepair:
+    """Run by one member at a time, though two at once would only make spare copies."""
+
+    def __init__(self, etcd: Etcd, grace_seconds: float) -> None:
+        self._etcd = etcd
+        #: Of each lone file's second holder, whose name is not known.
+        self._absences = Absences(grace_seconds)
+        self._waiting: set[str] = set()
+        self._circumstances: object = None
+        #: Listing every orphan is costly, so it is rare while nothing changes.
+        self._passes_to_skip = 0
+
+    def run(self, repair: Repair, is_outdated: Callable[[], bool]) -> None:
+        """Gives each lone file a second host. It waits for the nodes that have not been up since a restore."""
+        gets = [Get(keys.ORPHANS, prefix=True, keys_only=True), Get(keys.UNHEARD, prefix=True)]
+        shares, unheard = self._etcd.txn(then=gets, fast=True).reads
+        if not shares or catalog.unheard_hosts(unheard):
+            return
+        if (circumstances := (repair.members, repair.draining, shares)) != self._circumstances:
+            self._circumstances, self._passes_to_skip = circumstances, 0
+        if self._passes_to_skip:
+            self._passes_to_skip -= 1
+            return
+        lone = [file for file in lone_files(repair.client, self._etcd, repair.members) if file.holders]
+        paths = {file.path for file in lone}
+        self._absences.forget(self._waiting - paths)
+        self._waiting = paths
+        due = [file for file in lone if not self._absences.may_return(file.path)]
+        for file in due:
+            if is_outdated():
+                return
+            _copy(repair, file)
+        if len(due) == len(lone):
+            self._passes_to_skip = _PASSES_SKIPPED
+
+
+def _copy(repair: Repair, file: LoneFile) -> None:
+    """Its targets come in the same order each time, since a new holder counts only once it has reported the folder."""
+    members, host = sorted(repair.members.values()), file.holders[0].host
+    targets = [member for member in members if member.host != host and member.name not in repair.draining]
+    random.Random(file.path).shuffle(targets)
+    for target in targets[:_TARGETS_TRIED]:
+        _native.failpoint("repair.before_copy")
+        try:
+            repair.client.copy(
+                target.peer, file.path, file.checksum, [member.peer for member in file.holders]
+            )
+        except _native.StoreError as failure:
+            log.warning("cannot copy %s, of an orphan, to %s: %s", file.path, target.name, failure)
+        else:
+            log.info("copied %s, of an orphan, to %s", file.path, target.name)
+            return
