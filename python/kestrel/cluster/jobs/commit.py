@@ -12,6 +12,7 @@ from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
 from kestrel.cluster.jobs.records import COMMITTED, Job
 from kestrel.cluster.storage import catalog, gate, keys
+from kestrel.cluster.storage.health import silent_members
 from kestrel.cluster.storage.manifest import DurableFile, Result
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
@@ -48,6 +49,7 @@ def have_vanished(
     """Whether a node that has stayed says that it lacks one of the files that it confirmed, or has fallen silent.
 
     The commit's own comparisons answer for one that has left, but a lease outlasts the loss of its host.
+    If all are silent, nothing points to any of them, and another turn could make no better copies.
     """
     members, store = membership.members(context.etcd), store.impatient(timeout=_LAST_LOOK_SECONDS)
     held = defaultdict(list)
@@ -55,14 +57,18 @@ def have_vanished(
         for node in file.nodes:
             held[node].append((file.path(folder), file.checksum))
 
-    def lacks_any(node: str) -> bool:
+    def lacks_any(node: str) -> bool | None:
         try:
             return bool(store.confirm(members[node].peer, held[node]))
-        except _native.StoreError:  # Its disk may only be slow, and a ping touches none.
-            return not store.ping([members[node].peer], _LAST_LOOK_SECONDS)[0]
+        except _native.StoreError:
+            return None
 
     stayed = [node for node in held if membership.has_stayed(holder(node), members)]
-    return any(in_parallel(lacks_any, stayed, NODES_ASKED_AT_ONCE))
+    answers = list(in_parallel(lacks_any, stayed, NODES_ASKED_AT_ONCE))
+    if any(answers) or None not in answers:
+        return any(answers)
+    # A disk may only be slow, and a ping touches none.
+    return 0 < len(silent_members(store, {node: members[node] for node in stayed})) < len(stayed)
 
 
 def commit_writes(
