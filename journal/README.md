@@ -156,6 +156,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A damaged pin or dropped batch could change what a job read](bug-damaged-dropped-record.md)
 - [A purge or a drop could make one member's damage last](bug-damage-outlives-its-member.md)
 - [A command could copy one member's damage to all](bug-records-without-checksums.md)
+- [One member's word decided what a job computed](bug-one-member-decided-a-job.md)
 - [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)

@@ -37,3 +37,4 @@ Whoever edits a record by hand must leave them off too. A coordinator that reads
 | `test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k` | That release wrote `k` once. |
 
 Having two members answer every transaction would close all three, except where etcd has one member. That was not tried.
+But [two members now vouch for a job](bug-one-member-decided-a-job.md), so the last two stay only where no member that is well can be asked.

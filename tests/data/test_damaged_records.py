@@ -273,7 +273,7 @@ def queue_behind_another(rig, dataset: str, k: int):
     return held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revision has no checksum, and one witness")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member is well, so none can outvote it")
 def test_no_job_leaves_out_a_batch_for_two_damaged_revisions(rig):
     rig.client.ingest("two-revisions", rig.points(100), batch="monday")
     tuesday = rig.client.ingest("two-revisions", rig.points(50, 100), batch="tuesday")
@@ -287,7 +287,7 @@ def test_no_job_leaves_out_a_batch_for_two_damaged_revisions(rig):
     assert is_refused_or_gives(rig, "two-revisions", points=150, k=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an earlier release wrote k only once")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member is well, so none can outvote it")
 def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(rig):
     rig.client.ingest("earlier-k", rig.points(100))
     held = queue_behind_another(rig, "earlier-k", k=3)

@@ -193,3 +193,73 @@ def test_an_unreadable_dropped_batch_holds_up_no_collection(start_rig):
     rig.etcd.txn(then=[Put(keys.dropped("cards", "batch-cards-0"), None)._replace(text="{|")])
     for node in [*rig.config.nodes] * 2:  # A pass that began before the damage may take the first bait.
         rig.wait_for_a_collection(node)
+
+
+def damage_record(rig, host: str, key: str, good: bytes, bad: bytes) -> None:
+    """Returns once the member gives that record otherwise than it did, and just after it was last compared."""
+    note = rig.cluster.dir / host / "etcd/data/agreed.json"
+    rig.until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == 3)
+    member = connect_to(rig.config, [host], patience=120)
+    before = member.get(key)
+    rig.until(lambda: overwrite(rig, host, good, bad) or member.get(key) != before)
+
+
+def waiting_job(start_rig):
+    """Three members, and the job `night` with k = 3, whose 150 points are in two batches. Returns the rig, the host
+    of the coordinator's member, and a path to unlink for the job to start."""
+    rig = start_rig(3)
+    while rig.etcd.put("filler", 0) < 128:  # From here on a revision takes two bytes.
+        pass
+    rig.client.ingest("cards", rig.points(100), batch="monday")
+    rig.client.ingest("cards", rig.points(50, 100), batch="tuesday")
+    rig.client.ingest("other", rig.points(10))
+    rig.arm("commit.before")
+    client.submit(rig.etcd, "ahead", "other", JobOptions(k=2))
+    held = rig.caught("commit.before")
+    client.submit(rig.etcd, "night", "cards", JobOptions(k=3))
+    return rig, f"host{rig.etcd.get(records.COORDINATOR).value['pid'] % 3}", held
+
+
+def make_tuesday_seem_later(rig, host: str) -> None:
+    """Damages the revisions that created its record and its manifest. In the database each follows its key."""
+    batch = keys.batch("cards", "tuesday")
+    for key in (batch, keys.manifest(rig.etcd.get(batch).value["folder"])):
+        high, low = divmod(rig.etcd.get(key).created, 128)
+        field = key.encode() + b"\x10"
+        damage_record(rig, host, key, field + bytes([low | 128, high]), field + bytes([low | 128, high | 64]))
+
+
+def outcome(rig, held, host: str) -> tuple[int, int] | str:
+    """Lets `night` start. Gives its points and its k, or its error, as a member other than `host` has them."""
+    well = connect_to(rig.config, [name for name in rig.config.hosts if name != host], patience=120)
+    held.unlink()
+    rig.until(lambda: not records.find(well, "night").is_active)
+    job = records.find(well, "night")
+    return job.error or (job.summary["points"], job.summary["k"])
+
+
+def test_two_damaged_revisions_in_the_coordinators_member_are_outvoted(start_rig):
+    rig, host, held = waiting_job(start_rig)
+    make_tuesday_seem_later(rig, host)
+    assert outcome(rig, held, host) == (150, 3)
+
+
+def test_a_drop_and_a_purge_that_read_two_damaged_revisions_take_no_batch_from_a_job(start_rig):
+    """The drop copies one of them to every member, so the job cannot run."""
+    rig, host, held = waiting_job(start_rig)
+    make_tuesday_seem_later(rig, host)
+    datasets.drop(asking_first(rig, host), "cards", ["tuesday"])
+    datasets.purge_dropped(asking_first(rig, host))
+    found = outcome(rig, held, host)
+    assert found == (150, 3) or "etcd is damaged" in found
+
+
+def test_a_damaged_k_of_a_job_that_an_earlier_release_queued_is_outvoted(start_rig):
+    rig, host, held = waiting_job(start_rig)
+    rig.etcd.put(keys.pin("cards", "night"), {})
+    as_an_earlier_release_wrote_it(rig, keys.JOBS + "night")
+    damage_record(rig, host, keys.JOBS + "night", b'"k":3', b'"k":2')
+    # The coordinator has the jobs in memory. A change that it cannot read has it load them again.
+    rig.etcd.txn(then=[Put(keys.JOBS + "unreadable", None)._replace(text="{|")])
+    rig.etcd.delete(keys.JOBS + "unreadable")
+    assert outcome(rig, held, host) == (150, 3)

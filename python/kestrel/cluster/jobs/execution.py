@@ -15,7 +15,7 @@ from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs import question, records
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
@@ -64,8 +64,9 @@ class Execution:
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
         _check_options(job.options)
-        snapshot, excluded = self._snapshot(job.dataset, job.id), self._excluded()
+        job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
+        excluded = self._excluded()
         if not is_takeover:
             try:
                 refuse_repeated_keys(self._context, snapshot, lambda: is_over(job))

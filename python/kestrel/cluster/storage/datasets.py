@@ -8,7 +8,19 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cache
 
-from kestrel.cluster.etcd import Absent, Clause, Created, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.etcd import (
+    Absent,
+    Clause,
+    Created,
+    Delete,
+    Entry,
+    Etcd,
+    Get,
+    Modified,
+    Put,
+    Unchanged,
+    majority,
+)
 from kestrel.cluster.storage import catalog, keys, twins
 from kestrel.cluster.storage.manifest import Batch, Manifest, Result, unpack
 from kestrel.errors import ConflictError, DataLostError, InputError, NotFoundError, UnavailableError
@@ -257,9 +269,26 @@ def purge_dropped(etcd: Etcd) -> None:
         if not _is_held(entry, pins) and not _was_given_to_a_job(etcd, entry, pins, jobs()):
             if batch.kept and ((folders := reported(dataset)) is None or batch.folder in folders):
                 continue
+            if _do_other_members_object(etcd, entry, jobs()):
+                continue
             writes = [Delete(entry.key), *catalog.discard_folder(batch.folder)]
             unchanged = [Modified(entry.key, entry.modified), Unchanged(keys.pin(dataset), outcome.revision)]
             etcd.txn(unchanged, writes, idempotent=True)
+
+
+def _do_other_members_object(etcd: Etcd, dropped: Entry, jobs: list[Entry]) -> bool:
+    """Two damaged revisions in one member could pass both checks, and a purge would leave no trace of the batch."""
+    dataset = dropped.key.split("/")[1]
+    waiting = (job for job in jobs if job.value.get("state") != "committed")
+    if not any(job.value.get("dataset") == dataset for job in waiting):
+        return False
+
+    def is_given(member: Etcd) -> bool:
+        gets = [Get(dropped.key), Get(keys.pin(dataset), prefix=True), Get(keys.JOBS, prefix=True)]
+        found, pins, jobs = catalog.read(member, gets).reads
+        return any(_was_given_to_a_job(member, entry, pins, jobs) for entry in found)
+
+    return majority.answer(etcd, is_given, own=False) is not False
 
 
 def _was_given_to_a_job(etcd: Etcd, dropped: Entry, pins: list[Entry], jobs: list[Entry]) -> bool:
