@@ -9,6 +9,9 @@
 The first member has another host fetch each, after `repair_after_seconds`, and once no node is unheard of since the restore. Counting without repairing would have left an operator who waits for
 a clear `status` before adopting to wait for ever. For the same reason a file that no node shows is counted only while a node that has the folder does not answer.
 
+A new holder first gets the label, and the mark that the folder was sealed. The first form of this fix copied only the files, so once both first disks had gone,
+a second restore took the batch for one that was never finished, and a job left it out. It also made a needless third copy if a first holder was slow to report, so those are now asked too.
+
 Nothing is deleted. The collector keeps the new copy because the catalog has the label, and repair removes any spare after adoption. The metric `kestrel_orphans` is among the alerts.
 
 An orphan without a label cannot be counted, since nothing says what it should hold. It was never acknowledged, or was written by an earlier release, or has lost both labels.

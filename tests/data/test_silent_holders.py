@@ -88,6 +88,7 @@ def test_the_read_only_credential_gets_a_status_while_the_first_host_is_silent(s
 
 
 def test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks(start_rig, tmp_path):
+    """And a second restore, after which only the disks can say what it is."""
     rig = start_rig(4, lease_seconds=4)
     rig.kestrel("backup", tmp_path / "backup")
     rig.client.ingest("cards", rig.points(500))
@@ -113,6 +114,8 @@ def test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks(start_
         assert status_with_every_node()["short_of_copies"] or copies >= 2
         held.unlink()
         rig.until(lambda: not status_with_every_node()["short_of_copies"])
+    rig.kestrel("restore", tmp_path / "backup", "--overwrite")
+    status_with_every_node()
     rig.kestrel("orphans", "adopt", "--all")
     assert len(rig.client.run("cards", "job", k=2).to_arrow()) == 500
     rig.until(rig.is_settled)

@@ -67,7 +67,7 @@ def store_label(client: StoreClient, etcd: Etcd, folder: str, sealing: Sequence[
     values = {write.key: json.loads(write.text) for write in sealing if write.verb == "put"}
     records = {key: values[key] for key in values[keys.known(folder)]}
     label = {"manifest": values[keys.manifest(folder)], "records": records}
-    name, data = f"{folder}/{_WRITERS_LABEL}{_checksum(label)[:16]}", _encode(label).encode()
+    name, data = _as_a_writers(folder, label)
 
     members, draining = membership.members(etcd), catalog.draining(etcd)
     holders = [node for file in Manifest.decode(label["manifest"]).files for node in file.nodes]
@@ -104,6 +104,17 @@ def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest
     told = set(in_parallel(tell, {node for file in manifest.files for node in file.nodes} & members.keys()))
     if any(told.isdisjoint(file.nodes) for file in manifest.files):
         raise explain(f"{manifest.owner} is recorded, but its holders have stopped answering", errors)
+
+
+def pass_on(client: StoreClient, peer: tuple[str, str], folder: str, label: dict, was_sealed: bool) -> None:
+    """Gives a new holder of an orphan what the first ones have. The catalog's word would not outlast another restore."""
+    if was_sealed:
+        client.put(peer, f"{folder}/{_WRITERS_MARK}", folder.encode())
+    client.put(peer, *_as_a_writers(folder, label))
+
+
+def _as_a_writers(folder: str, label: dict) -> tuple[str, bytes]:
+    return f"{folder}/{_WRITERS_LABEL}{_checksum(label)[:16]}", _encode(label).encode()
 
 
 def _checksum(label: dict) -> str:

@@ -9,11 +9,12 @@ import logging
 import random
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from functools import cache
 from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.etcd import Etcd, Get
-from kestrel.cluster.storage import catalog, keys
+from kestrel.cluster.storage import catalog, keys, labels, orphans
 from kestrel.cluster.storage.manifest import COPY_COUNT, Manifest
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.cluster.storage.repair import Absences, Repair
@@ -31,6 +32,7 @@ _TARGETS_TRIED = 3
 class LoneFile(NamedTuple):
     """A file of an orphan that at most one host has shown."""
 
+    folder: str
     path: str
     checksum: str
     holders: list[Member]
@@ -39,10 +41,14 @@ class LoneFile(NamedTuple):
 def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Member]) -> list[LoneFile]:
     """Of the orphans that have labels. A file that no node shows counts only while one that has the folder is silent."""
     gets = [Get(keys.LABELS, prefix=True), Get(keys.ORPHANS, prefix=True, keys_only=True)]
-    labels, shares = etcd.txn(then=gets, fast=True).reads
-    manifests = {label.key.removeprefix(keys.LABELS): label.value["manifest"] for label in labels}
-    reported = (share.key.removeprefix(keys.ORPHANS).split("/") for share in shares)
-    asked = [(folder, node) for folder, node in reported if folder in manifests]
+    labelled, shares = etcd.txn(then=gets, fast=True).reads
+    files = {e.key.removeprefix(keys.LABELS): Manifest.decode(e.value["manifest"]).files for e in labelled}
+    reported = {tuple(share.key.removeprefix(keys.ORPHANS).split("/")) for share in shares}
+    # These may have yet to report it.
+    first = {
+        (folder, node) for folder in files for file in files[folder] for node in file.nodes if node in members
+    }
+    asked = [(folder, node) for folder, node in reported | first if folder in files]
     client = client.impatient(timeout=_LISTING_SECONDS)
 
     def listing(question: tuple[str, str]) -> list[_native.StoredFile] | None:
@@ -53,16 +59,16 @@ def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Me
 
     held, in_doubt = defaultdict(list), set()
     for (folder, node), found in zip(asked, in_parallel(listing, asked, NODES_ASKED_AT_ONCE), strict=True):
-        if found is None:
+        if found is None and (folder, node) in reported:
             in_doubt.add(folder)
         for file in found or ():
             held[file.name, file.checksum].append(members[node])
     lone = []
-    for folder, manifest in manifests.items():
-        for file in Manifest.decode(manifest).files:
+    for folder, listed in files.items():
+        for file in listed:
             holders = held[file.path(folder), file.checksum]
             if len({member.host for member in holders}) < COPY_COUNT and (holders or folder in in_doubt):
-                lone.append(LoneFile(file.path(folder), file.checksum, holders))
+                lone.append(LoneFile(folder, file.path(folder), file.checksum, holders))
     return lone
 
 
@@ -80,7 +86,7 @@ class OrphanRepair:
 
     def run(self, repair: Repair, is_outdated: Callable[[], bool]) -> None:
         """Gives each lone file a second host. It waits for the nodes that have not been up since a restore."""
-        gets = [Get(keys.ORPHANS, prefix=True, keys_only=True), Get(keys.UNHEARD, prefix=True)]
+        gets = [Get(keys.ORPHANS, prefix=True), Get(keys.UNHEARD, prefix=True)]
         shares, unheard = self._etcd.txn(then=gets, fast=True).reads
         if not shares or catalog.unheard_hosts(unheard):
             return
@@ -94,22 +100,37 @@ class OrphanRepair:
         self._absences.forget(self._waiting - paths)
         self._waiting = paths
         due = [file for file in lone if not self._absences.may_return(file.path)]
+        sealed = orphans.once_sealed(shares)
+
+        @cache
+        def introduce(folder: str, target: Member) -> bool:
+            """False if it is an orphan no longer."""
+            if label := self._etcd.get(keys.label(folder), fast=True):
+                labels.pass_on(repair.client, target.peer, folder, label.value, folder in sealed)
+            return bool(label)
+
         for file in due:
             if is_outdated():
                 return
-            _copy(repair, file)
+            _copy(repair, file, introduce)
         if len(due) == len(lone):
             self._passes_to_skip = _PASSES_SKIPPED
 
 
-def _copy(repair: Repair, file: LoneFile) -> None:
-    """Its targets come in the same order each time, since a new holder counts only once it has reported the folder."""
+def _copy(repair: Repair, file: LoneFile, introduce: Callable[[str, Member], bool]) -> None:
+    """Its first target is the same each time, since a new holder counts only once it has reported the folder.
+
+    The others are not, or a full host could keep a file short for good.
+    """
     members, host = sorted(repair.members.values()), file.holders[0].host
     targets = [member for member in members if member.host != host and member.name not in repair.draining]
     random.Random(file.path).shuffle(targets)
+    targets[1:] = random.sample(targets[1:], len(targets[1:]))
     for target in targets[:_TARGETS_TRIED]:
         _native.failpoint("repair.before_copy")
         try:
+            if not introduce(file.folder, target):
+                return
             repair.client.copy(
                 target.peer, file.path, file.checksum, [member.peer for member in file.holders]
             )
