@@ -6,7 +6,8 @@
 **Cause.** `status` and repair both go by the catalog's lists of copies, and an orphan has none.
 
 **Fix.** An orphan's label names its files, and the nodes that have reported the folder are asked which of those they hold. `status` adds the ones that are on one host to `short_of_copies`.
-The first member has another host fetch each, after `repair_after_seconds`, and once no node is unheard of since the restore. Counting without repairing would have left an operator who waits for
+The first member has another host fetch each, after `repair_after_seconds`, and once no node is unheard of since the restore.
+While some node is away it waits five minutes, since that node may have the second copy, and a needless one would stay until adoption. Counting without repairing would have left an operator who waits for
 a clear `status` before adopting to wait for ever. For the same reason a file that no node shows is counted only while a node that has the folder does not answer.
 
 A new holder first gets the label, and the mark that the folder was sealed. The first form of this fix copied only the files, so once both first disks had gone,

@@ -140,7 +140,7 @@ class _Maintenance:
         keep_running(
             "rescue", self._run_rescue, self._closed, pause=context.config.settings.maintenance_seconds
         )
-        self._orphan_repair = OrphanRepair(context.etcd, context.config.settings.repair_after_seconds)
+        self._orphan_repair = OrphanRepair(context.config, context.etcd)
         keep_running(
             "orphans", self._repair_orphans, self._closed, pause=context.config.settings.maintenance_seconds
         )

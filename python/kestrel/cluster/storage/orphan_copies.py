@@ -7,17 +7,19 @@ them as it keeps the first ones, since the catalog has the orphan's label. Repai
 import contextlib
 import logging
 import random
+import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import cache
 from typing import NamedTuple
 
 from kestrel import _native
+from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.storage import catalog, keys, labels, orphans
 from kestrel.cluster.storage.manifest import COPY_COUNT, Manifest
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
-from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.cluster.storage.repair import Repair
 from kestrel.core.parallel import in_parallel
 from kestrel.runtime.member import Member
 
@@ -27,6 +29,9 @@ log = logging.getLogger(__name__)
 _LISTING_SECONDS = 5.0
 _PASSES_SKIPPED = 15
 _TARGETS_TRIED = 3
+#: The least grace while a node that may have the second copy is away. A needless copy would stay until adoption,
+#: and keep its holder from being drained.
+_ABSENCE_SECONDS_MIN = 300.0
 
 
 class LoneFile(NamedTuple):
@@ -36,6 +41,8 @@ class LoneFile(NamedTuple):
     path: str
     checksum: str
     holders: list[Member]
+    #: Whether every node that was asked about its folder has answered.
+    is_sure: bool
 
 
 def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Member]) -> list[LoneFile]:
@@ -57,10 +64,12 @@ def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Me
             return client.list(members[node].peer, folder) if node in members else None
         return None
 
-    held, in_doubt = defaultdict(list), set()
+    held, unanswered, in_doubt = defaultdict(list), set(), set()
     for (folder, node), found in zip(asked, in_parallel(listing, asked, NODES_ASKED_AT_ONCE), strict=True):
-        if found is None and (folder, node) in reported:
-            in_doubt.add(folder)
+        if found is None:
+            unanswered.add(folder)
+            if (folder, node) in reported:
+                in_doubt.add(folder)
         for file in found or ():
             held[file.name, file.checksum].append(members[node])
     lone = []
@@ -68,18 +77,19 @@ def lone_files(client: _native.StoreClient, etcd: Etcd, members: Mapping[str, Me
         for file in listed:
             holders = held[file.path(folder), file.checksum]
             if len({member.host for member in holders}) < COPY_COUNT and (holders or folder in in_doubt):
-                lone.append(LoneFile(folder, file.path(folder), file.checksum, holders))
+                lone.append(
+                    LoneFile(folder, file.path(folder), file.checksum, holders, folder not in unanswered)
+                )
     return lone
 
 
 class OrphanRepair:
     """Run by one member at a time, though two at once would only make spare copies."""
 
-    def __init__(self, etcd: Etcd, grace_seconds: float) -> None:
-        self._etcd = etcd
-        #: Of each lone file's second holder, whose name is not known.
-        self._absences = Absences(grace_seconds)
-        self._waiting: set[str] = set()
+    def __init__(self, config: Config, etcd: Etcd) -> None:
+        self._config, self._etcd = config, etcd
+        #: Since when each file has been lone, by its path and its grace.
+        self._since: dict[tuple[str, float], float] = {}
         self._circumstances: object = None
         #: Listing every orphan is costly, so it is rare while nothing changes.
         self._passes_to_skip = 0
@@ -89,6 +99,7 @@ class OrphanRepair:
         gets = [Get(keys.ORPHANS, prefix=True), Get(keys.UNHEARD, prefix=True)]
         shares, unheard = self._etcd.txn(then=gets, fast=True).reads
         if not shares or catalog.unheard_hosts(unheard):
+            self._since = {}
             return
         if (circumstances := (repair.members, repair.draining, shares)) != self._circumstances:
             self._circumstances, self._passes_to_skip = circumstances, 0
@@ -96,10 +107,7 @@ class OrphanRepair:
             self._passes_to_skip -= 1
             return
         lone = [file for file in lone_files(repair.client, self._etcd, repair.members) if file.holders]
-        paths = {file.path for file in lone}
-        self._absences.forget(self._waiting - paths)
-        self._waiting = paths
-        due = [file for file in lone if not self._absences.may_return(file.path)]
+        due = self._past_their_grace(repair, lone)
         sealed = orphans.once_sealed(shares)
 
         @cache
@@ -113,8 +121,21 @@ class OrphanRepair:
             if is_outdated():
                 return
             _copy(repair, file, introduce)
-        if len(due) == len(lone):
+        if len(due) == len(lone) or not self._are_all_up(repair):
             self._passes_to_skip = _PASSES_SKIPPED
+
+    def _are_all_up(self, repair: Repair) -> bool:
+        return all(node in repair.members or node in repair.draining for node in self._config.nodes)
+
+    def _past_their_grace(self, repair: Repair, lone: list[LoneFile]) -> list[LoneFile]:
+        short, now = self._config.settings.repair_after_seconds, time.monotonic()
+        are_all_up = self._are_all_up(repair)
+        waits = [
+            (file.path, short if are_all_up and file.is_sure else max(short, _ABSENCE_SECONDS_MIN))
+            for file in lone
+        ]
+        self._since = {wait: self._since.get(wait, now) for wait in waits}
+        return [file for file, wait in zip(lone, waits, strict=True) if now - self._since[wait] >= wait[1]]
 
 
 def _copy(repair: Repair, file: LoneFile, introduce: Callable[[str, Member], bool]) -> None:
