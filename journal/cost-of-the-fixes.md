@@ -38,4 +38,16 @@ The difference was not split among the fixes; the entries of [mapped writes](bug
 
 These twelve results also had one digest. The later fixes added no cost that this can show.
 
-**What it leaves out.** Both later commits also have the faster search of `04d7567`, which may hide a cost in `run`. Fixes after `93447ac` were not timed, nor was anything with keys, in a bucket, on Ray, or at the full load.
+**Last, at `7c70ddf`,** which also has checksums on etcd's records, asks two members about each job, and has `status` ask every node.
+
+| Seconds: median (range) | `6ea3dbd` | `7c70ddf` |
+|---|---|---|
+| `ingest` | 1.8 (1.8 to 3.3) | 4.4 (4.4 to 5.1) |
+| `run` | 29.4 (27.8 to 33.8) | 28.9 (28.4 to 29.8) |
+| `status` | 0.3 | 0.3 |
+| `export` | 3.2 (3.0 to 3.3) | 4.2 (4.1 to 4.3) |
+| Replication | 1.64 to 1.71 | 1.58 to 1.59 |
+
+All six results had one digest. `ingest` now takes 2.4 times as long as it did, where it took 1.8 times at `93447ac`. Which fix added that was not found out.
+
+**What it leaves out.** The later commits also have the faster search of `04d7567`, which may hide a cost in `run`. Nothing was timed with keys, in a bucket, on Ray, or at the full load.

@@ -45,7 +45,6 @@ class Cluster:
         self.hosts = [Host(number) for number in range(rng.choice([5, 6, 7] if large else [3, 4, 4]))]
         self.shared_host = rng.choice(self.hosts)
         self.failpoints = Failpoints(SCRATCH / "failpoints")
-        self.is_impatient = settings == IMPATIENT_WITH_DISKS
         self._kestrel = kestrel
         self._logs = logs
         self._supervisors: dict[Host, subprocess.Popen] = {}

@@ -45,12 +45,13 @@ SLOW_DISK_SECONDS = 2.5
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, workload: Workload):
+    def __init__(self, cluster: Cluster, workload: Workload, is_lagging: bool = False):
         self.cluster = cluster
         self.workload = workload
         self.client = replace(workload.client, name="nemesis")
         self.history = self.client.history
         self.failpoints = cluster.failpoints
+        self._longest_ambush = SLOW_DISK_SECONDS if is_lagging else math.inf
         self._status: dict = {}
         self._struck: set[Fault] = set()
         self._failpoint_locks = defaultdict(threading.Lock)
@@ -275,8 +276,8 @@ class Nemesis:
             job = workload.new_job(rng, regions=2)
             store, pace = (lambda: self.client.run(job, workload.jobs[job])), 0.2
         everything = Victim(cluster.hosts)
-        point, longest = "store.before_sync", SLOW_DISK_SECONDS if cluster.is_impatient else math.inf
-        hindrance = partial(self.failpoints.gate, one_through_every=pace, longest=longest)
+        point = "store.before_sync"
+        hindrance = partial(self.failpoints.gate, one_through_every=pace, longest=self._longest_ambush)
         if fault.action == SLOW_COPY:
             point, hindrance = "store.read", partial(self.failpoints.slow, seconds=SLOW_DISK_SECONDS)
         with self._failpoint_locks[point], self.having(cluster.hosts):

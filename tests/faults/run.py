@@ -38,7 +38,7 @@ def run_in_sandbox(seed: int, kestrel: Path, folder: Path) -> None:
     workload = Workload(
         Client("first", kestrel, cluster.environment, "d", points, history, PATIENCE_SECONDS), seed
     )
-    nemesis = Nemesis(cluster, workload)
+    nemesis = Nemesis(cluster, workload, schedule.is_lagging(seed))
     try:
         cluster.found()
         nemesis.recover()
