@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from kestrel import errors
+from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.corruption import CorruptionCheck
 from kestrel.cluster.etcd.ctl import etcdctl
@@ -130,6 +131,33 @@ def test_two_members_that_differ_stop_answering_until_the_third_can_decide(start
         until(is_decided)
     cluster.wait_for(lambda status: len(voters(status)) == 3)
     assert value_on(cluster, "host1") == GOOD and not kept_aside(cluster, "host0")
+
+
+def test_a_member_returns_although_the_one_that_it_asks_first_cannot_read_the_list_of_members(start_cluster):
+    """Until it has, the other two differ and nothing decides between them."""
+    cluster = start_cluster(3)
+    wait_until_all_have_agreed(cluster)
+    crash(cluster, "host2")
+    good, first = b'"hosts":["host0"', connect_to(cluster.config, ["host0"], patience=120)
+
+    def is_garbled() -> bool:
+        with (
+            open(cluster.dir / "host0/etcd/data/member/snap/db", "r+b") as file,
+            mmap.mmap(file.fileno(), 0) as data,
+        ):
+            while (at := data.find(good)) >= 0:
+                data[at + good.index(b":")] = ord(";")
+        try:
+            return not first.get(DESIRED_MEMBERS)
+        except Garbled:
+            return True
+
+    until(is_garbled)
+    with starting(cluster):
+        until(lambda: kept_aside(cluster, "host0"))
+    cluster.up()
+    cluster.wait_for(lambda status: len(voters(status)) == 3)
+    assert not kept_aside(cluster, "host1")
 
 
 def test_a_member_that_was_filled_is_a_witness_again_once_it_has_agreed(start_cluster, tmp_path):

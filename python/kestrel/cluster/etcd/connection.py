@@ -34,9 +34,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
         return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
-    etcd = connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
-    etcd.member_clients = cache(lambda: [connect_to(config, [host.name], 0).client for host in hosts])
-    return etcd
+    return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
@@ -51,7 +49,11 @@ def request_bytes_max(config: Config) -> int:
 
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
-    return connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+    etcd = connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+    if len(hosts) > 1:
+        each = [name for name in config.hosts if name in hosts]
+        etcd.member_clients = cache(lambda: [connect_to(config, [name], 0).client for name in each])
+    return etcd
 
 
 def connect_urls(config: Config, urls: list[str], patience: float, fence: Fence | None = None) -> Etcd:
