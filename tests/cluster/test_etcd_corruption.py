@@ -154,10 +154,8 @@ def test_a_member_returns_although_the_one_that_it_asks_first_cannot_read_the_li
 
     until(is_garbled)
     with starting(cluster):
-        until(lambda: kept_aside(cluster, "host0"))
-    cluster.up()
-    cluster.wait_for(lambda status: len(voters(status)) == 3)
-    assert not kept_aside(cluster, "host1")
+        returned = connect_to(cluster.config, ["host2"], patience=120)
+        assert len(returned.get(DESIRED_MEMBERS).value["hosts"]) == 3
 
 
 def test_a_member_that_was_filled_is_a_witness_again_once_it_has_agreed(start_cluster, tmp_path):

@@ -128,14 +128,14 @@ class OrphanRepair:
         return all(node in repair.members or node in repair.draining for node in self._config.nodes)
 
     def _past_their_grace(self, repair: Repair, lone: list[LoneFile]) -> list[LoneFile]:
+        """The long wait runs throughout, or a node that comes and goes would begin it anew for ever."""
         short, now = self._config.settings.repair_after_seconds, time.monotonic()
-        are_all_up = self._are_all_up(repair)
-        waits = [
-            (file.path, short if are_all_up and file.is_sure else max(short, _ABSENCE_SECONDS_MIN))
-            for file in lone
-        ]
+        waits = [(file.path, max(short, _ABSENCE_SECONDS_MIN)) for file in lone]
+        if self._are_all_up(repair):
+            waits += [(file.path, short) for file in lone if file.is_sure]
         self._since = {wait: self._since.get(wait, now) for wait in waits}
-        return [file for file, wait in zip(lone, waits, strict=True) if now - self._since[wait] >= wait[1]]
+        due = {path for (path, grace), since in self._since.items() if now - since >= grace}
+        return [file for file in lone if file.path in due]
 
 
 def _copy(repair: Repair, file: LoneFile, introduce: Callable[[str, Member], bool]) -> None:
