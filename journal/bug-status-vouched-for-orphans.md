@@ -19,5 +19,6 @@ An orphan without a label cannot be counted, since nothing says what it should h
 So while there are orphans, `status` says only that no file is known to be short.
 
 **Test.** `test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+The test after it shows that a node which comes and goes does not restart the five minutes, as it did at first.
 
 **Cost.** One more read of etcd for `status`, and for one node in each pass. While there are orphans, `status` lists each on its holders, and waits up to five seconds for one whose disk is stuck.

@@ -1,14 +1,18 @@
 """A lease outlasts the loss of its host, so `status` and a commit count a copy only if its holder answers."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
+from dataclasses import replace
 
 import pytest
 from kestrel.cluster import membership, web
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import keys
+from kestrel.cluster.storage import keys, orphan_copies
+from kestrel.cluster.storage.disk import Disk
+from kestrel.cluster.storage.repair import Absences, Repair
 
 
 def with_a_batch(start_rig, **settings):
@@ -119,6 +123,33 @@ def test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks(start_
     rig.kestrel("orphans", "adopt", "--all")
     assert len(rig.client.run("cards", "job", k=2).to_arrow()) == 500
     rig.until(rig.is_settled)
+
+
+def test_a_node_that_comes_and_goes_does_not_put_off_the_repair_of_an_orphan_for_ever(
+    start_rig, tmp_path, monkeypatch
+):
+    """The nodes would wait too long, so the test makes the passes itself, with shorter waits."""
+    rig = start_rig(4, lease_seconds=4, repair_after_seconds=1000)
+    rig.kestrel("backup", tmp_path / "backup")
+    rig.client.ingest("cards", rig.points(500))
+    ((name, holders),) = rig.listed().items()
+    rig.kestrel("restore", tmp_path / "backup", "--overwrite")
+    rig.until(lambda: len(rig.etcd.list(keys.ORPHANS)) == 2 and not rig.etcd.list(keys.UNHEARD))
+    rig.path(holders[0], name).unlink()
+
+    monkeypatch.setattr(orphan_copies, "_ABSENCE_SECONDS_MIN", 2.0)
+    config = replace(rig.config, settings=replace(rig.config.settings, repair_after_seconds=1))
+    orphan_repair, client = orphan_copies.OrphanRepair(config, rig.etcd), config.store_client()
+    fickle = min(config.nodes.keys() - set(holders))
+    absentees, disk = itertools.cycle([None, fickle]), Disk(config.nodes[holders[1]].dir)
+
+    def is_repaired() -> bool:
+        away = next(absentees)
+        members = {node: member for node, member in membership.members(rig.etcd).items() if node != away}
+        orphan_repair.run(Repair(holders[1], members, (), Absences(1), disk, client), lambda: False)
+        return sum(rig.path(node, name).exists() for node in config.nodes) >= 2
+
+    rig.until(is_repaired)
 
 
 @pytest.mark.xfail(
