@@ -43,7 +43,9 @@ class RayHost:
         raylet = ray_launch.start_raylet(self._registry, head.created, head.value, self._env)
 
         def replaced(keys: dict) -> bool:
-            return HEAD_KEY not in keys or keys[HEAD_KEY].created != head.created
+            """A restore sets the revisions back, so the next head may have the same epoch, but not the same lease."""
+            now = keys.get(HEAD_KEY)
+            return not now or (now.created, now.lease) != (head.created, head.lease)
 
         while raylet.alive and not self._head.wait(replaced, 0.5):
             pass
