@@ -21,6 +21,8 @@ SUBNET = "10.201.0"
 CLIENTS_ADDRESS = f"{SUBNET}.254"
 DISK_BYTES = 8 << 30  # sparse
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
+#: Attaching and detaching take a fraction of a second, unless strace hangs.
+STRACE_SECONDS = 20
 
 
 def sh(*command: object, stdin: str | None = None) -> None:
@@ -214,9 +216,15 @@ class Host:
         command = ["strace", *options, *(f"--attach={pid}" for pid in pids)]
         log = self.root / "strace.log"
         with log.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as strace:
+            deadline = time.monotonic() + STRACE_SECONDS
             while log.read_text().count("\n") < len(pids) and strace.poll() is None:
+                if time.monotonic() > deadline:  # It may never report a process that has ended meanwhile.
+                    break
                 time.sleep(0.02)
             try:
                 yield
             finally:
                 strace.terminate()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    strace.wait(STRACE_SECONDS)
+                strace.kill()  # The kernel then lets go of whatever it still traces.
