@@ -10,3 +10,7 @@ A host that reloaded the key only after the new election took the new head for t
 **Test.** `tests/cluster/test_head_epoch.py`. It fails without the fix.
 
 **Cost.** None.
+
+**What is left.** Whoever tried to break this found that the old head itself may not step down. A restore revokes only the leases that have keys, and a host that was a mere candidate at the backup
+has one without. If it has since become the head, it watches that lease, not the key, and goes on. With every candidate in that state, a lost head was replaced only after 47 s.
+No fix was tried. It is a known issue, and the second test of that file shows it.
