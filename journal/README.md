@@ -284,6 +284,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
+- [Five fault tests had become less strict](bug-fault-tests-less-strict.md)
+- [A test of stealing lost a race with its own second look](bug-stealing-test-looked-twice.md)
 - [Pinned seeds of the simulation no longer reached their bugs](bug-pinned-seeds-drifted.md)
 - [One damaged member of etcd failed a job, although two were well](bug-damaged-member-failed-a-job.md)
 - [A record of etcd that was no longer JSON was called a bug](bug-unreadable-record.md)

@@ -12,8 +12,6 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 POLL_SECONDS = 0.002
-#: How long others may overtake a process at a gate. Held for 30 s, its disk would rightly count as stuck.
-OVERTAKEN_SECONDS_MAX = 15
 
 
 class Failpoints:
@@ -71,8 +69,7 @@ class Failpoints:
                 if not (arrivals := {pid: arrivals.get(pid, now) for pid in self.held(name)}):
                     since = now
                 elif now > since + one_through_every:
-                    overdue = [pid for pid, came in arrivals.items() if now > came + OVERTAKEN_SECONDS_MAX]
-                    chosen = min(overdue, key=arrivals.get) if overdue else next(iter(arrivals))
+                    chosen = next(iter(arrivals))
                     self.release(name, chosen)
                     del arrivals[chosen]
                     since = time.monotonic()

@@ -23,6 +23,7 @@ DISK_BYTES = 8 << 30  # sparse
 EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH = 0x8004587D, 2
 #: Attaching and detaching take a fraction of a second, unless strace hangs.
 STRACE_SECONDS = 20
+STRACE_TRIES = 3
 
 
 def sh(*command: object, stdin: str | None = None) -> None:
@@ -50,6 +51,40 @@ def command_line(pid: int) -> str:
     with contextlib.suppress(OSError):
         return Path(f"/proc/{pid}/cmdline").read_text().replace("\0", " ")
     return ""
+
+
+@contextlib.contextmanager
+def tracing(pids: list[int], options: list[str], log: Path) -> Iterator[None]:
+    """Keeps strace on these processes. One that hangs as it attaches is replaced, or the fault would strike nothing."""
+    for _ in range(STRACE_TRIES):
+        if not (pids := list(filter(is_running, pids))):  # Another fault has just ended them all.
+            yield
+            return
+        command = ["strace", "-f", "-o", "/dev/null", *options, *(f"--attach={pid}" for pid in pids)]
+        with log.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as strace:
+            try:
+                if reports_in_time(strace, log, len(pids)):
+                    yield
+                    return
+            finally:
+                strace.terminate()
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    strace.wait(STRACE_SECONDS)
+                strace.kill()  # The kernel then lets go of whatever it still traces.
+    raise TimeoutError(f"strace did not attach to {pids}: {log.read_text()}")
+
+
+def reports_in_time(strace: subprocess.Popen, log: Path, processes: int) -> bool:
+    deadline = time.monotonic() + STRACE_SECONDS
+    while log.read_text().count("\n") < processes and strace.poll() is None:
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True
+
+
+def is_running(pid: int) -> bool:
+    return bool(command_line(pid))
 
 
 class Disk:
@@ -208,23 +243,7 @@ class Host:
     @contextlib.contextmanager
     def tampering_with_syncs(self, pids: list[int], how: str) -> Iterator[None]:
         """Has the kernel fail or delay every sync of these processes; `how` is in strace's terms."""
-        if not pids:  # another fault has just ended them all
-            yield
-            return
         calls = "fsync,fdatasync,syncfs"
-        options = ["-f", "-o", "/dev/null", "-e", f"trace={calls}", "-e", f"inject={calls}:{how}"]
-        command = ["strace", *options, *(f"--attach={pid}" for pid in pids)]
-        log = self.root / "strace.log"
-        with log.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as strace:
-            deadline = time.monotonic() + STRACE_SECONDS
-            while log.read_text().count("\n") < len(pids) and strace.poll() is None:
-                if time.monotonic() > deadline:  # It may never report a process that has ended meanwhile.
-                    break
-                time.sleep(0.02)
-            try:
-                yield
-            finally:
-                strace.terminate()
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    strace.wait(STRACE_SECONDS)
-                strace.kill()  # The kernel then lets go of whatever it still traces.
+        options = ["-e", f"trace={calls}", "-e", f"inject={calls}:{how}"]
+        with tracing(pids, options, self.root / "strace.log"):
+            yield

@@ -346,7 +346,8 @@ class Nemesis:
         Everyone else is held short of the commit, so a job that commits now was committed by the old one.
         """
         name, cluster = "commit.after_last_look", self.cluster
-        with self._failpoint_locks[name], self.having(cluster.hosts), self.alone():
+        # A fault that waited for a commit meanwhile would miss, since the gate holds every coordinator.
+        with self._failpoint_locks["commit.before"], self.having(cluster.hosts), self.alone():
             job = self.workload.new_job(rng)
             with self.failpoints.gate(name):
                 self.workload.spawn(f"bait-{fault.seed}", lambda client, _: self.workload.run(client, job))

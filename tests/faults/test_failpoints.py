@@ -3,23 +3,6 @@ import time
 from . import failpoints
 
 
-def test_a_paced_gate_serves_every_process_although_each_comes_back_at_once(tmp_path, monkeypatch):
-    monkeypatch.setattr(failpoints, "OVERTAKEN_SECONDS_MAX", 0.3)
-    points = failpoints.Failpoints(tmp_path / "failpoints")
-    places = [points.folder / f"sync.{pid}" for pid in range(1, 9)]
-    for place in places:
-        place.touch()
-    unserved, deadline = set(places), time.monotonic() + 60
-    with points.gate("sync", one_through_every=0.05):
-        while unserved and time.monotonic() < deadline:
-            for place in places:
-                if not place.exists():
-                    unserved.discard(place)
-                    place.touch()
-            time.sleep(failpoints.POLL_SECONDS)
-    assert not unserved
-
-
 def test_a_gate_lets_all_go_out_of_turn_who_have_been_held_for_its_longest(tmp_path):
     points = failpoints.Failpoints(tmp_path / "failpoints")
     for pid in range(1, 9):

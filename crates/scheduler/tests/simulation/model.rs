@@ -306,7 +306,7 @@ impl Model {
             (Class::Exchange, ..) if kind.is_durable() => 0.002,
             (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / shuffle as f64,
             (Class::State, 1, Width::Segments) if is_first => 1.0,
-            (Class::State, 1, Width::Regions) if is_first => 1.0,
+            (Class::State, 1, Width::Regions) if is_first && !self.is_divided() => 1.0,
             (Class::State, 1, Width::Parts) if is_first => 0.77,
             (Class::Result, _, Width::Segments) if kind.scores().is_some() => 1.2,
             (Class::State, 2.., _) => 0.15,

@@ -136,6 +136,38 @@ fn helpers_get_no_copies_once_a_new_owner_has_used_up_the_room() {
     simulate(485_003_469);
 }
 
+/// That seed too needs the very same choices. The cause is one step that both finds a new owner and hears of a file that
+/// a helper lacks, which a busy coordinator makes likely.
+#[test]
+fn the_step_that_finds_a_new_owner_leaves_room_for_the_next_loss() {
+    const REGIONS: u32 = 3;
+    let makes_optional_copies = |seed: &u64| {
+        let mut dice = Dice(*seed);
+        let mut model = Model::with_parts(3, 6, 4, REGIONS, 8);
+        (model.hardness, model.spec.max_replication) = (20.0, Some(dice.between(3.75, 4.1)));
+        model.surprises.insert(0, 4.0);
+        let faults = [
+            (Trouble::WorkerRestarts, 0, 13.7, 20.0),
+            (Trouble::WorkerHangs, 4, 14.0, 27.0),
+            (Trouble::Destroy, 3, 14.8, 37.0),
+            (Trouble::WorkerHangs, 2, 25.6, 36.7),
+        ]
+        .map(|(trouble, node, start, end)| Fault {
+            trouble,
+            node,
+            start: start + dice.between(-1.0, 1.0),
+            end,
+        });
+        let mut world = World::new(&model, 1, *seed);
+        world.step_seconds = 0.6;
+        let _ = world.run(&faults);
+        let loss = PARTED_REPLICATION / f64::from(REGIONS);
+        assert!(world.least_room > 0.9 * loss, "seed {seed} left room for {}", world.least_room);
+        world.optional_copies > 0
+    };
+    assert!((0..300).into_par_iter().filter(makes_optional_copies).count() >= 100);
+}
+
 #[test]
 fn a_seed_that_once_failed_for_want_of_the_receipt_of_the_plan_commits() {
     simulate(700_011_173);

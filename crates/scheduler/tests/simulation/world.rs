@@ -50,10 +50,14 @@ pub struct World<'a> {
     adopted: BTreeSet<AttemptId>,
     /// How many steps have ordered optional copies under a limit.
     pub optional_copies: u32,
+    /// The least by which it was projected to end under the limit, at any of those steps.
+    pub least_room: f64,
     /// Files that lost a copy behind their node's back, which no confirmation in the past can know.
     pub lost_unseen: Vec<FileId>,
     /// Faults wait for this round, and count their times from its start.
     pub fault_round: u8,
+    /// How long a busy coordinator lets events pile up between its steps.
+    pub step_seconds: f64,
     /// A new coordinator finds no receipt of this stage.
     pub forgotten_stage: Option<Stage>,
     /// Nor any file of this kind.
@@ -98,8 +102,10 @@ impl<'a> World<'a> {
             barren_turns: 0,
             adopted: BTreeSet::new(),
             optional_copies: 0,
+            least_room: f64::INFINITY,
             lost_unseen: Vec::new(),
             fault_round: 0,
+            step_seconds: 0.0,
             forgotten_stage: None,
             forgotten_kind: None,
             earlier_runs: BTreeMap::new(),
@@ -130,7 +136,7 @@ impl<'a> World<'a> {
         let mut switches: Vec<_> =
             faults.iter().flat_map(|f| [(f.start, *f, true), (f.end, *f, false)]).collect();
         switches.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let (mut faults_from, mut repair_at) = (f64::INFINITY, REPAIR_SECONDS);
+        let (mut faults_from, mut repair_at, mut step_at) = (f64::INFINITY, REPAIR_SECONDS, 0.0);
         while self.now < SECONDS_MAX {
             if self.schedule.as_ref().is_some_and(|schedule| schedule.round() >= self.fault_round) {
                 faults_from = faults_from.min(self.now);
@@ -144,8 +150,11 @@ impl<'a> World<'a> {
                 self.progress.extend(self.schedule.as_ref().map(|schedule| (self.now, schedule.progress())));
                 self.peak_bytes = self.peak_bytes.max(self.stored_bytes());
             }
-            if let Some(ending) = self.coordinate() {
-                return ending;
+            if self.now >= step_at {
+                step_at = self.now + self.step_seconds;
+                if let Some(ending) = self.coordinate() {
+                    return ending;
+                }
             }
             // A job that has outlived all its faults is waiting out a timer.
             let seconds = if self.now < 100.0 { TICK_SECONDS } else { 10.0 * TICK_SECONDS };
@@ -213,6 +222,9 @@ impl<'a> World<'a> {
         let input_bytes = model.spec.input_bytes() as f64;
         let least = progress.replication + self.account.bytes_to_come(model) as f64 / input_bytes;
         assert_eq!(least > limit, progress.is_limit_out_of_reach, "{least} at {} s: {progress:?}", self.now);
+        if !progress.is_limit_out_of_reach {
+            self.least_room = self.least_room.min(limit - progress.expected_replication.unwrap());
+        }
         self.optional_copies += u32::from(!progress.is_limit_out_of_reach);
     }
 
