@@ -193,6 +193,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`status` counted the copies of a host that had just been lost](bug-status-trusted-a-lease.md)
 - [A job committed copies on a host that had just been lost](bug-commit-counted-a-silent-holder.md)
 - [The copies of orphans were neither counted nor repaired](bug-status-vouched-for-orphans.md)
+- [Orphans were not scrubbed](bug-orphans-not-scrubbed.md)
 - [`adopt --all` could prefer a batch that was never acknowledged](bug-cut-short-batch-adopted-first.md)
 - [A dead disk under a running node counted as a copy for ever](bug-dead-disk-counted.md)
 - [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)

@@ -177,8 +177,10 @@ def _orphans(arguments: argparse.Namespace) -> None:
     if action == "copy":
         if len(names) != 2:
             raise InputError("give one orphan and a new local folder: kestrel orphans copy FOLDER OUT")
-        count = orphans.copy(config, etcd, orphans.describe(etcd, names[0]), Path(names[1]))
+        count = orphans.copy(config, etcd, orphan := orphans.describe(etcd, names[0]), Path(names[1]))
         print(f"Wrote {units.format_count(count, 'file')} to {names[1]}.")
+        if not orphan.owner:
+            print("It has no label, so nothing says whether that is all of it.")
         return
     if action == "write-off":
         _write_off(config, etcd, names)

@@ -1,5 +1,6 @@
 """A node's own files, read straight from its disk."""
 
+import contextlib
 import enum
 import logging
 from pathlib import Path
@@ -58,6 +59,21 @@ class Disk:
         except _native.StoreError as error:
             return State.MISSING if error.kind in ("missing", "corrupt") else State.UNREADABLE
         return State.GOOD if found.checksum == file.checksum else State.FOREIGN
+
+    def sizes(self, folder: str) -> dict[str, int]:
+        """The bytes of each file of a folder, by its path. Empty if the folder cannot be listed."""
+        with contextlib.suppress(_native.StoreError):
+            return {file.name: file.bytes for file in self._folder.list(folder)}
+        return {}
+
+    def is_unreadable(self, file: str) -> bool:
+        """Reads every byte, against the file's own checksum. The store sets a corrupt one aside, so that is missing."""
+        try:
+            self._folder.verify(file)
+        except _native.StoreError as error:
+            log.warning("the copy here is not good: %s", error)
+            return error.kind not in ("missing", "corrupt")
+        return False
 
     def delete(self, file_or_folder: str) -> None:
         """Done when it returns. A request over the network could arrive after its fence was lifted."""

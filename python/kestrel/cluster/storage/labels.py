@@ -106,11 +106,14 @@ def store_marks(client: StoreClient, etcd: Etcd, folder: str, manifest: Manifest
         raise explain(f"{manifest.owner} is recorded, but its holders have stopped answering", errors)
 
 
-def pass_on(client: StoreClient, peer: tuple[str, str], folder: str, label: dict, was_sealed: bool) -> None:
+def pass_on(
+    client: StoreClient, peer: tuple[str, str], folder: str, label: dict | None, was_sealed: bool
+) -> None:
     """Gives a new holder of an orphan what the first ones have. The catalog's word would not outlast another restore."""
     if was_sealed:
         client.put(peer, f"{folder}/{_WRITERS_MARK}", folder.encode())
-    client.put(peer, *_as_a_writers(folder, label))
+    if label:
+        client.put(peer, *_as_a_writers(folder, label))
 
 
 def _as_a_writers(folder: str, label: dict) -> tuple[str, bytes]:
@@ -143,7 +146,10 @@ class Labels:
     def __init__(self, etcd: Etcd, node: Node, disk: Disk) -> None:
         self._etcd, self._node, self._disk, self._dir = etcd, node.name, disk, node.dir / "labels"
         self._first_files: dict[str, list[str]] = {}
-        self._reported: set[str] = set()
+        #: What the catalog has been told of each orphan, the one that has waited longest for another look first.
+        self._shares: dict[str, dict] = {}
+        #: The files of each orphan that the scrub could not read.
+        self._unreadable: dict[str, set[str]] = {}
         #: The folders whose writer chose this node for its label, and that have none of the node's own yet.
         self._entrusted: set[str] = set()
         #: The folders whose labels were found good, in that order.
@@ -193,23 +199,49 @@ class Labels:
         return bool(self._disk.size(mark)) and self._disk.read(mark) == folder.encode()
 
     def report(self, orphans: list[str], lease: int) -> None:
-        """Tells the catalog, for as long as `lease` lasts, of the orphans here."""
-        self._reported &= set(orphans)
-        for folder in set(orphans) - self._reported:
+        """Tells the catalog, for as long as `lease` lasts, of the orphans here, and of what changes in them.
+
+        Each call also reads again the label that has waited longest.
+        """
+        self._shares = {folder: share for folder, share in self._shares.items() if folder in orphans}
+        self._unreadable = {folder: paths for folder, paths in self._unreadable.items() if folder in orphans}
+        known = list(self._shares)
+        for folder in set(orphans) - self._shares.keys():
             unknown = [Absent(keys.known(folder)), Absent(keys.stray(folder))]
             self._etcd.txn(unknown, [Put(keys.stray(folder), True)], idempotent=True)
-            share = {"bytes": self._disk.size(folder), "sealed": self.was_sealed(folder)}
-            writes = [Put(keys.orphan(folder, self._node), share, lease)]
-            if label := _decode(folder, self._read(folder)) or self._writers_label(folder):
-                writes.append(Put(keys.label(folder), label))
-                if job := job_in(label):
-                    # Or a drop before the adoption would take the result's kept columns with it.
-                    writes += catalog.pin_kept_columns(keys.orphan_pin(job[0].dataset, folder), job[1])
-            self._etcd.txn(catalog.is_unclaimed(folder), writes, idempotent=True)
-            self._reported.add(folder)
+            self._report(folder, self._disk.size(folder), lease)
             log.warning(
                 "the catalog does not account for %s, which is set aside: see `kestrel orphans`", folder
             )
+        changed = [f for f in known if self._shares[f]["unreadable"] != sorted(self._unreadable.get(f, ()))]
+        for folder in dict.fromkeys(changed + known[:1]):
+            self._shares[folder] = share = self._shares.pop(folder)
+            self._report(folder, share["bytes"], lease)
+
+    def note_scrub(self, path: str, is_unreadable: bool) -> None:
+        """Has the next report say whether the disk refuses to read this file of an orphan."""
+        paths = self._unreadable.setdefault(path.partition("/")[0], set())
+        (paths.add if is_unreadable else paths.discard)(path)
+
+    def _report(self, folder: str, size: int, lease: int) -> None:
+        before = self._shares.get(folder, {})
+        is_sealed = before.get("sealed") or self.was_sealed(folder)
+        if is_sealed and not self._mark_path(folder).exists():
+            with contextlib.suppress(OSError):  # Unlike the writer's, it has no bit that could flip.
+                self._write(self._mark_path(folder), "")
+        label = _decode(folder, self._read(folder)) or self._writers_label(folder)
+        unreadable = sorted(self._unreadable.get(folder, ()))
+        share = {"bytes": size, "sealed": is_sealed, "labelled": bool(label), "unreadable": unreadable}
+        if share == before:
+            return
+        writes = [Put(keys.orphan(folder, self._node), share, lease)]
+        if label:
+            writes.append(Put(keys.label(folder), label))
+            if job := job_in(label):
+                # Or a drop before the adoption would take the result's kept columns with it.
+                writes += catalog.pin_kept_columns(keys.orphan_pin(job[0].dataset, folder), job[1])
+        self._etcd.txn(catalog.is_unclaimed(folder), writes, idempotent=True)
+        self._shares[folder] = share
 
     def _is_current(self, folder: str, manifest: dict) -> bool:
         """Whether the label is whole, has a checksum, and lists the files that the catalog does."""

@@ -132,7 +132,8 @@ class _Maintenance:
         self._closed = threading.Event()
         keep_running("labels", self._save_labels, self._closed, pause=_LABELS_PAUSE_SECONDS)
         self._loaded: dict[str, object] = {}
-        self._unscrubbed: list[Holding] = []
+        #: Each a durable file, or the path of an orphan's, with its size.
+        self._unscrubbed: list[tuple[Holding | str, int]] = []
         self._scrub_credit = 0.0
         self._stuck = _Backoff()
         # On a thread of its own, since a failing disk may take long over each file.
@@ -202,7 +203,7 @@ class _Maintenance:
         if not all(map(self._holdings.is_sealed, listing.keys() - unknown)):
             scrub_bytes *= _SCRUB_SHARE_WHEN_BUSY
         due = self._stuck.due(filter(repair.wants, held), circumstances=(members.keys(), repair.draining))
-        for holding in [*self._scrub(held, scrub_bytes), *due]:
+        for holding in [*self._scrub(held, unknown, scrub_bytes), *due]:
             if self._is_outdated(members):
                 return
             listed = CopyList.read(etcd, holding.folder, holding.file)
@@ -217,17 +218,24 @@ class _Maintenance:
             load(entries.values())
             self._loaded[prefix] = entries
 
-    def _scrub(self, held: list[Holding], budget: float) -> list[Holding]:
-        """Reads the next few files through, and returns those that are not good."""
+    def _scrub(self, held: list[Holding], orphans: list[str], budget: float) -> list[Holding]:
+        """Reads the next few files through, and returns those of `held` that are not good.
+
+        A bad file of an orphan is `OrphanRepair`'s, which finds it missing, or named in this node's report.
+        """
         if not self._unscrubbed:
+            files = [(holding, holding.file.size) for holding in held]
+            files += [file for folder in orphans for file in self._disk.sizes(folder).items()]
             # Shuffled, so that a node that restarts often still gets round to every file.
-            self._unscrubbed = random.sample(held, len(held))
+            self._unscrubbed = random.sample(files, len(files))
             self._scrub_credit = 0.0
         self._scrub_credit += budget
         corrupt = []
-        while self._unscrubbed and self._scrub_credit >= self._unscrubbed[-1].file.size:
-            holding = self._unscrubbed.pop()
-            self._scrub_credit -= holding.file.size
-            if self._disk.examine(holding.folder, holding.file) != State.GOOD:
-                corrupt.append(holding)
+        while self._unscrubbed and self._scrub_credit >= self._unscrubbed[-1][1]:
+            item, size = self._unscrubbed.pop()
+            self._scrub_credit -= size
+            if isinstance(item, str):
+                self._labels.note_scrub(item, self._disk.is_unreadable(item))
+            elif self._disk.examine(item.folder, item.file) != State.GOOD:
+                corrupt.append(item)
         return corrupt

@@ -233,7 +233,10 @@ def write_off(config: Config, etcd: Etcd, host: str) -> None:
 
 
 def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
-    """Writes its Parquet files into the new folder `out`, and returns how many there were."""
+    """Writes its Parquet files into the new folder `out`, and returns how many there were.
+
+    It then raises `DataLostError` if the label names more.
+    """
     if out.exists():
         raise ConflictError(f"{out} exists: choose another folder")
     out.mkdir(parents=True)
@@ -246,6 +249,13 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     for (path, checksum), nodes in files.items():
         peers = [members[node].peer for node in nodes if node in members]
         (out / Path(path).name).write_bytes(client.get(peers, path, checksum))
+    if label := etcd.get(keys.label(orphan.folder)):
+        named = [f for f in Manifest.decode(label.value["manifest"]).files if f.name.endswith(".parquet")]
+        if missing := sum((file.path(orphan.folder), file.checksum) not in files for file in named):
+            raise DataLostError(
+                f"{out} lacks {missing} of the {len(named)} files of {orphan.owner}, which are on no node that "
+                "is up and has reported: start every host, and copy it again"
+            )
     return len(files)
 
 
