@@ -15,9 +15,7 @@ Silence alone does not make a batch count as unreadable. The first form of this 
 
 `drain` needs no such question. It waits for two hosts besides the drained one, so one that has just been lost still leaves a copy.
 
-**What stays.** A node that runs on while its disk dies, or loses files, answers until it next looks: a second for the disk, `maintenance_seconds` for a file, and a round of the scrub for a flipped bit.
-To know sooner, `status` would have to read every copy through, and the disk could still fail before the answer is used. So that gap can be moved but not closed. It is a known issue, and
-`test_status_knows_at_once_of_files_that_vanish_under_a_running_node` shows it.
+**What stayed.** A node that ran on while its disk died, or lost files, answered until it next looked. [That is mended too](bug-status-counted-vanished-files.md), but for a flipped bit.
 
 **Test.** `test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease`, in `tests/data/test_silent_holders.py`, freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
 

@@ -101,6 +101,26 @@ def test_the_files_of_a_disk_that_dies_under_its_node_are_rebuilt_and_status_say
 
 
 @needs_root
+def test_status_counts_no_copy_on_a_disk_that_has_died_since_its_last_proof(start_rig):
+    rig = start_rig(4, maintenance_seconds=1000, disk_stall_seconds=600)
+    mounts = "truncate -s 64M $IMAGE", "mkfs.ext4 -q $IMAGE", "mount -o loop $IMAGE $DISK"
+    with with_own_mounts(rig, *mounts) as shell:
+        rig.client.ingest("cards", rig.points(8000))
+        held = sum(VICTIM in nodes for nodes in rig.listed().values())
+        waiting = set()
+        while len(waiting) < len(rig.config.nodes):  # Each arming holds one node's next proof.
+            armed = rig.arm("disk.proof")
+            rig.until(lambda armed=armed: not armed.exists())
+            waiting = set(armed.parent.glob("disk.proof.*"))
+        rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+        shell("truncate -s 0 $IMAGE && losetup --set-capacity $(findmnt -no SOURCE $DISK)")
+        assert rig.cluster.status()["short_of_copies"] >= held > 0
+        assert VICTIM in members(rig)
+        for hold in waiting:
+            hold.unlink()
+
+
+@needs_root
 def test_a_read_only_disk_counts_for_nothing_but_gives_up_its_last_copies_and_comes_back(start_rig):
     rig = start_rig(4)
     with with_own_mounts(rig, "mount --bind $DISK $DISK") as shell:

@@ -5,13 +5,16 @@ import itertools
 import json
 import os
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
 from kestrel.cluster import membership, web
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import keys, orphan_copies
+from kestrel.cluster.storage import health, inventory, keys, orphan_copies
 from kestrel.cluster.storage.disk import Disk
+from kestrel.cluster.storage.proof import DiskProof
 from kestrel.cluster.storage.repair import Absences, Repair
 
 
@@ -152,14 +155,56 @@ def test_a_node_that_comes_and_goes_does_not_put_off_the_repair_of_an_orphan_for
     rig.until(is_repaired)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a node knows of a loss only once it next looks"
-)
+def status_of_a_whole_cluster(rig) -> dict:
+    return rig.cluster.wait_for(lambda now: all(node["state"] == "up" for node in now["nodes"]) and now)
+
+
 def test_status_knows_at_once_of_files_that_vanish_under_a_running_node(start_rig):
     rig = with_a_batch(start_rig, maintenance_seconds=1000)
-    holder = last_holder(rig)
-    for name, nodes in rig.listed().items():
-        if holder in nodes:
-            rig.path(holder, name).unlink()
-    status = rig.cluster.wait_for(lambda now: all(node["state"] == "up" for node in now["nodes"]) and now)
-    assert status["short_of_copies"]
+    holder, listed = last_holder(rig), rig.listed()
+    held = [name for name, nodes in listed.items() if holder in nodes]
+    for name in held:
+        rig.path(holder, name).unlink()
+    status = status_of_a_whole_cluster(rig)
+    assert status["short_of_copies"] == len(held) and not status["without_a_live_copy"]
+    assert "kestrel_files_short_of_copies 0.0" not in cluster_metrics(rig)
+    reply = rig.kestrel("status", "--json", "--cluster", rig.cluster.dir / "read-only")
+    assert json.loads(reply.stdout)["short_of_copies"]
+
+    for node in listed[held[0]]:
+        rig.path(node, held[0]).unlink(missing_ok=True)
+    assert status_of_a_whole_cluster(rig)["without_a_live_copy"]
+    assert rig.listed() == listed
+
+
+def test_a_batch_that_is_newer_than_the_nodes_answers_is_not_taken_for_lost(start_rig):
+    rig = start_rig(2)
+    early = rig.until(
+        lambda: None not in (got := inventory.ask(rig.config, rig.config.nodes)).values() and got
+    )
+    rig.client.ingest("cards", rig.points(500))
+    assert [len(file.nodes) for _, _, file in health.files_on_disks(rig.config, rig.etcd, early)] == [2]
+
+
+def test_a_flood_of_requests_shares_a_few_inventories(start_rig, monkeypatch):
+    """The first is held up until all the others wait, and none of those may have its answer."""
+    rig = start_rig(1)
+    node, begun, may_end = rig.config.nodes["node0"], [], threading.Event()
+    page = inventory.Inventory(node, DiskProof(rig.config, node)).page
+    monkeypatch.setattr(inventory, "_PATIENCE_SECONDS", 600)
+    monkeypatch.setattr(inventory, "pack", lambda _: begun.append(0) or may_end.wait() and str(len(begun)))
+    with ThreadPoolExecutor(41) as pool:
+        first = pool.submit(page, b"")
+        rig.until(lambda: begun)
+        later = [pool.submit(page, b"") for _ in range(40)]
+        rig.until(lambda: all(call.running() for call in later))
+        may_end.set()
+    assert first.result() == "1" and "1" not in {call.result() for call in later} and len(begun) < 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scrub reads a file through")
+def test_status_knows_at_once_of_a_flipped_bit(start_rig):
+    rig = with_a_batch(start_rig, maintenance_seconds=1000)
+    name, holders = min(rig.listed().items())
+    rig.flip_a_bit(holders[0], name)
+    assert status_of_a_whole_cluster(rig)["short_of_copies"]

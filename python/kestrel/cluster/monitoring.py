@@ -18,8 +18,8 @@ from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.host import status
 from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import catalog, orphans
-from kestrel.cluster.storage.health import short_of_copies, silent_members
+from kestrel.cluster.storage import catalog, inventory, orphans
+from kestrel.cluster.storage.health import files_on_disks, short_of_copies, silent_members
 from kestrel.cluster.storage.orphan_copies import lone_files
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
@@ -39,14 +39,15 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
     with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
         asking = pool.submit(silent_members, client, members)
         state, draining = status.describe(config, etcd, members, failing), catalog.draining(etcd)
-    silent = asking.result()
+    inventories = inventory.ask(config, members.keys() - asking.result())
+    silent = asking.result() | {name for name, files in inventories.items() if files is None}
     for node in state["nodes"]:
         node["draining"] = node["name"] in draining
         if node["name"] in silent:
             node["state"] = "silent"
     # In this order, so that an orphan that is adopted meanwhile is counted by one of them.
     lone = lone_files(client, etcd, {name: member for name, member in members.items() if name not in silent})
-    short = short_of_copies(etcd, members, silent)
+    short = short_of_copies(etcd, members, silent, files_on_disks(config, etcd, inventories))
     return state | {
         "short_of_copies": len(short) + len(lone),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),

@@ -19,7 +19,7 @@ from kestrel.cluster.host import markers
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.storage import gate, keys, maintenance, witness
+from kestrel.cluster.storage import gate, inventory, keys, maintenance, witness
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
@@ -70,8 +70,9 @@ class NodeProcess:
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
             gate.SEEN_PATH: lambda _: str(fence.seen()),
+            inventory.PATH: inventory.Inventory(node, self._proof).page,
         }
-        web.serve(registry, node.name, (node.address, node.metrics_port), page)
+        web.serve(registry, node.name, (node.address, node.metrics_port), page, shared=[inventory.PATH])
         keep_running("supervisor", self._watch_supervisor, self._stop)
         try:
             while not self._stop.is_set():

@@ -10,7 +10,7 @@ import socketserver
 import ssl
 import threading
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import cache
 from http.server import BaseHTTPRequestHandler
 
@@ -30,6 +30,10 @@ STRANGERS_MAX = 256
 TIMEOUT_SECONDS = 5
 #: From a request's body to the reply's. No route changes anything, so either token may call any.
 Route = Callable[[bytes], str]
+
+
+class NoSuchPage(UnavailableError):
+    """The server has no such route, as when it is of an earlier release."""
 
 
 class _Strangers:
@@ -81,7 +85,7 @@ class _Handler(BaseHTTPRequestHandler):
         if not length.isdecimal() or int(length) > BODY_BYTES_MAX:
             return 413, "the request is too large"
         offered = self.headers.get("Authorization", "").encode()
-        known = self.server.turns.items()
+        known = (self.server.shared_turns if self.path in self.server.shared else self.server.turns).items()
         turns = next((own for header, own in known if hmac.compare_digest(offered, header)), None)
         if not turns:
             self.rfile.read(int(length))  # Closing with it unread could reset the connection, reply and all.
@@ -126,7 +130,13 @@ class _Server(socketserver.TCPServer):
     request_queue_size = 1024
 
     def __init__(
-        self, address: tuple[str, int], tls: ssl.SSLContext, token: str, read_token: str, routes: dict
+        self,
+        address: tuple[str, int],
+        tls: ssl.SSLContext,
+        token: str,
+        read_token: str,
+        routes: dict,
+        shared: Collection[str],
     ) -> None:
         super().__init__(address, _Handler)
         self.tls, self.routes, self.strangers = tls, routes, _Strangers()
@@ -136,6 +146,8 @@ class _Server(socketserver.TCPServer):
             f"Bearer {read_token}".encode(): self.readers_turns,
             f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX),
         }
+        self.shared = shared
+        self.shared_turns = {header: threading.Semaphore(REQUESTS_MAX) for header in self.turns}
         self.readers_room = {path: threading.Semaphore(_READERS_AT_WORK_MAX) for path in routes}
 
     def process_request(self, request, client_address) -> None:
@@ -156,13 +168,22 @@ class _Server(socketserver.TCPServer):
             connection.close()
 
 
-def serve(registry: ProcessRegistry, name: str, address: tuple[str, int], routes: dict[str, Route]) -> None:
-    """Serves until the process ends."""
+def serve(
+    registry: ProcessRegistry,
+    name: str,
+    address: tuple[str, int],
+    routes: dict[str, Route],
+    shared: Collection[str] = (),
+) -> None:
+    """Serves until the process ends.
+
+    The `shared` routes make one answer for all who wait. Their requests have turns of their own, and so hold up no other.
+    """
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*registry.certificate_files(name)[1:])
     secrets = registry.config.secrets
     try:
-        server = _Server(address, tls, secrets.token, secrets.read_token, routes)
+        server = _Server(address, tls, secrets.token, secrets.read_token, routes, shared)
     except OSError as error:
         remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None
@@ -191,5 +212,6 @@ def fetch(config: Config, address: tuple[str, int], path: str, body: str = "", t
     finally:
         connection.close()
     if reply.status != 200:
-        raise (AccessDeniedError if reply.status in (401, 403) else UnavailableError)(f"{place}: {text}")
+        kinds = {401: AccessDeniedError, 403: AccessDeniedError, 404: NoSuchPage}
+        raise kinds.get(reply.status, UnavailableError)(f"{place}: {text}")
     return text

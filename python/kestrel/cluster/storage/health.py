@@ -4,13 +4,16 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from kestrel import _native
+from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Entry, Etcd, Get
-from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.cluster.storage import catalog, datasets, inventory, keys
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile, Manifest, with_current_copies
 from kestrel.runtime.member import Member
 
 #: On a busy host a new connection alone can take a second.
 _SILENCE_SECONDS = 3.0
+#: The folder and the owner of each, and the file with its current copies.
+Files = list[tuple[str, str, DurableFile]]
 
 
 class ShortFile(NamedTuple):
@@ -33,11 +36,50 @@ def silent_members(client: _native.StoreClient, members: Mapping[str, Member]) -
     return {name for name, has_answered in zip(members, answers, strict=True) if not has_answered}
 
 
-def short_of_copies(
-    etcd: Etcd, members: Mapping[str, Member], silent: Collection[str] = ()
-) -> list[ShortFile]:
-    """The durable files that too few hosts hold on `members` that are not `silent`, but for those that nobody can miss."""
+def files_on_disks(config: Config, etcd: Etcd, inventories: inventory.Inventories) -> Files:
+    """Every durable file, without the copies that are listed but gone. `inventories` were taken before this call.
+
+    A copy that they lack may be newer than they are, so its node is asked again. One that it still lacks may have been
+    given up meanwhile, so the catalog is then read again.
+    """
     files = list(all_files(etcd))
+    listed = ((node, folder, file.name) for folder, _, file in files for node in file.nodes)
+    if not (lacking := _lacking(listed, inventories)):
+        return files
+    again = inventory.ask(config, {node for node, _, _ in lacking})
+    gone = _lacking(
+        lacking, inventories | {node: names for node, names in again.items() if names is not None}
+    )
+    ranges = [Get(keys.MANIFESTS, prefix=True), Get(keys.COPIES, prefix=True)]
+    return [
+        (
+            folder,
+            owner,
+            file._replace(nodes=tuple(n for n in file.nodes if (n, folder, file.name) not in gone)),
+        )
+        for folder, owner, file in files_in(*catalog.read(etcd, ranges).reads)
+    ]
+
+
+def _lacking(
+    copies: Iterable[tuple[str, str, str]], inventories: inventory.Inventories
+) -> set[tuple[str, str, str]]:
+    """Those of the copies, each a node, a folder and a name, that their node's inventory does not have."""
+    return {
+        (node, folder, name)
+        for node, folder, name in copies
+        if (names := inventories.get(node)) is not None and name not in names.get(folder, ())
+    }
+
+
+def short_of_copies(
+    etcd: Etcd, members: Mapping[str, Member], silent: Collection[str] = (), files: Files | None = None
+) -> list[ShortFile]:
+    """The durable files that too few hosts hold on `members` that are not `silent`, but for those that nobody can miss.
+
+    `files` stand in for the catalog's.
+    """
+    files = list(all_files(etcd)) if files is None else files
     answering = {name: member for name, member in members.items() if name not in silent}
     broken = {folder for folder, _, file in files if not file.nodes}
     spent = broken and broken & datasets.dropped_and_unread(etcd)

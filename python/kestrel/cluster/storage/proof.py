@@ -28,7 +28,7 @@ _LACK_OF_ROOM = (errno.ENOSPC, errno.EDQUOT, errno.EMFILE, errno.ENFILE, errno.E
 
 
 class DiskProof:
-    """Tests one node's disk on a thread of its own. No other method touches the disk, so none can hang."""
+    """Tests one node's disk on a thread of its own. Only `can_read` touches the disk besides, and can hang."""
 
     def __init__(self, config: Config, node: Node) -> None:
         self._dir, self._author = node.dir, f"{node.name} of cluster {config.settings.id}"
@@ -54,6 +54,19 @@ class DiskProof:
         if self._watch.stalled_seconds() >= self._stall_seconds:
             self._record(f"it has been stuck for over {self._stall_seconds:g} s")
         return self._fault
+
+    def can_read(self) -> bool:
+        """Whether the disk has no fault, and gives its note now. It writes nothing, but hangs if the disk is stuck."""
+        if self.fault():
+            return False
+        try:
+            with open(self._dir / NOTE_FILE, "rb", buffering=0) as note:
+                os.posix_fadvise(note.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                note.read(_NOTE_BYTES)
+        except OSError as error:
+            # A disk that was full from the start has no note.
+            return error.errno in (errno.ENOENT, *_LACK_OF_ROOM)
+        return True
 
     def _record(self, fault: str | None) -> None:
         with self._lock:
