@@ -27,7 +27,20 @@ At first a tombstone had no bytes, so one that a killed sweeper left made other 
 **Why not otherwise.** A rival could leave a kept probe to its owner, but a killed owner's would stay for good, and a rerun could still not tell a removed probe from a tidied one.
 The sweeper could empty a row file by compare-and-swap first, but may be paused before that too, and a commit does not change the file's version.
 
-**The limit.** Someone who also picks the tombstone out of the run's Parquet files has removed every trace of the sweeper. Once the paused write lands, the store holds
-a report and its rows and nothing else, just as after any commit, so no rule can refuse the one and take the other, as long as a commit is one write and a dead run's rows are swept.
-Whoever deletes a run's Parquet files can ruin any result in any case. Readers refuse it with exit 12, and running the job again mends it.
-The case of `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` that also removes the tombstone is expected to fail.
+**Later still.** Someone who also picked the tombstone out of the run's Parquet files had removed every trace of the sweeper. Once the paused write landed, the store held a report and its rows
+and nothing else, just as after any commit. So the trace is now also in a file that the manifest lists. A sweeper that has looked at the report, and means to delete a rival's rows, *brands* the smallest of those files,
+and looks at the report once more. A manifest with a branded file never counts, and whoever removes the brand removes a listed file, which stops the run just as well.
+
+A brand leaves the bytes alone: it is a field of metadata in a bucket, and a time of modification on a disk. So one that comes late, after the run was confirmed, harms no reader. Its sweeper then finds that run's
+manifest and deletes nothing, and the next run of the job replaces the result with an equal one. A brand is never taken back, since it may be a second sweeper's too.
+The tombstone stays: it can be taken back, earlier releases know it, and it keeps a brand off a confirmed result unless someone removes it.
+
+`test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else_was_removed` pauses before each of the sweeper's changes in turn. It fails without the brand, as does the case of
+`test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` that removes the tombstone. The brand costs one more request for each look at a report. For each rival that left rows in a bucket,
+it costs a download and an upload of one file, through the sweeper's temporary folder. If that fails, the rows stay, and the command says so.
+
+A second write of the report, once its probe was kept, would have closed the gap too. But a report is promised never to change, and whatever waits for one would fire twice.
+
+**The limit.** A stalled upload of the very file that was branded may land afterwards, and so wipe the brand. An upload in parts cannot be made conditional.
+Nor is there a brand in a store that drops metadata, or on another user's file on a disk. The tombstone is then all there is, as before.
+Readers refuse what is left with exit 12, and running the job again mends it. The case `tombstone and brand` of the second test is expected to fail.

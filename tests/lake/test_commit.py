@@ -220,12 +220,10 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
 NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace of the sweeper is left")
 
 
-@pytest.mark.parametrize("is_tombstone_removed", [False, pytest.param(True, marks=NO_TRACE)])
-def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(
-    tmp_path, monkeypatch, is_tombstone_removed
-):
+@pytest.mark.parametrize("also_lost", ["", "tombstone", pytest.param("tombstone and brand", marks=NO_TRACE)])
+def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(out, monkeypatch, also_lost):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
-    winner, its_sizes = upload(out := str(tmp_path / "out"))
+    winner, its_sizes = upload(out)
     late, sizes = upload(out)
     delete, put_off = store.delete, []
 
@@ -236,8 +234,10 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(
         delete(f"{out}/_report.json")
         delete(late.probe_url("driver"))
         for name in names(out):
-            if is_tombstone_removed and "-swept-by-" in name:
+            if "tombstone" in also_lost and "-swept-by-" in name:
                 delete(f"{out}/{name}")
+        if "brand" in also_lost:  # A stalled upload lands.
+            store.put(f"{out}/{min(sizes)}", b"x")
 
     before_report(monkeypatch, win_and_pause)
     with contextlib.suppress(errors.UnavailableError):
@@ -300,6 +300,51 @@ def test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_re
     last = Output(out).committed("same") or commit(out, "same")
     assert names(out) == {"_report.json", *last["files"]}
     assert all(report == last for report in reported if report)
+
+
+@pytest.mark.parametrize("requests_before_the_pause", range(11))
+def test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else_was_removed(
+    out, monkeypatch, requests_before_the_pause
+):
+    """The late run's manifest lands in a folder that holds only its rows, and a third run finds it there."""
+    winner, its_sizes = upload(out)
+    late, sizes = upload(out)
+    requests, confirmed = itertools.count(), []
+    create, delete = store.create, store.delete
+
+    def interpose(change):
+        def wrapped(*arguments):
+            if next(requests) == requests_before_the_pause:
+                for name in names(out) - sizes.keys():
+                    delete(f"{out}/{name}")
+                create(
+                    f"{out}/_report.json",
+                    json.dumps({"job_key": "same", "run": late.run, "files": sizes}).encode(),
+                )
+                confirmed.append(Output(out).committed("same"))
+            return change(*arguments)
+
+        return wrapped
+
+    with monkeypatch.context() as patch, contextlib.suppress(errors.UnavailableError):
+        patch.setattr(manifest, "in_parallel", map)
+        for name in ("delete", "replace", "put", "brand"):
+            patch.setattr(store, name, interpose(getattr(store, name)))
+        winner.commit({"job_key": "same"}, its_sizes)
+    assert all(report["files"].keys() <= names(out) for report in confirmed if report)
+    last = Output(out).committed("same") or commit(out, "same")
+    assert names(out) == {"_report.json", *last["files"]}
+
+
+@pytest.mark.parametrize("size", [0, 1000, 33 << 20])
+def test_a_brand_keeps_the_bytes_and_brings_nothing_back(out, size):
+    store.put(url := f"{out}/rows", data := os.urandom(size))
+    assert not store.is_branded(url)
+    store.brand(url)
+    assert store.is_branded(url) and store.read(store.head(url)) == data
+    store.delete(url)
+    store.brand(url)
+    assert not store.is_branded(url) and not names(out)
 
 
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):

@@ -15,6 +15,8 @@ probe is settled or gone writes no further manifest, and one that was swept has 
 
 A probe that someone has removed looks like one that was kept and tidied away. So a sweeper also puts a tombstone among the
 rows that it means to delete, named like them, so that no pattern removes it and spares them. It counts as the verdict swept.
+Someone may remove that too. So a sweeper that is about to delete rows first brands the smallest of their files, and then looks
+at the report once more. A manifest with a branded file never counts, and the brand cannot go unless the file does.
 """
 
 from __future__ import annotations
@@ -124,7 +126,7 @@ class Standing(NamedTuple):
     is_whole: bool
     #: Whether any job may replace it: nothing of its result is left to lose, or nothing says whose that is.
     is_void: bool
-    #: Whether another run has put a tombstone among its rows, which are then that run's to delete or to spare.
+    #: Whether a sweeper has put a tombstone among its rows, or branded one. They are then not their own run's to delete.
     is_condemned: bool = False
 
     @property
@@ -151,6 +153,11 @@ def _is_in_view(name: str) -> bool:
 
 def _lost(sizes: dict[str, int], found: dict[str, store.Object]) -> list[str]:
     return [name for name, size in sizes.items() if name not in found or found[name].size != size]
+
+
+def _smallest(sizes: dict[str, int]) -> str:
+    """The one of a run's files that a sweeper brands, which costs a copy of it."""
+    return min(sizes, key=lambda name: (sizes[name], name))
 
 
 def _refuse_foreign_files(url: str) -> None:
@@ -285,9 +292,12 @@ class Output:
             except WrongResultError:
                 return _damaged(found, data, [file for file in self._run_files() if file[1] != self.run])
             verdict = self._settle(report["run"], _KEPT) if "run" in report else _KEPT
-            is_condemned = verdict is None and self._is_condemned(report["run"])
+            sizes = report.get("files", {})
+            is_condemned = (verdict is None and self._is_condemned(report["run"])) or (
+                bool(sizes) and store.is_branded(f"{self.url}/{_smallest(sizes)}")
+            )
             # Files are written before their manifest and swept before their probe, so they are listed after both.
-            sizes, listing = report.get("files", {}), _listing(self.url)
+            listing = _listing(self.url)
             lost = _lost(sizes, listing)
             is_whole = not (verdict == _SWEPT or is_condemned or lost) and self._is_intact(
                 found, report, [listing[name] for name in sizes]
@@ -347,12 +357,30 @@ class Output:
         # A run that was kept may have committed since the last look, but cannot after this one.
         listed, standing = self._run_files(), self.standing()
         if standing and standing.is_whole:
+            spared = {file[1] for file in listed if file[0] in standing.report.get("files", {})}
+            if doomed := (rivals & settled) - spared:
+                settled -= {run for run in doomed if not self._brand(run)}
+                listed, standing = self._run_files(), self.standing()
+        if standing and standing.is_whole:
             losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
             self._delete(file[0] for file in losers if file[1] in settled)
             self._complain_of([file[0] for file in losers if file[1] in runs - settled])
         else:
             self._delete(tombstones)
         return standing
+
+    def _brand(self, run: str) -> bool:
+        """Keeps any manifest of a run from counting. False if the store would not have it, so that the rows must stay."""
+        with contextlib.suppress(KestrelError):
+            rows = {
+                name: file
+                for name, file in _listing(self.url).items()
+                if name.startswith(f"run-{run}-") and not _TOMBSTONE.fullmatch(name)
+            }
+            if rows:
+                store.brand(rows[_smallest({name: file.size for name, file in rows.items()})].url)
+            return True
+        return False
 
     def _no_rows(self, report: dict) -> bytes:
         """What a tombstone holds: the result's columns, so that one which is left does not stop other readers."""

@@ -12,6 +12,7 @@ import io
 import os
 import re
 import secrets
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from datetime import timedelta
@@ -33,6 +34,9 @@ _RETRIES = {
     "retry_timeout": timedelta(seconds=90),
     "backoff": {"init_backoff": timedelta(seconds=0.1), "max_backoff": timedelta(seconds=5), "base": 3},
 }
+#: What `brand` leaves: in a bucket a field of metadata, and on a disk a time of modification, in 1982.
+_BRAND_FIELD, _BRAND_SECONDS = "kestrelswept", 400_000_000
+_BRAND_TRIES_MAX = 4
 
 
 class Object(NamedTuple):
@@ -131,6 +135,28 @@ def replace(found: Object, data: bytes) -> bool:
 def delete(url: str) -> None:
     """Removes an object, if it exists."""
     _persistently(lambda: _backend(url).delete(url))
+
+
+def brand(url: str) -> None:
+    """Marks an object for good, if it is still there, and leaves its bytes as they are.
+
+    In a bucket it is written again, with a field of metadata. On a disk it gets a time long past, where that is allowed.
+    """
+    backend = _backend(url)
+    for _ in range(_BRAND_TRIES_MAX):
+        with contextlib.suppress(InputError):  # A late worker has written it again, or it has just gone.
+            if (
+                backend.is_branded(url)
+                or not (found := head(url))
+                or _persistently(functools.partial(backend.brand, found))
+            ):
+                return
+    raise UnavailableError(f"{url} keeps changing")
+
+
+def is_branded(url: str) -> bool:
+    """Whether there is such an object, and `brand` has marked it."""
+    return _backend(url).is_branded(url)
 
 
 def _persistently(request: Callable):
@@ -266,6 +292,36 @@ class _Bucket:
         with contextlib.suppress(NotFoundError), _explained(url):
             self._store.delete(self._key(url))
 
+    def brand(self, found: Object) -> bool:
+        from obstore.exceptions import PreconditionError
+
+        key, is_large = self._key(found.url), found.size > _REQUEST_BYTES_MAX
+        with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
+            if self._object(meta := self._store.head(key)) != found:
+                return False
+            condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
+            step = _REQUEST_BYTES_MAX // 4
+            # An upload in parts can have no condition, so it may bring back what another has just deleted.
+            with tempfile.TemporaryFile() as copy:
+                copy.writelines(read(found, at, at + step) for at in range(0, found.size, step))
+                copy.seek(0)
+                self._store.put(
+                    key,
+                    copy,
+                    attributes={_BRAND_FIELD: "1"},
+                    mode="overwrite" if is_large else condition,
+                    use_multipart=is_large,
+                    chunk_size=step,
+                    max_concurrency=4,
+                )
+            return True
+        return False
+
+    def is_branded(self, url: str) -> bool:
+        with contextlib.suppress(NotFoundError), _explained(url):
+            return _BRAND_FIELD in self._store.get(self._key(url), options={"head": True}).attributes
+        return False
+
 
 def _aws_settings(root: str) -> dict:
     """What `obstore` does not find by itself: profiles and single sign-on, and the bucket's region."""
@@ -385,6 +441,17 @@ class _Disk:
     def delete(self, url: str) -> None:
         with self._explained(url):
             Path(url).unlink(missing_ok=True)
+
+    def brand(self, found: Object) -> bool:
+        with contextlib.suppress(OSError):
+            os.utime(found.url, (_BRAND_SECONDS, _BRAND_SECONDS))
+        return True
+
+    def is_branded(self, url: str) -> bool:
+        # It is opened, since NFS may otherwise answer from its cache.
+        with self._explained(url), contextlib.suppress(FileNotFoundError), open(url, "rb") as file:
+            return os.fstat(file.fileno()).st_mtime == _BRAND_SECONDS
+        return False
 
     @contextlib.contextmanager
     def _explained(self, url: str) -> Iterator[None]:
