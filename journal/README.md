@@ -157,6 +157,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A purge or a drop could make one member's damage last](bug-damage-outlives-its-member.md)
 - [A command could copy one member's damage to all](bug-records-without-checksums.md)
 - [One member's word decided what a job computed](bug-one-member-decided-a-job.md)
+- [Damage that no member could outvote changed a job's answer](bug-lone-member-decided-a-job.md)
+- [A damaged member of etcd could acknowledge what no other recorded](bug-member-acted-alone.md)
 - [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
@@ -286,6 +288,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [Pinned seeds of the simulation no longer reached their bugs](bug-pinned-seeds-drifted.md)
 - [One damaged member of etcd failed a job, although two were well](bug-damaged-member-failed-a-job.md)
+- [One member's damage to a record without a checksum failed a command, or was believed](bug-unchecked-records-believed.md)
 - [A record of etcd that was no longer JSON was called a bug](bug-unreadable-record.md)
 - [A job's record that no member could read had every run wait without a word](bug-unreadable-job-stopped-the-queue.md)
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)

@@ -30,4 +30,4 @@ A job now fails if one member is silent and either of the others has damage that
 
 **What is left.** Nothing can be outvoted if etcd has one member, if fewer than three of the user's own are listed, or if only the damaged one answers in time.
 To wait for a second would let a cut between the coordinator and two members stop every job.
-The last two tests of `tests/data/test_damaged_records.py` write their damage to every member, which comes to the same, so they are still expected to fail.
+Since then, [a job no longer rests on that one member](bug-lone-member-decided-a-job.md).

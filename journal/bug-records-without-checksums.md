@@ -28,13 +28,13 @@ And a drop refuses a folder of which the catalog has no other trace.
 Damage that did no harm, as to a time of day, now counts too. If every member has it, or there is only one, whatever reads that record exits with 7 until a backup is restored, or the record is put again without its blanks.
 Whoever edits a record by hand must leave them off too. A coordinator that reads a damaged record of progress as it takes a job up fails that job.
 
-**What is left.** Revisions have no checksum, nor have values that are not JSON objects, nor the records of an earlier release until they are written again. These tests are expected to fail.
+**What is left.** Revisions have no checksum, nor have values that are not JSON objects, nor the records of an earlier release until they are written again. These tests were expected to fail.
 
-| Test | Why it stays |
+| Test | Why it stayed |
 |---|---|
 | `test_a_listing_succeeds_although_its_member_has_damaged_a_batch_of_an_earlier_release` | Only the coordinator asks another member when records that seem whole do not add up. |
 | `test_no_job_leaves_out_a_batch_for_two_damaged_revisions` | A writer does not know its revision, so it cannot put it under the checksum. A third witness would fall to three flips. |
 | `test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k` | That release wrote `k` once. |
 
 Having two members answer every transaction would close all three, except where etcd has one member. That was not tried.
-But [two members now vouch for a job](bug-one-member-decided-a-job.md), so the last two stay only where no member that is well can be asked.
+All three pass since: see [the first](bug-unchecked-records-believed.md) and [the other two](bug-lone-member-decided-a-job.md).

@@ -1,10 +1,13 @@
 """A member of etcd with a flipped bit answers until it is found, so no one key may decide what a job reads or loses."""
 
+from types import SimpleNamespace
+
 import pytest
 from kestrel import errors
-from kestrel.cluster.etcd import Delete, Modified, Put
-from kestrel.cluster.jobs import records
-from kestrel.cluster.storage import datasets, keys
+from kestrel.cluster.etcd import Delete, Modified, Put, connect
+from kestrel.cluster.jobs import client, records
+from kestrel.cluster.storage import catalog, datasets, keys
+from kestrel.core.options import JobOptions
 
 from tests.data.test_collection import outlasts_collection
 
@@ -273,7 +276,6 @@ def queue_behind_another(rig, dataset: str, k: int):
     return held
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member is well, so none can outvote it")
 def test_no_job_leaves_out_a_batch_for_two_damaged_revisions(rig):
     rig.client.ingest("two-revisions", rig.points(100), batch="monday")
     tuesday = rig.client.ingest("two-revisions", rig.points(50, 100), batch="tuesday")
@@ -287,8 +289,63 @@ def test_no_job_leaves_out_a_batch_for_two_damaged_revisions(rig):
     assert is_refused_or_gives(rig, "two-revisions", points=150, k=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member is well, so none can outvote it")
-def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(rig):
+def test_no_job_leaves_out_a_batch_of_which_nothing_is_left(rig):
+    """As after a purge that believed two damaged revisions."""
+    rig.client.ingest("traceless", rig.points(100), batch="monday")
+    tuesday = rig.client.ingest("traceless", rig.points(50, 100), batch="tuesday")
+    cancelled_job(rig, "traceless")
+    rig.etcd.txn(then=[Delete(keys.batch("traceless", "tuesday")), *catalog.discard_folder(tuesday.folder)])
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run("traceless", "traceless", k=2)
+
+
+def test_no_job_takes_a_later_batch_whose_revisions_all_seem_earlier(rig):
+    rig.client.ingest("all-early", rig.points(100), batch="monday")
+    cancelled_job(rig, "all-early")
+    pin, job = (rig.etcd.get(key) for key in (keys.pin("all-early", "all-early"), keys.JOBS + "all-early"))
+    rig.client.ingest("all-early", rig.points(50, 100), batch="tuesday")
+    # No revision can be set back by a write, so those of the job and its pin move forward.
+    rig.etcd.txn(then=[Delete(pin.key), Delete(job.key)])
+    rig.etcd.txn(then=[Put(pin.key, pin.value), Put(job.key, job.value)])
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        rig.client.run("all-early", "all-early", k=2)
+
+
+def interrupted(rig, by):
+    """A client whose first write is sent just after `by` has run."""
+    etcd, pending = connect(rig.config, patience=120), [by]
+    send = etcd.client.txn
+
+    def txn(when, then, otherwise):
+        if pending and any(verb == "put" for verb, *_ in then):
+            pending.pop()()
+        return send(when, then, otherwise)
+
+    etcd.client = SimpleNamespace(txn=txn)
+    return etcd
+
+
+@pytest.mark.parametrize(("change", "points"), [("ingest", 170), ("drop", 100)])
+def test_a_change_during_a_submission_is_not_taken_for_damage(rig, change, points):
+    name = f"during-{change}"
+    rig.client.ingest(name, rig.points(100), batch="monday")
+    rig.client.ingest(name, rig.points(50, 100), batch="tuesday")
+
+    def change_it() -> None:
+        if change == "ingest":
+            rig.client.ingest(name, rig.points(20, 200), batch="wednesday")
+        else:
+            rig.client.drop(name, "tuesday")
+            datasets.purge_dropped(rig.etcd)
+
+    client.submit(interrupted(rig, change_it), name, name, JobOptions(k=2))
+    rig.until(lambda: not records.find(rig.etcd, name).is_active)
+    job = records.find(rig.etcd, name)
+    assert (job.error or job.summary["points"]) == points
+
+
+def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(start_rig):
+    rig = start_rig(2)  # So etcd has one member.
     rig.client.ingest("earlier-k", rig.points(100))
     held = queue_behind_another(rig, "earlier-k", k=3)
     record = rig.etcd.get(keys.JOBS + "earlier-k")
@@ -296,3 +353,7 @@ def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(r
     rig.etcd.txn(then=[Put(keys.pin("earlier-k", "earlier-k"), {}), Put(record.key, damaged)])
     held.unlink()
     assert is_refused_or_gives(rig, "earlier-k", points=100, k=3)
+
+    assert "`kestrel delete earlier-k`" in records.find(rig.etcd, "earlier-k").error
+    rig.client.delete("earlier-k")
+    assert rig.client.run("earlier-k", "earlier-k", k=3).report["k"] == 3

@@ -2,14 +2,17 @@
 
 import json
 import mmap
+import re
+from collections.abc import Iterator
 
 import pytest
-from kestrel import errors
+from kestrel import cli, errors
 from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
-from kestrel.cluster.jobs import client, records
-from kestrel.cluster.storage import datasets, keys
+from kestrel.cluster.jobs import client, question, records
+from kestrel.cluster.storage import catalog, datasets, ingest, keys
 from kestrel.core.options import JobOptions
+from kestrel.io import inputs
 
 REFUSED, UNAVAILABLE = 4, 7
 DATABASE = "etcd/data/member/snap/db"
@@ -87,7 +90,10 @@ def asking_first(rig, host: str) -> Etcd:
 
 def as_an_earlier_release_wrote_it(rig, key: str) -> None:
     """Without a checksum."""
-    text = Put(key, rig.etcd.get(key).value).text
+    put_without_checksum(rig, key, Put(key, rig.etcd.get(key).value).text)
+
+
+def put_without_checksum(rig, key: str, text: str) -> None:
     write = ("put", f"/kestrel/{rig.config.settings.id}/{key}", False, text, 0)
     rig.etcd.call(rig.etcd.client.txn, [], [write], [], idempotent=True)
 
@@ -139,7 +145,6 @@ def test_a_job_commits_although_the_coordinators_member_has_damaged_a_batch_of_a
     assert len(rig.client.run("cards", "night", k=2)) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="such a record has no checksum")
 def test_a_listing_succeeds_although_its_member_has_damaged_a_batch_of_an_earlier_release(start_rig):
     rig = start_rig(3)
     earlier_batch_damaged_on(rig, "host1")
@@ -263,3 +268,136 @@ def test_a_damaged_k_of_a_job_that_an_earlier_release_queued_is_outvoted(start_r
     rig.etcd.txn(then=[Put(keys.JOBS + "unreadable", None)._replace(text="{|")])
     rig.etcd.delete(keys.JOBS + "unreadable")
     assert outcome(rig, held, host) == (150, 3)
+
+
+def raise_revision(rig, host: str, key: str, which: str = "created") -> None:
+    """Damages the revision that created a key, or the one that `modified` it. Each must take two bytes."""
+    entry, field = rig.etcd.get(key), key.encode() + b"\x10"
+    if which == "modified":
+        field += bytes([entry.created % 128 | 128, entry.created // 128]) + b"\x18"
+    high, low = divmod(getattr(entry, which), 128)
+    damage_record(rig, host, key, field + bytes([low | 128, high]), field + bytes([low | 128, high | 64]))
+
+
+def three_members_and_a_batch(start_rig):
+    rig = start_rig(3)
+    while rig.etcd.put("filler", 0) < 128:
+        pass
+    rig.client.ingest("cards", rig.points(100), batch="monday")
+    return rig
+
+
+def test_a_listing_succeeds_although_its_member_has_damaged_a_revision(start_rig):
+    rig = three_members_and_a_batch(start_rig)
+    raise_revision(rig, "host1", keys.batch("cards", "monday"))
+    assert [batch.name for batch in datasets.list_batches(asking_first(rig, "host1"), "cards")] == ["monday"]
+
+
+def ingest_tuesday(rig, etcd: Etcd) -> None:
+    with inputs.opened(rig.points(50, 100), None) as source:
+        ingest.ingest(rig.config, etcd, "cards", source, "tuesday")
+
+
+def is_refused_or_recorded(rig, etcd: Etcd) -> bool:
+    """Ingests through `etcd`, whose first member is that of host1, and looks at the other two."""
+    try:
+        ingest_tuesday(rig, etcd)
+    except errors.UnavailableError as error:
+        return "etcd is damaged" in str(error)
+    return bool(connect_to(rig.config, ["host0", "host2"], 120).get(keys.batch("cards", "tuesday")))
+
+
+def test_a_batch_is_not_acknowledged_by_a_damaged_member_alone(start_rig):
+    """Each member judges a comparison by its own database, so only this one records the batch."""
+    rig = three_members_and_a_batch(start_rig)
+    raise_revision(rig, "host1", keys.dataset("cards"))
+    for _ in ("new", "repeated"):
+        assert is_refused_or_recorded(rig, asking_first(rig, "host1"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="to wait for a second member would let a cut stop it"
+)
+def test_a_batch_is_not_acknowledged_by_a_damaged_member_that_alone_answers(start_rig):
+    rig = three_members_and_a_batch(start_rig)
+    raise_revision(rig, "host1", keys.dataset("cards"))
+    assert is_refused_or_recorded(rig, connect_to(rig.config, ["host1"], patience=120))
+
+
+@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="a revision has no checksum")
+def test_an_ingest_succeeds_although_its_member_has_damaged_a_revision_that_it_compares(start_rig):
+    rig = three_members_and_a_batch(start_rig)
+    raise_revision(rig, "host1", keys.dataset("cards"))
+    ingest_tuesday(rig, asking_first(rig, "host1"))
+
+
+@pytest.mark.parametrize("command", ["drop", "cancel", "delete"])
+def test_no_command_succeeds_on_a_damaged_member_alone(start_rig, command):
+    rig, _, _ = waiting_job(start_rig)
+    raise_revision(
+        rig, "host1", keys.dataset("cards") if command == "drop" else keys.JOBS + "night", "modified"
+    )
+    etcd = asking_first(rig, "host1")
+    with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+        datasets.drop(etcd, "cards", ["monday"]) if command == "drop" else getattr(client, command)(
+            etcd, "night"
+        )
+
+
+def test_no_job_begins_on_a_member_that_has_missed_a_batch(start_rig):
+    """Its comparison failed there alone. All that it holds adds up, but from then on its revisions are its own."""
+    rig, _, _ = waiting_job(start_rig)
+    rig.client.ingest("cards-2", rig.points(100), batch="monday")
+    raise_revision(rig, "host1", keys.dataset("cards-2"))
+    with inputs.opened(rig.points(50, 100), None) as source:
+        ingest.ingest(rig.config, asking_first(rig, "host0"), "cards-2", source, "tuesday")
+    etcd = asking_first(rig, "host1")
+    job = client.submit(etcd, "short", "cards-2", JobOptions(k=2))
+    with pytest.raises(errors.KestrelError, match="etcd is damaged"):
+        question.borne_out(etcd, job, catalog.snapshot(etcd, "cards-2", "short"))
+
+
+def test_a_damaged_value_in_the_record_of_an_earlier_release_is_outvoted(start_rig):
+    rig = start_rig(3)
+    rig.client.ingest("cards", rig.points(100), batch="b")
+    as_an_earlier_release_wrote_it(rig, keys.batch("cards", "b"))
+    damage_record(rig, "host1", keys.batch("cards", "b"), b'"points":100', b'"points":180')
+    assert [dataset.points for dataset in datasets.list_datasets(asking_first(rig, "host1"))] == [100]
+
+
+def test_a_report_that_one_member_has_damaged_is_read_from_another(start_rig):
+    rig = start_rig(3)
+    rig.client.ingest("cards", rig.points(100))
+    report = rig.client.run("cards", "night", k=2).report
+    good = rig.etcd.get(keys.report("night")).value[40:70].encode()
+    damage_record(rig, "host1", keys.report("night"), good, good.swapcase())
+    assert catalog.committed(asking_first(rig, "host1"), "night")[1] == report
+
+
+def damaged_forms(text: str) -> Iterator[str]:
+    """With one bit flipped, in turn, in each name of a field, in the format's number, and in each packed value."""
+    for found in re.finditer(r'\w(?=":)|(?<="version":)1|(?<="eF.{20}).|(?<="eJ.{20}).', text):
+        yield text[: found.start()] + chr(ord(found[0]) ^ 2) + text[found.end() :]
+
+
+def test_no_damage_to_the_only_member_makes_a_command_exit_with_1(start_rig, capsys):
+    rig = start_rig(2, maintenance_seconds=3600)  # So that no node acts on the damage.
+    batch = rig.client.ingest("cards", rig.points(100), batch="b")
+    folder = rig.client.run("cards", "night", k=2).record.folder
+    of_data = ["datasets", "batches cards", f"ingest cards {rig.parquet(100)} --batch=b"]
+    of_job = ["jobs", "run cards --job=night --k=2", "neighbors night 1"]
+    commands = {key: of_data for key in (keys.dataset("cards"), keys.batch("cards", "b"))}
+    commands |= {key: of_job for key in (keys.JOBS + "night", keys.result("night"), keys.report("night"))}
+    commands |= {keys.manifest(batch.folder): [*of_data, "status"], keys.manifest(folder): of_job}
+
+    failures = []
+    for key, lines in commands.items():
+        sound = rig.etcd.get(key).value
+        for text in damaged_forms(Put(key, sound).text):
+            put_without_checksum(rig, key, text)
+            for line in lines:
+                code = cli.main([*line.split(), f"--cluster={rig.cluster.file}"])
+                error = capsys.readouterr().err
+                failures += [f"{key}, {line}: {error}"] * (code == 1)
+        rig.etcd.put(key, sound)
+    assert not failures, "".join(failures)

@@ -23,6 +23,10 @@ class Garbled(Unknown):
         )
 
 
+class Inconsistent(UnavailableError):
+    """What a member of etcd holds contradicts itself, or the other members."""
+
+
 class Restored(UnavailableError):
     """A restore has replaced the catalog on which an operation began. What it decided there is void."""
 

@@ -1,7 +1,7 @@
 """The checksum of a record, since etcd's database has none.
 
 It follows the JSON as 32 spaces and tabs. So an earlier release reads the record as ever, and leaves the checksum off
-when it writes the record again. It would keep a field, and that would then be wrong. A record without one is believed.
+when it writes the record again. It would keep a field, and that would then be wrong. For a record without one, see `unchecked`.
 """
 
 import zlib
@@ -13,6 +13,11 @@ _BLANKS = str.maketrans("01", " \t")
 def appended(key: str, text: str) -> str:
     """The JSON `text` as etcd is to hold it. Only an object is a record."""
     return text + _of(key, text) if text.startswith("{") else text
+
+
+def is_missing(stored: str) -> bool:
+    """Whether this is a record that has no checksum."""
+    return stored.startswith("{") and not stored[-_BITS:].isspace()
 
 
 def holds(key: str, stored: str) -> bool:

@@ -12,15 +12,18 @@ import logging
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from typing import Any, NamedTuple, Self
+from functools import partial
+from typing import Any, NamedTuple, Self, TypeVar
 
 from kestrel import _native
 from kestrel.cluster.errors import Garbled, Rejected, Restored, Unknown
-from kestrel.cluster.etcd import checksum
+from kestrel.cluster.etcd import checksum, majority, unchecked
 from kestrel.cluster.etcd.fence import RESTORED, Fence, admits
 from kestrel.errors import AccessDeniedError, KestrelError, UnavailableError
 
 log = logging.getLogger(__name__)
+
+Answer = TypeVar("Answer")
 
 PATIENCE_SECONDS = 10.0
 #: How long to keep trying one server, when there are others to ask.
@@ -81,9 +84,9 @@ def Modified(key: str, revision: int) -> Clause:
     return Clause("modified", key, number=revision)
 
 
-def Unchanged(prefix: str, revision: int) -> Clause:
-    """No key now under `prefix` was written after `revision`. Deletions go unseen."""
-    return Clause("unchanged", prefix, True, number=revision)
+def Unchanged(key: str, revision: int, prefix: bool = True) -> Clause:
+    """No key now under `key`, or without `prefix` that one, was written after `revision`. Deletions go unseen."""
+    return Clause("unchanged", key, prefix, number=revision)
 
 
 def Put(key: str, value: Any, lease: int = 0) -> Clause:
@@ -168,6 +171,21 @@ class Etcd:
             other.client, other.patience, other.member_clients = client, _ONE_MEMBER_SECONDS, tuple
             yield other
 
+    def from_a_sound_member(
+        self, read: Callable[[Self], Answer], damage: tuple[type[KestrelError], ...] = (Garbled,)
+    ) -> Answer:
+        """What `read` gives here, or if it raises one of `damage`, on the first member where it raises nothing.
+
+        A damaged member answers until it is replaced, which takes minutes.
+        """
+        try:
+            return read(self)
+        except damage:
+            for member in self.each_member():
+                with contextlib.suppress(KestrelError):
+                    return read(member)
+            raise
+
     @property
     def is_outlived(self) -> bool:
         """Whether it has raised `Restored`, as it will from then on."""
@@ -231,19 +249,26 @@ class Etcd:
         if reads_only and not fast:
             otherwise = [*otherwise, _THROUGH_THE_LOG]
         parts = [[self._raw(*clause) for clause in part] for part in (when, then, otherwise)]
-        may_repeat = idempotent or reads_only
-        try:
-            return self._ask(parts, may_repeat)
-        except Garbled:
-            # A damaged member answers until it is replaced, which takes minutes.
-            for member in self.each_member() if may_repeat else ():
-                with contextlib.suppress(KestrelError):
-                    return member._ask(parts, idempotent=True)
-            raise
+        if idempotent or reads_only:
+            return self.from_a_sound_member(lambda member: member._ask(parts, idempotent=True))
+        return self._ask(parts, idempotent=False)
 
     def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
         succeeded, revision, reads = self.call(self.client.txn, *parts, idempotent=idempotent)
+        if self.member_clients is not tuple:
+            reads = unchecked.mended(reads, partial(self._vote, parts[1 if succeeded else 2]))
         return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
+
+    def _vote(self, branch: Sequence[tuple], doubtful: list[unchecked.Raw]) -> list[str]:
+        """Their texts as two members have them, or else as they are. Only the same write of a key is compared."""
+        gets, own = [raw for raw in branch if raw[0] == "get"], [text for _, text, *_ in doubtful]
+
+        def read(member: Self) -> list[str]:
+            *_, reads = member.call(member.client.txn, [], gets, [], idempotent=True)
+            texts = {(key, modified): text for found in reads for key, text, _, modified, _ in found}
+            return [texts.get((key, modified), text) for key, text, _, modified, _ in doubtful]
+
+        return majority.answer(self, read, own) or own
 
     def _raw(self, verb: str, key: str, prefix: bool, text: str, number: int) -> tuple:
         return verb, self._root + key, prefix, checksum.appended(key, text), number
@@ -286,11 +311,11 @@ class Etcd:
             return True
         return False
 
-    def changes(self, prefix: str, after_revision: int):
+    def changes(self, prefix: str, after_revision: int, *, resumes: bool = True):
         """Yields lists of (deleted, entry), with no gaps, and an empty list at least once a second.
 
         It ends if the changes have been compacted away or are garbled, or etcd has been restored from a backup,
-        which sets its revisions back: read again.
+        which sets its revisions back: read again. Unless it `resumes`, it also ends with its member's answers.
         """
         cluster = self.client.cluster_id
         while True:
@@ -305,7 +330,7 @@ class Etcd:
             except Garbled:
                 return
             except _native.EtcdError as error:
-                if error.args[0] == "rejected":
+                if error.args[0] == "rejected" or not resumes:
                     return
             yield []
             time.sleep(0.1)
@@ -339,7 +364,8 @@ class Etcd:
         key = key[len(self._root) :]
         if checksum.holds(key, text):
             with contextlib.suppress(ValueError):
-                return Entry(key, json.loads(text) if text else None, created, modified, lease)
+                parse = unchecked.parse if checksum.is_missing(text) else json.loads
+                return Entry(key, parse(text) if text else None, created, modified, lease)
         raise Garbled.of(repr(key))
 
 
@@ -347,10 +373,13 @@ class Mirror:
     """A copy of the keys under a prefix that follows etcd closely. No promise may rest on it.
 
     `on_change` is called, on the mirror's thread, after the first load and after every change.
+    Unless it `resumes`, it loads everything again from the next member, so that it keeps nothing of a damaged one.
     """
 
-    def __init__(self, etcd: Etcd, prefix: str, on_change: Callable[[], None] | None = None) -> None:
-        self._etcd, self._prefix, self._on_change = etcd, prefix, on_change
+    def __init__(
+        self, etcd: Etcd, prefix: str, on_change: Callable[[], None] | None = None, *, resumes: bool = True
+    ) -> None:
+        self._etcd, self._prefix, self._on_change, self._resumes = etcd, prefix, on_change, resumes
         self._entries: dict[str, Entry] = {}
         self._changed = threading.Condition()
         self._closed = False
@@ -386,7 +415,7 @@ class Mirror:
                 continue
             self.damage = None
             self._publish({entry.key: entry for entry in loaded.reads[0]}, loaded.revision)
-            for changes in self._etcd.changes(self._prefix, loaded.revision):
+            for changes in self._etcd.changes(self._prefix, loaded.revision, resumes=self._resumes):
                 if self._closed:
                     return
                 if changes:

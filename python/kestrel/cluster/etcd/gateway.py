@@ -14,6 +14,7 @@ from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
 from kestrel.cluster.etcd.fence import RESTORED, Fence
+from kestrel.cluster.etcd.unchecked import Fields
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
@@ -56,7 +57,7 @@ class Gateway(Etcd):
 
     def _send(self, when, then, otherwise, idempotent, fast):
         body = json.dumps([when, then, otherwise])
-        succeeded, revision, reads = json.loads(self._post(PATH, body))
+        succeeded, revision, reads = json.loads(self._post(PATH, body), object_hook=Fields)
         return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
 
     def alarms(self) -> list[str]:
@@ -83,7 +84,7 @@ class Gateway(Etcd):
         time.sleep(min(timeout, 0.5))
         return True
 
-    def changes(self, prefix: str, after_revision: int):
+    def changes(self, prefix: str, after_revision: int, *, resumes: bool = True):
         """Sleeps briefly and yields nothing, so that the caller reads again."""
         time.sleep(0.5)
         return iter(())

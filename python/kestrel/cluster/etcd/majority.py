@@ -1,16 +1,22 @@
-"""What two members of etcd say, where one member's word would decide a job's answer and no checksum covers it."""
+"""What two members of etcd say, where one member's word would decide an answer and no checksum covers it."""
 
 import contextlib
 import queue
 import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import TypeVar
+from typing import Protocol, Self, TypeVar
 
-from kestrel.cluster.etcd.client import Etcd
 from kestrel.errors import KestrelError
 
+
+class _HasMembers(Protocol):
+    def each_member(self) -> Iterator[Self]: ...
+
+
 Answer = TypeVar("Answer")
+#: The client of etcd, which imports this module.
+Etcd = TypeVar("Etcd", bound=_HasMembers)
 
 #: A cluster of fewer hosts has one member.
 _SERVERS_MIN = 3
@@ -18,10 +24,11 @@ _SERVERS_MIN = 3
 _ROUND_SECONDS, _ROUNDS_MAX = 5.0, 3
 
 
-def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer) -> Answer | None:
+def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> Answer | None:
     """What `read` gives on two members, or else `own` if none contradicts it. None if they differ and none decides.
 
     A member has no say if it is silent, or if `read` raises. `read` must go through the log.
+    Without an `own`, only two members can decide.
     """
     members, is_disputed = list(etcd.each_member()), False
     if len(members) < _SERVERS_MIN:

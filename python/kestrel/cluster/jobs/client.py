@@ -10,7 +10,7 @@ from dataclasses import asdict
 from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Restored, Unknown
-from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Mirror, Session
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
 from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.storage import catalog, completeness, datasets, keys
@@ -53,11 +53,14 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = queue_writes(etcd, job, after=old)
-        writes += [] if pin else catalog.pin(dataset, job_id, options.k, is_renewed=bool(old))
-        # A dataset goes with its last batch, and a job that pinned nothing could never run.
-        has_points = [] if pin else [Exists(keys.dataset(dataset))]
+        conditions = [job.is_unchanged]
+        if not pin:
+            seen, are_same = datasets.census(etcd, dataset)
+            writes += catalog.pin(dataset, job_id, options.k, seen, is_renewed=bool(old))
+            # A dataset goes with its last batch, and a job that pinned nothing could never run.
+            conditions += [Exists(keys.dataset(dataset)), *are_same]
         try:
-            outcome = etcd.txn([job.is_unchanged, *has_points], writes + reads, reads)
+            outcome = etcd.txn(conditions, writes + reads, reads)
         except Unknown:
             if time.monotonic() > deadline:
                 raise
@@ -132,6 +135,7 @@ def follow(
         raise JobFailedError(f"job {job.id} was cancelled; the same command starts it again")
     if job.state == records.FAILED:
         raise JobFailedError(f"job {job.id} failed: {job.error}")
+    catalog.confirm_sealed(etcd, job.folder)
     return job
 
 
@@ -195,10 +199,22 @@ def cancel(etcd: Etcd, job_id: str) -> str:
     while (job := records.find(etcd, job_id)).is_active:
         writes = [job.put(state=records.CANCELLED), *catalog.abandon_folder(job.folder)]
         if etcd.txn([job.is_unchanged], writes, idempotent=True).succeeded:
+            _confirm_ended(etcd, job, may_stay=True)
             return records.CANCELLED
     if job.state == records.COMMITTED:
         raise ConflictError(f"job {job_id} has already committed; `kestrel delete {job_id}` removes it")
+    _confirm_ended(etcd, job, may_stay=True)
     return job.state
+
+
+def _confirm_ended(etcd: Etcd, job: Job, *, may_stay: bool) -> None:
+    """That this run of the job has no record, or if that `may_stay`, that it has stopped without a commit."""
+    stopped = (records.CANCELLED, records.FAILED) if may_stay else ()
+
+    def is_done(found: list[Entry]) -> bool:
+        return all(now.folder != job.folder or now.state in stopped for now in map(Job.decode, found))
+
+    catalog.confirm(etcd, f"job {job.id}", [Get(JOBS + job.id)], is_done)
 
 
 def delete(etcd: Etcd, job_id: str) -> None:
@@ -209,5 +225,5 @@ def delete(etcd: Etcd, job_id: str) -> None:
         writes += catalog.delete_result(job_id, job.dataset, job.folder, job.state == records.COMMITTED)
         outcome = etcd.txn([job.is_unchanged], writes, [Get(JOBS + job_id)], idempotent=True)
         if outcome.succeeded or not outcome.reads[0] or outcome.reads[0][0].created != job.pinned:
-            return
+            return _confirm_ended(etcd, job, may_stay=False)
         job = Job.decode(outcome.reads[0][0])

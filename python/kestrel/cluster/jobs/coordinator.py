@@ -72,7 +72,7 @@ class _Coordinator:
         self._has_left = False
         self._answering: set[str] = set()
         self._seat = Mirror(context.etcd, COORDINATOR)
-        self._jobs = Mirror(context.etcd, JOBS)
+        self._jobs = Mirror(context.etcd, JOBS, resumes=False)
         self._forecasts = Mirror(context.etcd, FORECASTS)
 
     def serve(self) -> None:

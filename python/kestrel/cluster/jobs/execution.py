@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 from kestrel import _native
 from kestrel.cluster.context import Context
@@ -24,7 +25,7 @@ from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.storage import catalog, completeness, labels
 from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
-from kestrel.errors import JobFailedError, KestrelError
+from kestrel.errors import JobFailedError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,
     Driver,
@@ -126,13 +127,8 @@ class Execution:
 
     def _snapshot(self, dataset: str, job: str | None = None) -> Snapshot:
         """From the first member of etcd whose records add up. A damaged one answers until it is replaced."""
-        try:
-            return catalog.snapshot(self._etcd, dataset, job)
-        except (JobFailedError, Garbled):
-            for member in self._etcd.each_member():
-                with contextlib.suppress(KestrelError):
-                    return catalog.snapshot(member, dataset, job)
-            raise
+        read = partial(catalog.snapshot, dataset=dataset, job=job)
+        return self._etcd.from_a_sound_member(read, (JobFailedError, Garbled))
 
     def _goes_on(self, job: Job) -> bool:
         """Whether the job is still running, though this turn at it is over."""

@@ -1,10 +1,12 @@
 """What a job is to compute, as two members of etcd have it.
 
-Revisions decide which batches a job reads, and they have no checksum. Nor has a record of an earlier release.
+A job that this release submitted has its k and its batches under checksums, so one member's word will do if no other
+is to be had. One of an earlier release has not, and runs only on the word of two.
 """
 
 from dataclasses import dataclass, field, replace
 
+from kestrel.cluster.errors import Inconsistent
 from kestrel.cluster.etcd import Etcd, majority
 from kestrel.cluster.jobs.records import JOBS, Job
 from kestrel.cluster.storage import catalog
@@ -16,7 +18,8 @@ from kestrel.errors import JobFailedError, NotFoundError
 class _Reading:
     """It compares only what cannot change while the job's record stands, since each member is read at another time."""
 
-    job: Job
+    #: None if the member has another history of the job.
+    job: Job | None
     #: None if the member's records do not add up.
     batches: list[Batch] | None
     snapshot: Snapshot | None = field(compare=False)
@@ -27,7 +30,10 @@ class _Reading:
 
 
 def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
-    """The same two, unless other members outvote them. Raises `JobFailedError` if nothing decides between members."""
+    """The same two, unless other members outvote them. Raises `JobFailedError` if nothing decides between members.
+
+    Raises `Inconsistent` if the others do not have this record of the job, which must then wait for a sound member.
+    """
     own = _Reading.of(job, snapshot)
 
     def read(member: Etcd) -> _Reading:
@@ -39,10 +45,19 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
         # Last, so that the batches were read while this record stood.
         entry = member.get(JOBS + job.id)
         if entry is None or entry.modified != job.revision:
-            return own  # It has been written since, so this turn's first write will be refused.
+            # If it has been written since, this turn's first write will be refused.
+            return _Reading(None, None, None) if etcd.txn([job.is_unchanged]).succeeded else own
         return _Reading.of(Job.decode(entry), found)
 
-    agreed = majority.answer(etcd, read, own)
+    agreed = majority.answer(etcd, read, own if snapshot.is_vouched_for else None)
+    if agreed and not agreed.job:
+        raise Inconsistent(catalog.explain_damage(f"job {job.id}"))
+    if not agreed and not snapshot.is_vouched_for:
+        raise JobFailedError(
+            f"no checksum covers the k and the batches of job {job.id}, as when an earlier release has submitted it, "
+            f"and no two members of etcd agree on them: `kestrel delete {job.id}`, and run it again with this "
+            "release; or if etcd has three members, start them all and run it again"
+        )
     if not agreed or not agreed.snapshot:
         raise catalog.damaged_pin(job.id)
     return agreed.job, agreed.snapshot

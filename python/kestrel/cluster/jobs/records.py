@@ -71,6 +71,8 @@ class Job:
         if schema.lacks_a_field(cls, known) or entry.key != JOBS + known["id"]:
             raise Garbled.of(repr(entry.key))
         known["state"] = _state(entry)
+        if known["state"] == COMMITTED and "summary" not in known:
+            raise Garbled.of(repr(entry.key))
         return cls(**known, pinned=entry.created, revision=entry.modified, _unknown=unknown)
 
     @property

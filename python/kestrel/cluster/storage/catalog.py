@@ -4,12 +4,14 @@ Functions that change something return a few operations for the caller's own tra
 submission or a commit stays one step however many files it covers. `keys` has the layout.
 """
 
+import hashlib
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
-from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put
+from kestrel.cluster.errors import Garbled, Inconsistent
+from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put, majority
 from kestrel.cluster.storage import keys
 from kestrel.cluster.storage.manifest import (
     Batch,
@@ -101,13 +103,20 @@ def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:
     return any(isinstance(value, dict) and value.get("folder") == folder for value in values)
 
 
-def pin(dataset: str, job: str, k: int, *, is_renewed: bool = False) -> list[Clause]:
+def pin(dataset: str, job: str, k: int, batches: str | None, *, is_renewed: bool = False) -> list[Clause]:
     """Fixes the job's input: the batches that are live when this takes effect.
 
     It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
     It repeats the job's `k`, which would otherwise rest on one record.
+    And it has the `fingerprint` of the `batches`, which would otherwise rest on revisions that have no checksum.
     """
-    return [Put(keys.pin(dataset, job), {"k": k} | ({"is_renewed": True} if is_renewed else {}))]
+    notes = ({"batches": batches} if batches else {}) | ({"is_renewed": True} if is_renewed else {})
+    return [Put(keys.pin(dataset, job), {"k": k} | notes)]
+
+
+def fingerprint(folders: Iterable[str]) -> str:
+    """Stands for a set of batches, in the same few bytes however many they are."""
+    return hashlib.sha256(" ".join(sorted(folders)).encode()).hexdigest()[:32]
 
 
 def commit_result(result: Result, files: list[DurableFile], report: dict) -> list[Clause]:
@@ -167,6 +176,9 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
             batch = Batch.decode(entry.value)
             added.append((batch.added, batch))
     batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
+    notes = pins[0].value if pins else {}
+    if (seen := notes.get("batches")) and seen != fingerprint(batch.folder for batch in batches):
+        raise damaged_pin(job)
     if not batches:
         raise NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
 
@@ -177,7 +189,7 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
         shards += [
             Shard(batch.name, batch.folder, f) for f in with_current_copies(files, moved[batch.folder])
         ]
-    return Snapshot(dataset, revision, batches, shards, pins[0].value.get("k") if pins else None)
+    return Snapshot(dataset, revision, batches, shards, notes.get("k"), is_vouched_for=bool(seen))
 
 
 def is_pin_of(pin: Entry, job: Entry) -> bool:
@@ -229,6 +241,22 @@ def explain_damage(subject: str, remedy: str = "restore etcd from a backup") -> 
     )
 
 
+def confirm(etcd: Etcd, subject: str, gets: list[Clause], is_done: Callable[..., bool]) -> None:
+    """Raises if other members say that a change was not made. `is_done` is given what each of `gets` finds.
+
+    Each member judges a transaction's comparisons by its own database. So one with a damaged revision can make a
+    change that no other makes, and say that it succeeded. `is_done` must hold whatever has been done since.
+    """
+    if not majority.answer(etcd, lambda member: is_done(*read(member, gets).reads), own=True):
+        raise Inconsistent(explain_damage(subject))
+
+
+def confirm_sealed(etcd: Etcd, folder: str) -> None:
+    """Comes before any word that a batch is acknowledged or a job has committed."""
+    gets = [Get(key(folder), keys_only=True) for key in (keys.manifest, keys.discarded)]
+    confirm(etcd, folder, gets, lambda manifest, tombstone: bool(manifest or tombstone))
+
+
 def damaged_pin(job: str) -> JobFailedError:
     """The error for a job whose batches, or whose question, can no longer be told."""
     remedy = f"`kestrel delete {job}`, and run it again on the batches that there are now"
@@ -245,9 +273,15 @@ def locate(etcd: Etcd, folder: str) -> list[DurableFile]:
 
 def committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
     """The job's record and its report. Raises `NotCommittedError` until it commits."""
+    return etcd.from_a_sound_member(lambda member: _committed(member, job))
+
+
+def _committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
     record, report = read(etcd, [Get(keys.result(job)), Get(keys.report(job))]).reads
     if not record:
         raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
+    if not report:
+        raise Garbled.of(repr(keys.report(job)))
     return Result.decode(record[0].value), unpack(report[0].value)
 
 

@@ -2,12 +2,12 @@
 
 import logging
 import re
-import zlib
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import cache
 
+from kestrel.cluster.errors import Garbled, Inconsistent
 from kestrel.cluster.etcd import (
     Absent,
     Clause,
@@ -59,7 +59,7 @@ def check_name(kind: str, name: str) -> None:
 def list_datasets(etcd: Etcd) -> list[Dataset]:
     """Every dataset that has a live batch."""
     grouped = defaultdict(list)
-    for entry in _checked_records(etcd):
+    for entry in _checked_records(etcd)[0]:
         grouped[entry.key.split("/")[1]].append(Batch.decode(entry.value))
     return [
         Dataset(
@@ -76,7 +76,7 @@ def list_datasets(etcd: Etcd) -> list[Dataset]:
 
 def list_batches(etcd: Etcd, dataset: str) -> list[Batch]:
     """Oldest first. Raises rather than leave out a batch whose record is damaged."""
-    return _oldest_first(dataset, _checked_records(etcd, dataset))
+    return _oldest_first(dataset, _checked_records(etcd, dataset)[0])
 
 
 def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
@@ -84,13 +84,41 @@ def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
     return _oldest_first(dataset, etcd.list(keys.batch(dataset)))
 
 
-def _checked_records(etcd: Etcd, dataset: str | None = None) -> list[Entry]:
-    """The records of the live batches of one dataset, or of all, if they account for the manifests."""
+def census(etcd: Etcd, dataset: str) -> tuple[str | None, list[Clause]]:
+    """The fingerprint of the live batches, for a pin, and the conditions under which they are still the same.
+
+    None if no member's records add up. The coordinator will then say so, or ask for two members' word.
+    """
+    (record,) = catalog.read(etcd, [Get(keys.dataset(dataset), keys_only=True)]).reads
+    try:
+        live, revision = _checked_records(etcd, dataset)
+    except (Garbled, Inconsistent):
+        return None, []
+    # A damaged revision may seem to lie in the future, and the conditions would then never hold.
+    revision = max([revision, *(entry.modified for entry in (*record, *live))])
+    # Every drop writes the dataset's key.
+    same = [
+        Unchanged(keys.batch(dataset), revision),
+        Unchanged(keys.dataset(dataset), revision, prefix=False),
+    ]
+    return catalog.fingerprint(entry.value["folder"] for entry in live), same
+
+
+def _checked_records(etcd: Etcd, dataset: str | None = None) -> tuple[list[Entry], int]:
+    """The records of the live batches of one dataset, or of all, and the revision at which they were read.
+
+    They come from a member on which they account for the manifests.
+    """
+    return etcd.from_a_sound_member(lambda member: _read_and_check(member, dataset), (Inconsistent,))
+
+
+def _read_and_check(etcd: Etcd, dataset: str | None) -> tuple[list[Entry], int]:
     is_all = dataset is None
     prefixes = (keys.BATCHES, keys.DROPPED) if is_all else (keys.batch(dataset), keys.dropped(dataset))
     gets = [Get(key, prefix=True) for key in prefixes]
     gets.append(Get(keys.manifest(catalog.batch_purpose(dataset or "")), prefix=True, keys_only=True))
-    live, dropped, manifests = catalog.read(etcd, gets).reads
+    outcome = catalog.read(etcd, gets)
+    live, dropped, manifests = outcome.reads
     groups = defaultdict(lambda: {"manifests": [], "live": [], "dropped": []})
     for entry in manifests:
         groups[catalog.dataset_of(entry.key.removeprefix(keys.MANIFESTS))]["manifests"].append(entry)
@@ -99,8 +127,8 @@ def _checked_records(etcd: Etcd, dataset: str | None = None) -> list[Entry]:
             groups[entry.key.split("/")[1]][kind].append(entry)
     for name, group in groups.items():
         if (is_all or name == dataset) and (subject := catalog.find_damage(name, **group)):
-            raise UnavailableError(catalog.explain_damage(subject))
-    return live
+            raise Inconsistent(catalog.explain_damage(subject))
+    return live, outcome.revision
 
 
 def _oldest_first(dataset: str, records: list[Entry]) -> list[Batch]:
@@ -205,7 +233,16 @@ def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
     for batch in chosen:
         _check_folder(etcd, dataset, batch)
     twins.note_drop(etcd, dataset, chosen)
-    return drop_exactly(etcd, dataset, chosen)
+    drop_exactly(etcd, dataset, chosen)
+    _confirm_dropped(etcd, dataset, {batch.folder for batch in chosen})
+    return chosen
+
+
+def _confirm_dropped(etcd: Etcd, dataset: str, folders: set[str]) -> None:
+    def is_done(live: list[Entry]) -> bool:
+        return folders.isdisjoint(entry.value.get("folder") for entry in live)
+
+    catalog.confirm(etcd, f"dataset {dataset}", [Get(keys.batch(dataset), prefix=True)], is_done)
 
 
 def _check_folder(etcd: Etcd, dataset: str, batch: Batch) -> None:
@@ -329,7 +366,7 @@ def _pin_again(etcd: Etcd, dataset: str, pins: list[Entry]) -> set[str] | None:
             continue
         try:
             report = unpack(stored.value)
-        except (ValueError, zlib.error):
+        except Garbled:
             log.warning("the report of job %s is damaged, so dropped batches stay for it", result.job)
             return None
         for pin in catalog.pin_kept_columns(keys.pin(dataset, result.job), report):

@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Etcd, Session
-from kestrel.cluster.storage import datasets, gate, keys, labels
+from kestrel.cluster.storage import catalog, datasets, gate, keys, labels
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
@@ -81,6 +81,7 @@ def ingest(
                     acknowledgement = _add(config, etcd, offer, upload, progress)
                 except FolderLost:
                     continue
+            catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
             # Once more, since the catalog may have been replaced while this call or its hosts stood still.
             gate.wait(config, etcd, etcd.patience)
             return acknowledgement

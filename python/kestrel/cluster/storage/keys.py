@@ -20,7 +20,7 @@ its manifest without being discarded, is not dead but an *orphan*: see `orphans`
     batches/DATASET/BATCH       an acknowledged batch
     contents/DATASET/DIGEST     the name of the batch that holds these very points
     dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
-    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, and the job's k;
+    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
                                 once the job has committed, the folders that hold its kept columns
     pins/DATASET//FOLDER        the folders that hold the kept columns of a result that is an orphan
     results/JOB                 a committed job; readers look at nothing else of it

@@ -26,7 +26,10 @@ def pack(value: object) -> str:
 
 def unpack(text: str):
     """The value that `pack` was given, as JSON reads it."""
-    return json.loads(zlib.decompress(base64.b64decode(text)))
+    try:
+        return json.loads(zlib.decompress(base64.b64decode(text)))
+    except (ValueError, zlib.error):
+        raise Garbled.of(_UNNAMED) from None
 
 
 class DurableFile(NamedTuple):
@@ -61,6 +64,8 @@ class Manifest:
     def decode(cls, value: dict) -> Self:
         """Reads what `encode` wrote, in this release or a later one of the same format."""
         body = _checked(value)
+        if schema.lacks_a_field(cls, body):
+            raise Garbled.of(_UNNAMED)
         columns = unpack(body["files"])
         rows = zip(*columns[: len(DurableFile._fields)], strict=True)  # A newer release may append columns.
         files = [DurableFile(*head, tuple(nodes)) for *head, nodes in rows]
@@ -165,6 +170,8 @@ class Snapshot:
     shards: list[Shard]
     #: What the job that pinned it asked for. None without a job, or if an earlier release wrote the pin.
     k: int | None = None
+    #: Whether a checksum covers which batches these are. If not, that rests on etcd's revisions.
+    is_vouched_for: bool = False
 
     @property
     def dim(self) -> int:
