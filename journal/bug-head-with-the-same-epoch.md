@@ -11,6 +11,18 @@ A host that reloaded the key only after the new election took the new head for t
 
 **Cost.** None.
 
-**What is left.** Whoever tried to break this found that the old head itself may not step down. A restore revokes only the leases that have keys, and a host that was a mere candidate at the backup
-has one without. If it has since become the head, it watches that lease, not the key, and goes on. With every candidate in that state, a lost head was replaced only after 47 s.
-No fix was tried. It is a known issue, and the second test of that file shows it.
+## The old head did not step down
+
+**How it showed.** After a restore, a host ran an idle head beside the real one, and did not stand for election. With every candidate in that state, a lost head was replaced only after 47 s.
+
+**Cause.** A restore revoked only the leases that had keys, and a host that was a mere candidate at the backup has one without. If it had since become the head, it watched that lease, not the key.
+
+**Fix.** `kestrel restore` ends every lease in the backup. And a head leaves once the key is no longer under its lease. Its mirror only prompts it to ask: it takes an answer
+through etcd's log, and stays if it gets none.
+
+**The other holders of leases.** A node's stay ends with the generation of its client, and takes the worker along, and so the coordinator and the verifier. An ingest, a forecast and a request to verify
+fail with that generation too. A failing node's notice had the same gap, for the moment between its lease and its key, and the end of every lease closes it.
+
+**Test.** The same file: another takes the key; a real restore, to when the head was a candidate; and an outage of etcd, which must depose nobody. The first two fail without the fix.
+
+**Cost.** A restore runs `etcdctl` once more.

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 import socket
 import subprocess
 import tempfile
@@ -83,7 +84,7 @@ def new_generation(
             done = subprocess.run([*tool, *restore, *as_flags(options)], capture_output=True, check=False)
             if done.returncode:
                 raise InputError(f"etcd cannot restore that: {done.stderr.decode().strip()[-200:]}")
-        with _private_etcd(registry.create(), options) as etcd:
+        with _private_etcd(registry.create(), options, bool(restore)) as etcd:
             yield etcd
             # The clock only tells apart two generations that began in ignorance of each other.
             saved = etcd.get(DESIRED_MEMBERS)
@@ -102,7 +103,7 @@ def new_generation(
 
 
 @contextlib.contextmanager
-def _private_etcd(registry: ProcessRegistry, options: dict) -> Iterator[Etcd]:
+def _private_etcd(registry: ProcessRegistry, options: dict, is_restored: bool) -> Iterator[Etcd]:
     # Bound but not listening, it keeps outgoing connections off the port, and lets etcd bind that too.
     reservation = socket.socket()
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -120,8 +121,19 @@ def _private_etcd(registry: ProcessRegistry, options: dict) -> Iterator[Etcd]:
             if etcd.alarms():
                 _lift_alarms(registry.config, etcd, url)
             yield etcd
+            if is_restored:
+                _end_leases(registry.config, etcd, url)
         finally:
             server.terminate()
+
+
+def _end_leases(config: Config, etcd: Etcd, url: str) -> None:
+    """A lease that had no key at the backup may have had one since, and its holder would never miss that."""
+    listing = etcdctl_at(
+        config, [url], ["lease", "list", "--command-timeout=1m"], capture_output=True, text=True
+    )
+    for lease in re.findall(r"^[0-9a-f]{16}$", listing.stdout, re.MULTILINE):
+        etcd.revoke(int(lease, 16))
 
 
 def _lift_alarms(config: Config, etcd: Etcd, url: str) -> None:

@@ -10,11 +10,12 @@ import sys
 import threading
 import time
 
-from kestrel.cluster.etcd import Etcd, Leadership, Mirror, Put, Session, campaign
+from kestrel.cluster.etcd import Entry, Etcd, Leadership, Mirror, Put, Session, campaign
 from kestrel.cluster.host import ray_launch
 from kestrel.cluster.membership import HEAD_KEY, Membership
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import wait_for_any
+from kestrel.errors import UnavailableError
 
 log = logging.getLogger(__name__)
 
@@ -94,10 +95,24 @@ class RayHost:
                 command = [sys.executable, "-m", "kestrel.cluster.launcher", *arguments]
                 launcher = self._registry.start("launcher", command, self._env)
             wait_for_any([launcher, *servers], 0.5)
+            if self._is_deposed(leadership):
+                log.warning("this host no longer holds the key of Ray's head")
+                return
             ticks_without_workers = ticks_without_workers + 1 if self._lacks_workers(membership) else 0
             if ticks_without_workers > 2 * NO_WORKERS_SECONDS:
                 log.warning("no other host has a worker: giving up the head of Ray")
                 return
+
+    def _is_deposed(self, leadership: Leadership) -> bool:
+        """A lease can outlast its key. The mirror may lag, so only an answer through etcd's log counts."""
+
+        def is_ours(head: Entry | None) -> bool:
+            return head is not None and head.lease == leadership.session.id
+
+        try:
+            return not is_ours(self._head.entries().get(HEAD_KEY)) and not is_ours(self._etcd.get(HEAD_KEY))
+        except UnavailableError:
+            return False
 
     def _lacks_workers(self, membership: Membership) -> bool:
         members = membership.members().values()
