@@ -148,7 +148,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 ### Wrong answers
 
-- [Members that were only cut off went on with the old catalog (partly open)](bug-cut-off-members-acknowledge.md)
+- [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)

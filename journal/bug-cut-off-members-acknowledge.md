@@ -33,11 +33,8 @@ whether the three are dead or cut off. So one side must stop although the other 
 
 - A false `etcd write-off`.
 - A false `orphans write-off` of both hosts with a commit's label, while that commit stands still between its last look and its transaction.
-- A host of the restore whose disk is then emptied or set back. If there were only two, the old side sees one silent host, which must not stop it.
+- The loss of both disks on which the restored catalog began, before any other control host has heard of it. That catalog is then gone, and nobody is left to tell of it.
 - Two sides whose `cluster.toml` lists different hosts, or a side that runs an earlier release.
-
-**Still open.** The emptied disk, and that cut-off members answer reads and take a `cancel` from clients that have seen nothing newer. The first looks just like one dead host and one new disk.
-To refuse reads would take `status` and every export away whenever two hosts are down. `tests/cluster/test_cut_off_members.py` shows both, as expected to fail.
 
 **Test.** `tests/cluster/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
 is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/test_replaced_catalog.py` stages five hosts before and after the
@@ -49,6 +46,34 @@ the appended hosts and a stuck disk.
 - Four or five hosts take no batch, commit no job and delete nothing after losing two control hosts *within one lease*, nor do six after losing three, until one returns or is written off.
   On one machine that is so only if their folders are gone too, since a stopped host is read from its disk. That is done only when the others are not enough, as the disk may be stuck.
 - Some restores that leave out two or more hosts acknowledge nothing until all of those have returned or are written off: see [the manual](../docs/operations.md#when-hosts-may-be-running-another-catalog).
-- With four hosts or more, each ingest, commit and deletion asks the control hosts twice, and each control host reads a few keys twice a second. While one is paused or cut off, such a command
-  takes up to two seconds longer to exit. `etcd replace` of a dead host waits for its lease to end.
+- With four hosts or more, each ingest, commit and deletion asks the control hosts twice, and each control host reads a few keys twice a second.
+  `etcd replace` of a dead host waits for its lease to end.
 - There are new keys under `etcd/written-off/` and `etcd/left-out/`, the key `etcd/hosts-at-restore`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.
+
+## They still answered reads, and believed a host that had forgotten
+
+**How it showed.** The same old members listed a dataset without a batch that the restored catalog had acknowledged. And once one of the restore's two hosts came back with an empty disk,
+they acknowledged again. We had thought both beyond repair: the second looks just like one dead host and one new disk.
+
+**Cause.** Reads never asked the hosts. And a host's "I know of no restore" was believed as soon as it started, as were the hosts that it then wrote off, although both came from a disk that may forget.
+
+**Fix.** One dead host and one new disk are two faults, and may stop the cluster if they come together. If they come in turn, one host has written off the other, and the catalog knows.
+
+- Every command that answers from the catalog first takes the same look (`cluster/host/census.py`). One look is enough: what another catalog acknowledges later is concurrent with the command.
+  `cancel` looks before and after. `status` answers, and says what the look found.
+- A supervisor or node is *unsure* from its start, or from when its disk shows less than it did. Nothing on a disk tells an old copy from a current one, so this holds for every restart.
+  It has caught up once it finds that the catalog may go on without its own word, or has seen a restored catalog that had yet to start.
+- An unsure host is not counted, writes off nobody, and does not clear a pair whose other host is silent. Two unsure hosts clear each other, or no cluster could start cold.
+- A note from before a restart may lack a write-off on which the old catalog counts. So a host that has not since compared it with a working catalog brings itself to a restored one as written off.
+
+**Test.** `tests/cluster/test_cut_off_members.py` has each kind of read, an emptied disk, a disk that was set back after the restore (on a control host of five, and on another of seven), and one that was set back before it.
+Those fail without the fix. It also has what must go on: hosts that are lost, restarted and replaced in turn, and a restore without one dead host. `test_exclusion_model.py` lets any hosts forget,
+and finds two catalogs if they are believed.
+
+**Cost.**
+
+- Whatever stopped acknowledgements now stops reads, exports and backups too, until the hosts return or are written off. A reader cannot write them off.
+- If two control hosts go down together, it is no longer enough that one returns. After a power cut that one of them does not survive, a person gives `etcd write-off` as well as vouching for the disks.
+- A restore that leaves out two or more hosts needs `etcd write-off` unless two of its control hosts have run since the old catalog worked.
+- With four hosts or more, each command makes one more transaction and asks the control hosts. It hangs up on the slow ones, so a paused one does not delay it.
+- A host's report has one more field, sent only to those who ask for it. A host of an earlier release counts as sure. No file or key has changed.

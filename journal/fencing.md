@@ -36,7 +36,7 @@ are a majority once it leaves. Now every majority must include a voter that has 
 
 ## What is left
 
-- A host in `--without` that is only cut off goes on answering those who reach nothing else. [Only one side acknowledges.](bug-cut-off-members-acknowledge.md)
+- A host in `--without` that is only cut off goes on running the old catalog. [Only one side acknowledges or answers.](bug-cut-off-members-acknowledge.md)
 - The stores' requests carry no generation. A store stops serving when its node's lease is lost, and its node joins no older catalog.
 - The model leaves out moves of members, logs of unequal length, and the time between a survey and the act that follows it. It repeats the
   order in which the supervisor calls the decision functions, and does not run the supervisor. Five hosts with two restores did not finish in 400 s.

@@ -1,18 +1,35 @@
-"""What members still do that were only cut off, and yet were named in a restore's `--without`.
+"""What members refuse that were only cut off, and yet were named in a restore's `--without`.
 
-The tests share one cluster, and the last of them changes it.
+The tests up to that of the emptied disk share one cluster, and that one changes it.
 """
 
-import pytest
-from kestrel.cluster.etcd import connect_to
+import shutil
 
-from tests.cluster.test_etcd_members import start_hosts
+import kestrel
+import pytest
+from kestrel.cluster.etcd import connect, connect_to
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.write_offs import WRITTEN_OFF, NoteFile
+from kestrel.cluster.jobs import client as jobs
+from kestrel.core.options import JobOptions
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import JobFailedError, UnavailableError
+
+from tests.cluster.test_etcd_members import crash, start_hosts
 from tests.cluster.test_replaced_catalog import (
     NEW,
     OLD,
     OUT_OF_REACH,
+    TOO_FEW,
+    batches,
+    bring_back,
+    ingest,
+    paused,
+    take_away,
     try_ingest,
+    until,
     wait_for_nodes_on,
+    wait_until_none_is_written_off,
     wake_members_that_were_only_cut_off,
 )
 
@@ -20,16 +37,64 @@ from tests.cluster.test_replaced_catalog import (
 @pytest.fixture(scope="module")
 def cut_off(start_module_cluster, tmp_path_factory):
     """Both catalogs have the batch `saved`, and the restored one has acknowledged `after` too."""
-    cluster = start_module_cluster(5, lease_seconds=4)
+    cluster = start_module_cluster(5, lease_seconds=4, stall_seconds=10)
     wake_members_that_were_only_cut_off(cluster, tmp_path_factory.mktemp("restore"))
     wait_for_nodes_on(cluster, OLD)
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads go on while two hosts are silent")
 def test_they_list_nothing_that_is_out_of_date(cut_off):
     reply = cut_off.kestrel("batches", "d", check=False)
     assert reply.returncode or "after" in reply.stdout
+
+
+def test_no_command_answers_from_their_catalog(cut_off, tmp_path):
+    """Not even to say that there is no such job."""
+    commands = [
+        ("datasets",),
+        ("jobs",),
+        ("jobs", "--cluster", cut_off.dir / "read-only"),
+        ("cancel", "night"),
+        ("run", "d", "--job", "night", "--k", 2, "--detach"),
+        ("export", "night", tmp_path / "out"),
+        ("neighbors", "night", 1),
+        ("orphans",),
+        ("backup", tmp_path / "backup"),
+    ]
+    for child in [cut_off.popen(*command) for command in commands]:
+        _, said = child.communicate()
+        assert child.returncode == 7 and OUT_OF_REACH in said, child.args
+
+
+def test_nor_does_a_client_in_python(cut_off, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    client = kestrel.connect(cut_off.file)
+
+    def refuses(call) -> bool:
+        with pytest.raises(UnavailableError, match=OUT_OF_REACH):
+            call[0](*call[1:])
+        return True
+
+    calls = [(client.datasets,), (client.jobs,), (client.batches, "d"), (client.run, "d", "night", 2)]
+    calls += [(client.result, "night"), (client.cancel, "night")]
+    assert all(in_parallel(refuses, calls, len(calls)))
+
+
+def test_status_answers_and_says_that_it_may_be_out_of_date(cut_off):
+    assert OUT_OF_REACH in cut_off.status()["may_be_replaced"]
+    assert cut_off.kestrel("status").stdout.startswith("DOUBT")
+
+
+def test_they_do_not_commit_a_job_that_was_submitted_all_the_same(cut_off):
+    old = connect_to(cut_off.config, OLD, patience=120)
+
+    def is_held_back() -> bool:
+        """It may fail for another reason, while the nodes still lose their leases."""
+        with pytest.raises(JobFailedError) as failure:
+            jobs.follow(old, jobs.submit(old, "early", "d", JobOptions(2)), 120, print, print)
+        return OUT_OF_REACH in str(failure.value)
+
+    until(is_held_back)
 
 
 def test_they_give_up_no_files_that_the_restored_catalog_may_need(cut_off):
@@ -51,9 +116,99 @@ def test_they_read_of_the_restore_on_the_disks_of_hosts_that_have_stopped_on_thi
             (cut_off.dir / host).unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one silent host must not stop them")
 def test_they_acknowledge_nothing_beside_a_host_of_the_restore_whose_disk_was_emptied(cut_off, tmp_path):
     cut_off.wipe("node3")
     start_hosts(cut_off, NEW[0])
     wait_for_nodes_on(cut_off, [*OLD, NEW[0]])
     assert try_ingest(cut_off, tmp_path, OUT_OF_REACH).returncode
+
+
+def forget_the_restore(cluster, host):
+    """Leaves a host that was taken away as a copy from just before the restore would."""
+    folder = (cluster.dir / f"{host}-away").rename(cluster.dir / host)
+    shutil.rmtree(folder / "etcd", ignore_errors=True)
+    for marker in [*folder.glob("restored-*"), *cluster.config.nodes_on(host)[0].dir.glob("restored-*")]:
+        marker.unlink()
+
+
+@pytest.mark.parametrize(("hosts", "host"), [(5, "host3"), (7, "host5")])
+def test_nor_beside_one_whose_disk_was_set_back(start_cluster, tmp_path, hosts, host):
+    """Of seven hosts, it is no control host, and would be the fourth that lets them go on."""
+    cluster = start_cluster(hosts, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    note = (file := NoteFile(cluster.config, "host3")).read()
+    wake_members_that_were_only_cut_off(cluster, tmp_path)
+    forget_the_restore(cluster, host)
+    if host == "host3":
+        file.write(note)
+    start_hosts(cluster, host)
+    wait_for_nodes_on(cluster, [*OLD, host])
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
+
+
+def test_no_catalog_begins_on_a_host_that_was_set_back_to_before_it_wrote_off_the_other(
+    start_cluster, tmp_path
+):
+    """The members go on without both, as they must when hosts are lost in turn."""
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    cluster.kestrel("backup", tmp_path / "backup")
+    note = (file := NoteFile(cluster.config, "host4")).read()
+    lose_in_turn(cluster)
+    with paused(cluster, OLD):
+        for host in NEW:
+            (cluster.dir / f"{host}-away").rename(cluster.dir / host)
+        file.write(note)
+        start_hosts(cluster, *NEW)
+        until(lambda: len(ask_hosts(cluster.config, NEW)) == 2)
+        cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+        wait_for_nodes_on(cluster, NEW)
+        assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7
+
+
+def lose_in_turn(cluster):
+    take_away(cluster, "host3")
+    catalog = connect(cluster.config, patience=120)
+    until(lambda: (entry := catalog.get(WRITTEN_OFF + "host4")) and entry.value == ["host3"])
+    take_away(cluster, "host4")
+    until(lambda: all(catalog.get(WRITTEN_OFF + host).value == NEW for host in OLD))
+
+
+def test_hosts_that_are_lost_restarted_and_given_new_disks_in_turn_stop_nothing(start_cluster):
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "first", 0)
+    lose_in_turn(cluster)
+    crash(cluster, "host0")
+    cluster.wipe("node4")
+    start_hosts(cluster, "host0", "host4")
+    wait_for_nodes_on(cluster, [*OLD, "host4"])
+    assert batches(cluster) == ["first"] and not cluster.status()["may_be_replaced"]
+
+
+def test_two_hosts_that_were_lost_at_once_need_both_back_or_a_persons_word(start_cluster):
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "first", 0)
+    take_away(cluster, *NEW)
+    bring_back(cluster, "host3")
+    wait_for_nodes_on(cluster, [*OLD, "host3"])
+    assert "restored on host4, perhaps with host3" in cluster.status()["may_be_replaced"]
+    cluster.kestrel("etcd", "write-off", "host4")
+    assert batches(cluster) == ["first"]
+
+
+def test_a_restore_without_one_dead_host_needs_no_more_although_the_others_have_restarted(
+    start_cluster, tmp_path
+):
+    cluster, others = start_cluster(4, lease_seconds=4), ["host1", "host2", "host3"]
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "first", 0)
+    cluster.kestrel("backup", tmp_path / "backup")
+    crash(cluster, *cluster.config.hosts)
+    take_away(cluster, "host0")
+    start_hosts(cluster, *others)
+    until(lambda: len(ask_hosts(cluster.config, others)) == 3)
+    cluster.kestrel("restore", tmp_path / "backup", "--name", "host1", "--without", "host0")
+    wait_for_nodes_on(cluster, others)
+    assert batches(cluster) == ["first"]

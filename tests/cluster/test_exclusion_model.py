@@ -59,6 +59,49 @@ def test_what_stays_available(hosts):
     assert exclusion.may_begin({"d": "", "e": ""}, max(2, hosts - 3), hosts), "all members were lost"
 
 
+def has_split_by_forgetting(hosts: int, is_believed: bool) -> bool:
+    """All hosts of the restore but one of its pair may lose their disks, and then answer the old catalog.
+
+    Any other control host may have just restarted too. A host that is unsure tells the old catalog nothing, and catches
+    up only if that may go on, so no later state is worse than these.
+    """
+    for restorers in ("de", "cde")[: hosts - 3]:
+        choices = [(told, noted) for noted in subsets(restorers) for told in subsets(noted)]
+        for chosen in itertools.product(choices, repeat=len(restorers)):
+            told_old, told_new = (
+                dict(zip(restorers, side, strict=True)) for side in zip(*chosen, strict=True)
+            )
+            joined = max(len(restorers), exclusion.hosts_to_begin(hosts))
+            for forgetful in subsets(restorers):
+                if not any(
+                    exclusion.may_begin({host: told_new[host] for host in pair}, joined, hosts)
+                    for pair in itertools.combinations(restorers, 2)
+                    if not forgetful.issuperset(pair)
+                ):
+                    continue
+                heard = hosts - joined + is_believed * len(forgetful)
+                unsure = () if is_believed else forgetful
+                if exclusion.may_go_on(told_old, {*restorers} - forgetful, heard, hosts, unsure):
+                    return True
+    return False
+
+
+@pytest.mark.parametrize("hosts", range(4, 10))
+def test_hosts_that_have_forgotten_the_restore_do_not_let_the_old_catalog_go_on(hosts):
+    assert not has_split_by_forgetting(hosts, is_believed=False)
+    assert has_split_by_forgetting(hosts, is_believed=True)
+
+
+@pytest.mark.parametrize("hosts", [4, 5, 6, 7, 8, 400])
+def test_what_stays_available_while_hosts_restart(hosts):
+    assert exclusion.may_go_on({}, "", 0, hosts, unsure="abcde"), "all have restarted"
+    assert exclusion.may_go_on(dict.fromkeys("abcd", "e"), "e", 0, hosts, unsure="abcd"), "after one was lost"
+    assert exclusion.may_go_on({"e": "d"}, "e", 0, hosts, unsure="d"), (
+        "one returns, and another was lost since"
+    )
+    assert exclusion.may_go_on({"e": "e"}, "e", 0, hosts, unsure="abcd"), "a person has written off the last"
+
+
 def has_split_by_two_restores(hosts: int) -> bool:
     """The second restore is made, whatever it leaves out, while those that the first left out know nothing of it."""
     control = frozenset("abcde"[:hosts])
@@ -94,7 +137,7 @@ def test_the_model_finds_two_restores_that_leave_out_each_others_hosts(monkeypat
 
 
 class Host(NamedTuple):
-    """One of the two on which the catalog is restored. Each field but the last is a set of written-off hosts."""
+    """One of the two on which the catalog is restored. Each set is of written-off hosts."""
 
     on_disk: frozenset = frozenset()
     told_old: frozenset = frozenset()
@@ -104,30 +147,35 @@ class Host(NamedTuple):
     confirmed: frozenset | None = None
     #: None until it has seen the restored catalog, and told that what its disk says.
     told_new: frozenset | None = None
+    #: Its disk was set back, and it has not told the old catalog anything since.
+    is_set_back: bool = False
 
 
-def moves(me: str, host: Host, disk_first: bool) -> Iterator[Host]:
-    """The steps of `RollCall._publish`, a crash between any two, the loss of the disk, and the restore."""
+def moves(me: str, host: Host, disk_first: bool, trusts_disk: bool) -> Iterator[Host]:
+    """The steps of `RollCall._publish`, a crash between any two, a lost or an old disk, and the restore."""
     if host.in_flight is not None:
         yield host._replace(told_old=host.in_flight, in_flight=None)
         yield host._replace(told_old=host.in_flight, in_flight=None, confirmed=host.in_flight)
     if host.confirmed is not None:
-        yield host._replace(on_disk=host.confirmed, confirmed=None)
+        yield host._replace(on_disk=host.confirmed, confirmed=None, is_set_back=False)
     if host.told_new is None:
         for wanted in subsets("de"):
             on_disk = host.on_disk | wanted if disk_first else host.on_disk
             yield host._replace(on_disk=on_disk, in_flight=wanted, confirmed=None)
         yield host._replace(on_disk=frozenset(me), confirmed=None)
-        yield host._replace(told_new=host.on_disk, confirmed=None)
+        for earlier in subsets("de"):
+            yield host._replace(on_disk=earlier, confirmed=None, in_flight=None, is_set_back=True)
+        doubt = {me} if host.is_set_back and not trusts_disk else set()
+        yield host._replace(told_new=host.on_disk | doubt, confirmed=None)
 
 
-def has_split_in_some_order(disk_first: bool) -> bool:
+def has_split_in_some_order(disk_first: bool, trusts_disk: bool = False) -> bool:
     """The two hosts move independently, so every pair of their states is reached."""
 
     def restored(me: str) -> list[Host]:
         reached, queue = {Host()}, [Host()]
         while queue:
-            queue += (found := set(moves(me, queue.pop(), disk_first)) - reached)
+            queue += (found := set(moves(me, queue.pop(), disk_first, trusts_disk)) - reached)
             reached |= found
         return [host for host in reached if host.told_new is not None]
 
@@ -143,3 +191,7 @@ def test_no_order_of_write_offs_crashes_and_lost_disks_lets_both_acknowledge():
 
 def test_the_model_finds_a_write_off_that_reaches_the_catalog_before_the_disk():
     assert has_split_in_some_order(disk_first=False)
+
+
+def test_the_model_finds_a_note_that_was_set_back_and_believed():
+    assert has_split_in_some_order(disk_first=True, trusts_disk=True)

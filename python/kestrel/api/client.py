@@ -42,6 +42,10 @@ class Client:
         """For one call, which ends if the catalog is restored under it."""
         return self._connection.anew()
 
+    def _current(self) -> etcd.Etcd:
+        """The same, once it is sure that no other catalog has replaced this one."""
+        return gate.passed(self._config, self._etcd)
+
     def __repr__(self) -> str:
         return f"<Client of {self._config.path}>"
 
@@ -70,11 +74,11 @@ class Client:
 
     def datasets(self) -> list[datasets.Dataset]:
         """Every dataset that has a batch, with its size, dimension and metric."""
-        return datasets.list_datasets(self._etcd)
+        return datasets.list_datasets(self._current())
 
     def batches(self, dataset: str) -> list[Batch]:
         """Oldest first."""
-        return datasets.list_batches(self._etcd, dataset)
+        return datasets.list_batches(self._current(), dataset)
 
     def drop(self, dataset: str, *batches: str) -> None:
         """Leaves these batches out of all jobs submitted from now on."""
@@ -87,7 +91,7 @@ class Client:
         The job goes on if this process ends, and the same call follows it again. `options` are
         `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
         """
-        catalog = self._etcd
+        catalog = self._current()
         submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options))
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)
@@ -97,15 +101,16 @@ class Client:
 
     def result(self, job: str) -> JobResult:
         """Raises `NotCommittedError` before the job's commit."""
-        return JobResult(self._config, self._etcd, job)
+        return JobResult(self._config, self._current(), job)
 
     def jobs(self) -> list[dict]:
         """What `kestrel jobs --json` prints."""
-        return records.overview(self._etcd)
+        return records.overview(self._current())
 
     def cancel(self, job: str) -> None:
         """Stops a job that is queued or running, so that it commits nothing."""
-        jobs.cancel(self._etcd, job)
+        with gate.around(self._config, self._etcd):
+            jobs.cancel(self._etcd, job)
 
     def delete(self, job: str) -> None:
         """Removes a job and its result, and frees its id."""

@@ -73,7 +73,7 @@ def _ingest(arguments) -> None:
 
     if not 0 <= arguments.first_id < 2**64:
         raise InputError(f"--first-id is {arguments.first_id}; ids must be from 0 to 2^64 - 1")
-    config, etcd = shared.connect(arguments)
+    config, etcd = shared.connect(arguments, gated=False)
     columns = arguments.id_column, arguments.vector_column
     with copies.of_inputs(arguments.paths, columns, arguments.keep) as paths:
         source = shared.open_input(arguments, paths, arguments.keep, arguments.first_id)
@@ -130,7 +130,7 @@ def _drop(arguments) -> None:
 
     if bool(arguments.names) == arguments.all:
         raise InputError("name the batches to drop, or give --all, but not both")
-    config, etcd = shared.connect(arguments)
+    config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
         names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
         dropped = datasets.drop(etcd, arguments.dataset, names)
@@ -141,7 +141,7 @@ def _drop(arguments) -> None:
 def _drain(arguments) -> None:
     from kestrel.cluster.storage import drain
 
-    config, etcd = shared.connect(arguments)
+    config, etcd = shared.connect(arguments, gated=not arguments.undo)
     if arguments.undo:
         drain.undrain(config, etcd, arguments.node)
         print(f"{arguments.node} takes files and jobs again")

@@ -128,15 +128,19 @@ def _row(job: dict) -> dict:
 
 def _cancel(arguments) -> None:
     from kestrel.cluster.jobs import client
+    from kestrel.cluster.storage import gate
 
-    print(f"job {arguments.job} is {client.cancel(_connect(arguments)[0], arguments.job)}")
+    config, etcd = shared.connect(arguments, gated=False)
+    with gate.around(config, etcd):
+        state = client.cancel(etcd, arguments.job)
+    print(f"job {arguments.job} is {state}")
 
 
 def _delete(arguments) -> None:
     from kestrel.cluster.jobs import client
     from kestrel.cluster.storage import gate
 
-    config, etcd = shared.connect(arguments)
+    config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
         client.delete(etcd, arguments.job)
     print(f"job {arguments.job} is deleted")

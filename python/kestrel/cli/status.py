@@ -25,12 +25,18 @@ def register(commands) -> None:
 
 
 def _run(arguments: argparse.Namespace) -> None:
+    from concurrent.futures import ThreadPoolExecutor
+
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
+    from kestrel.cluster.host import census
     from kestrel.cluster.monitoring import cluster_state
 
     config = Config.load(arguments.cluster)
-    state = cluster_state(config, etcd.connect(config, patience=3))
+    catalog = etcd.connect(config, patience=3)
+    with ThreadPoolExecutor(1) as pool:  # Both may wait for the same host.
+        doubt = pool.submit(census.doubt, config, catalog)
+        state = cluster_state(config, catalog) | {"may_be_replaced": doubt.result()}
     print(json.dumps(state, indent=2) if arguments.json else "\n".join(_lines(state)))
 
 
@@ -40,6 +46,8 @@ def _lines(state: dict):
         sum(node["state"] == "up" for node in nodes),
         sum(bool(node["worker_pid"]) for node in nodes),
     )
+    if state["may_be_replaced"]:
+        yield f"DOUBT   all this may be out of date, and other commands refuse: {state['may_be_replaced']}"
     yield f"nodes   {up} of {len(nodes)} up, {workers} with a worker"
     for node in nodes:
         if node["disk_fault"]:

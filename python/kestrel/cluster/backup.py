@@ -36,7 +36,7 @@ from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.quorum import better_founder, is_superseded, latest_generation, successors
 from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import keys
+from kestrel.cluster.storage import gate, keys
 from kestrel.cluster.storage.witness import Witness
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -55,7 +55,7 @@ def backup(config: Config, file: Path) -> None:
     if not file.parent.is_dir():
         raise NotFoundError(f"there is no folder {file.parent}")
     problem = "no member of etcd answers"
-    for host in etcd_members.members(config, connect(config)):
+    for host in etcd_members.members(config, gate.passed(config, connect(config))):
         with contextlib.suppress(UnavailableError):
             try:
                 # Through the log, so this member has caught up. A restore has to read these records.

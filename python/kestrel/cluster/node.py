@@ -15,11 +15,11 @@ from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Delete, Get, Modified, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.host import markers
+from kestrel.cluster.host import census, markers
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.storage import gate, keys, maintenance, witness
+from kestrel.cluster.storage import keys, maintenance, witness
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
@@ -30,6 +30,8 @@ log = logging.getLogger(__name__)
 
 #: A node whose disk has failed leaves within this time, even if saying why hangs on that disk.
 _NOTICE_SECONDS = 3
+#: While control hosts are silent, each try of a node to catch up asks every host. So larger clusters try less often.
+_CATCH_UP_SECONDS_PER_NODE = 0.05
 
 
 class NodeProcess:
@@ -60,7 +62,7 @@ class NodeProcess:
             return self._release_supervisor()
         confine(config, node.name)
         fence = Fence.of_host(config, node.host, [node.name])
-        self._etcd = connect(config, patience=3, fence=fence)
+        self._fence, self._etcd = fence, connect(config, patience=3, fence=fence)
         self._store = self._open_store()
         self._store.set_stall_seconds(config.disk_stall_seconds)
         self._proof.start(self._stop)
@@ -69,7 +71,7 @@ class NodeProcess:
                 registry, node, self._store, self._serving, self._proof.fault() is not None
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
-            gate.SEEN_PATH: lambda _: str(fence.seen()),
+            census.SEEN_PATH: lambda body: census.answer(fence, body),
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page)
         keep_running("supervisor", self._watch_supervisor, self._stop)
@@ -141,6 +143,10 @@ class NodeProcess:
             log.info("%s has joined, at %s", node.name, node.endpoint)
             keep_running("liveness probe", LivenessProbe(context).watch, context.stop)
             keep_running("maintenance", lambda: maintenance.maintain(context), context.stop)
+            pause = max(1.0, _CATCH_UP_SECONDS_PER_NODE * len(config.nodes))
+            keep_running(
+                "catching up", lambda: census.catch_up(config, etcd, self._fence), context.stop, pause
+            )
             if is_users_etcd:
                 keep_running("witness", lambda: witness.keep_watch(context, set_back), context.stop)
             while not (context.session.lost or etcd.is_outlived or context.stop.is_set()):

@@ -10,7 +10,7 @@ import socketserver
 import ssl
 import threading
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import cache
 from http.server import BaseHTTPRequestHandler
 
@@ -174,16 +174,63 @@ def _trusting(authority: str) -> ssl.SSLContext:
     return ssl.create_default_context(cadata=authority)
 
 
-def fetch(config: Config, address: tuple[str, int], path: str, body: str = "", timeout: float = 2) -> str:
+class Calls:
+    """Requests that can be broken off, so that a process which has heard enough need not wait for them to exit."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        #: A second descriptor of each open socket. None once they have been broken off.
+        self._sockets: set[socket.socket] | None = set()
+
+    @contextlib.contextmanager
+    def connected(self, address: tuple[str, int], timeout: float) -> Iterator[socket.socket]:
+        """A connection that `hang_up` ends, even while it is being made."""
+        with socket.socket() as connection, connection.dup() as handle:
+            with self._lock:
+                if self._sockets is None:
+                    raise ConnectionAbortedError
+                self._sockets.add(handle)
+            try:
+                connection.settimeout(timeout)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+                connection.connect(address)
+                yield connection
+            finally:
+                with self._lock:
+                    if self._sockets:
+                        self._sockets.discard(handle)
+
+    def hang_up(self) -> None:
+        """Makes every request fail that is under way, or yet to begin."""
+        with self._lock:
+            for handle in self._sockets or ():
+                with contextlib.suppress(OSError):
+                    handle.shutdown(socket.SHUT_RDWR)
+            self._sockets = None
+
+
+def fetch(
+    config: Config,
+    address: tuple[str, int],
+    path: str,
+    body: str = "",
+    timeout: float = 2,
+    calls: Calls | None = None,
+) -> str:
     """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""
-    connection = http.client.HTTPSConnection(
-        *address, timeout=timeout, context=_trusting(config.secrets.authority)
-    )
+    tls = _trusting(config.secrets.authority)
+    connection = http.client.HTTPSConnection(*address, timeout=timeout, context=tls)
     place = f"{address[0]}:{address[1]}"
     try:
-        connection.request("POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"})
-        reply = connection.getresponse()
-        text = reply.read().decode()
+        with contextlib.ExitStack() as stack:
+            if calls:
+                plain = stack.enter_context(calls.connected(address, timeout))
+                connection.sock = tls.wrap_socket(plain, server_hostname=address[0])
+            connection.request(
+                "POST", path, body.encode(), {"Authorization": f"Bearer {config.secrets.token}"}
+            )
+            reply = connection.getresponse()
+            text = reply.read().decode()
     except ssl.SSLCertVerificationError:
         raise AccessDeniedError(f"{place} has another cluster's certificate") from None
     except (OSError, http.client.HTTPException) as error:

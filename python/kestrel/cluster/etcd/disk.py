@@ -23,6 +23,8 @@ log = logging.getLogger(__name__)
 #: Where a host supervisor serves its `Report`.
 PATH = "/etcd-report"
 NOTE = "kestrel.json"
+#: The body of a request that asks also whether the host is sure. An earlier release passes over it, and counts as sure.
+ARE_YOU_SURE = "sure"
 #: How long an operator's word for a disk holds. A forgotten one must not apply to some later failure.
 _VOUCHED_SECONDS = 600
 #: How much of a database is searched for the id of its cluster, which starts every key.
@@ -125,15 +127,17 @@ def encode(report: Report) -> str:
     return json.dumps(values)
 
 
+def ask_host(config: Config, name: str, body: str = "", calls: web.Calls | None = None) -> Report | None:
+    """That host's report, if it answers."""
+    host = config.hosts[name]
+    with contextlib.suppress(KestrelError):
+        values = json.loads(web.fetch(config, (host.ip, host.port), PATH, body, calls=calls))
+        return Report(*values[: len(Report._fields)])  # A later release may have added some.
+
+
 def ask_hosts(config: Config, hosts: Iterable[str] = (), exact: bool = False) -> dict[str, Report]:
     """The reports of those of `hosts` that answer. By default it asks all control hosts."""
-
-    def ask(name: str) -> Report | None:
-        host = config.hosts[name]
-        with contextlib.suppress(KestrelError):
-            values = json.loads(web.fetch(config, (host.ip, host.port), PATH, "exact" * exact))
-            return Report(*values[: len(Report._fields)])  # A later release may have added some.
-
     names = list(hosts) or [host.name for host in config.control_hosts]
     with ThreadPoolExecutor(len(names)) as pool:
-        return {name: report for name, report in zip(names, pool.map(ask, names), strict=True) if report}
+        reports = pool.map(lambda name: ask_host(config, name, "exact" * exact), names)
+        return {name: report for name, report in zip(names, reports, strict=True) if report}

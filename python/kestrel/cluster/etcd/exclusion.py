@@ -10,6 +10,10 @@ only ask for sets of hosts that must meet:
 Two control hosts are a pair unless one of them has *written off* either. A host notes that on its own disk before
 the catalog may count on it, and so hosts can be lost or retired one after another.
 
+A disk may be emptied or set back, and nothing on it shows that. So a process that starts is *unsure* until it has
+caught up, which is when it first finds that the catalog may go on. Meanwhile it is not counted as heard, clears
+no pair whose other host is silent, and writes off nobody. To a restored catalog it brings itself as written off.
+
 These functions are pure, and `tests/cluster/test_exclusion_model.py` checks them in every case.
 """
 
@@ -72,6 +76,12 @@ def may_begin(write_offs: WriteOffs, joined: int, hosts: int) -> bool:
     return joined >= hosts_to_begin(hosts) and has_pair(write_offs, write_offs)
 
 
-def may_go_on(write_offs: WriteOffs, silent: Iterable[str], heard: int, hosts: int) -> bool:
-    """`heard` hosts have just said that they know of no newer catalog, and the `silent` control hosts have not."""
-    return heard >= hosts_to_go_on(hosts) or not has_pair(silent, write_offs)
+def may_go_on(
+    write_offs: WriteOffs, silent: Collection[str], heard: int, hosts: int, unsure: Collection[str] = ()
+) -> bool:
+    """`heard` hosts are sure that they know of no newer catalog, and the `silent` control hosts have not said so.
+
+    The `unsure` control hosts know of none, but may have forgotten. If both of a pair have, their catalog is gone.
+    """
+    suspects = [silent, *([one, other] for one in silent for other in unsure)]
+    return heard >= hosts_to_go_on(hosts) or not any(has_pair(each, write_offs) for each in suspects)

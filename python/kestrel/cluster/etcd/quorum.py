@@ -42,6 +42,8 @@ class Report(NamedTuple):
     seen: int = 0
     #: Set only on a restored catalog that has not started yet: the hosts that the operator said were off.
     without: Sequence[str] | None = None
+    #: Its disk may have forgotten a restore, and it has not caught up yet. Set only on request. See `exclusion`.
+    is_unsure: bool = False
 
 
 def latest_generation(reports: dict[str, Report]) -> int:

@@ -13,7 +13,7 @@ import time
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import quorum, write_offs
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts, encode
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts, encode
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
@@ -41,6 +41,8 @@ class EtcdSupervisor:
         )
         find_binary(self._config)
         self._disk = EtcdDisk(self._config, self._me)
+        #: Shared with whoever else in this process must know whether it has caught up.
+        self.fence = self._disk.fence
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
         self._settled = self._disk.fence.seen()
         self._hosts = [host.name for host in self._config.control_hosts]
@@ -74,6 +76,7 @@ class EtcdSupervisor:
             is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
+            is_unsure=body.decode() == ARE_YOU_SURE and not self.fence.is_sure(report.seen),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
 
@@ -124,7 +127,10 @@ class EtcdSupervisor:
         with contextlib.suppress(OSError):  # A failing disk must not keep a superseded member running.
             self._disk.fence.advance(max((report.seen for report in reports.values()), default=0))
         own = self._report()
-        return own, quorum.latest_generation(reports | {self._me: own})
+        latest = quorum.latest_generation(reports | {self._me: own})
+        if any(r.without is not None and r.generation == latest == own.seen for r in reports.values()):
+            self.fence.mark_caught_up()  # The newest catalog has yet to start, so this process sees all of it.
+        return own, latest
 
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
         retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()

@@ -7,8 +7,10 @@ from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put, connect, exclusion, quorum
 from kestrel.cluster.etcd.disk import EtcdDisk
+from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS
 from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, Note, NoteFile, ask_notes, by_host, give_up
+from kestrel.cluster.host import census
 from kestrel.errors import UnavailableError
 
 #: A retired host counts again once this many others have stopped taking it for retired. One may lose its disk.
@@ -18,11 +20,13 @@ _WITNESSES_OF_A_RETURN = 2
 class RollCall:
     """Call `step` again and again, for as long as the host runs."""
 
-    def __init__(self, config: Config, host: str) -> None:
-        self._config, self._me = config, host
+    def __init__(self, config: Config, host: str, fence: Fence) -> None:
+        self._config, self._me, self._fence = config, host, fence
         self._disk, self._file = EtcdDisk(config, host), NoteFile(config, host)
         self._nodes = {h.name: [node.name for node in config.nodes_on(h.name)] for h in config.control_hosts}
-        self._etcd = connect(config, patience=1, fence=self._disk.fence)
+        self._etcd = connect(config, patience=1, fence=fence)
+        #: Whether this process has seen that its note has all that a working catalog holds of it.
+        self._is_note_current = False
 
     def answer(self, _: bytes) -> str:
         """This host's `Note`, in JSON."""
@@ -39,11 +43,19 @@ class RollCall:
         left_out, published, old = by_host(left_out), by_host(published), self._file.read()
         if self._me in left_out and not quorum.is_superseded(report := self._disk.report(), report.seen):
             etcd.delete(LEFT_OUT + self._me)
-        # Until a restored catalog has begun, the old one may still be counting on what this host told it.
-        new = old if left_out else self._survey(etcd, old, published)
+        if left_out:
+            # Until a restored catalog has begun, the old one may still be counting on what this host told it.
+            # A note from before this process started may be an old one, and lack some of that.
+            new = old if self._is_note_current else old._replace(written_off=old.written_off | {self._me})
+        elif census.catch_up(self._config, etcd, self._fence):
+            new = self._survey(etcd, old, published)
+        else:
+            return
         if new != old or published.get(self._me) != sorted(new.written_off):
             self._publish(etcd, old, new, Modified(WRITTEN_OFF + self._me, own[0].modified if own else 0))
-        elif left_out and not any(terms["needs_a_person"] for terms in left_out.values()):
+        elif not left_out:
+            self._is_note_current = True
+        elif not any(terms["needs_a_person"] for terms in left_out.values()):
             self._begin(etcd, list(left_out), published)
 
     def _survey(self, etcd: Etcd, old: Note, published: exclusion.WriteOffs) -> Note:
@@ -75,6 +87,7 @@ class RollCall:
         write = Put(WRITTEN_OFF + self._me, sorted(new.written_off))
         if etcd.txn([is_latest, *still_drained], [write]).succeeded:
             self._file.write(new)
+            self._is_note_current = True  # Or it has just written itself off, which covers whatever it lacks.
 
     def _begin(self, etcd: Etcd, left_out: list[str], published: exclusion.WriteOffs) -> None:
         hosts, joined = len(self._config.hosts), {node.host for node in membership.members(etcd).values()}

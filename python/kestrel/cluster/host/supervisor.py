@@ -130,8 +130,8 @@ class HostSupervisor:
                 routes[etcd_disk.PATH] = member.answer
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
-            if write_offs.are_kept(self._config):
-                roll_call = RollCall(self._config, registry.host.name)
+            if member and write_offs.are_kept(self._config):
+                roll_call = RollCall(self._config, registry.host.name, member.fence)
                 routes[write_offs.PATH] = roll_call.answer
                 keep_running("roll call", roll_call.step, stop, pause=0.5)
             web.serve(registry, "supervisor", (registry.host.ip, registry.host.port), routes)
