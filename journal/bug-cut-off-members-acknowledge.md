@@ -65,6 +65,7 @@ they acknowledged again. We had thought both beyond repair: the second looks jus
   It has caught up once it finds that the catalog may go on without its own word, or has seen a restored catalog that had yet to start.
 - An unsure host is not counted, writes off nobody, and does not clear a pair whose other host is silent. Two unsure hosts clear each other, or no cluster could start cold.
 - A note from before a restart may lack a write-off on which the old catalog counts. So a host that has not since compared it with a working catalog brings itself to a restored one as written off.
+  And a restored catalog begins only on hosts that still answer with such a note as they brought.
 
 **Test.** `tests/cluster/test_cut_off_members.py` has each kind of read, an emptied disk, a disk that was set back after the restore (on a control host of five, and on another of seven), and one that was set back before it.
 Those fail without the fix. It also has what must go on: hosts that are lost, restarted and replaced in turn, and a restore without one dead host. `test_exclusion_model.py` lets any hosts forget,

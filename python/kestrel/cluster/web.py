@@ -28,6 +28,8 @@ _READERS_AT_WORK_MAX = 2
 STRANGERS_MAX = 256
 #: How long a connection may be silent, and how long a request may wait for its turn.
 TIMEOUT_SECONDS = 5
+#: How long a client usually waits for each step of a request.
+FETCH_SECONDS = 2
 #: From a request's body to the reply's. No route changes anything, so either token may call any.
 Route = Callable[[bytes], str]
 
@@ -214,7 +216,7 @@ def fetch(
     address: tuple[str, int],
     path: str,
     body: str = "",
-    timeout: float = 2,
+    timeout: float = FETCH_SECONDS,
     calls: Calls | None = None,
 ) -> str:
     """Posts `body` to a host's or a node's server with this credential's token, and returns the answer."""

@@ -131,7 +131,7 @@ def ask_host(config: Config, name: str, body: str = "", calls: web.Calls | None 
     """That host's report, if it answers."""
     host = config.hosts[name]
     with contextlib.suppress(KestrelError):
-        values = json.loads(web.fetch(config, (host.ip, host.port), PATH, body, calls=calls))
+        values = json.loads(web.fetch(config, (host.ip, host.port), PATH, body, web.FETCH_SECONDS, calls))
         return Report(*values[: len(Report._fields)])  # A later release may have added some.
 
 

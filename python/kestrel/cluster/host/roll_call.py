@@ -91,7 +91,10 @@ class RollCall:
 
     def _begin(self, etcd: Etcd, left_out: list[str], published: exclusion.WriteOffs) -> None:
         hosts, joined = len(self._config.hosts), {node.host for node in membership.members(etcd).values()}
-        if exclusion.may_begin(published, len(joined), hosts):
+        # A host may have lost its disk since it told this catalog, and have gone back to the old one.
+        notes = ask_notes(self._config, published.keys() & self._nodes.keys())
+        written_off = {host: note.written_off.union(published[host]) for host, note in notes.items()}
+        if exclusion.may_begin(written_off, len(joined), hosts):
             writes = [Delete(LEFT_OUT, prefix=True)]
             if exclusion.is_small(hosts):
                 writes = [write for host in left_out for write in give_up(host)]
