@@ -272,6 +272,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A damaged member kept a third from returning](bug-damaged-member-kept-another-out.md)
 - [After a restore, a host went on following the old head of Ray](bug-head-with-the-same-epoch.md)
 - [The promise check waited for ever for strace](bug-check-waited-for-strace.md)
+- [The fault check left a killed host off](bug-check-left-a-host-off.md)
 - [A reader never got past a silent first host](bug-reader-stopped-at-a-silent-host.md)
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)

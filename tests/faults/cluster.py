@@ -35,6 +35,14 @@ class Stuck(Exception):
     """With no fault left, the cluster did not become whole again."""
 
 
+def _is_running(process: subprocess.Popen) -> bool:
+    """One that was killed leaves its namespaces, and so its host, some time before its last thread has ended."""
+    if not os.path.exists(f"/proc/{process.pid}/ns/net"):
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(30)
+    return process.poll() is None
+
+
 class Cluster:
     """Three or four hosts, or five to seven if large. One runs two nodes, which must never count as two machines.
 
@@ -71,7 +79,7 @@ class Cluster:
     def start(self, hosts: list[Host]) -> None:
         """Runs `kestrel host` wherever it is not running."""
         for host in hosts:
-            if host in self._supervisors and self._supervisors[host].poll() is None:
+            if host in self._supervisors and _is_running(self._supervisors[host]):
                 continue
             (self._logs / host.name).mkdir(parents=True, exist_ok=True)
             with (self._logs / host.name / "host.log").open("a") as log:
