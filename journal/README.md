@@ -148,7 +148,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 ### Wrong answers
 
-- [Members that were only cut off went on with the old catalog (partly open)](bug-cut-off-members-acknowledge.md)
+- [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)
@@ -276,6 +276,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A damaged member kept a third from returning](bug-damaged-member-kept-another-out.md)
 - [After a restore, a host went on following the old head of Ray](bug-head-with-the-same-epoch.md)
 - [The promise check waited for ever for strace](bug-check-waited-for-strace.md)
+- [The fault check left a killed host off](bug-check-left-a-host-off.md)
 - [A reader never got past a silent first host](bug-reader-stopped-at-a-silent-host.md)
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
