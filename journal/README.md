@@ -179,6 +179,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
+- [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)

@@ -3,6 +3,8 @@
 import json
 import os
 import re
+import shutil
+from pathlib import Path
 
 import kestrel
 import numpy as np
@@ -235,3 +237,36 @@ def test_a_copy_never_mixes_two_versions_that_share_their_size_etag_and_time(tmp
     monkeypatch.setattr(store.Reader, "read", read_and_change)
     with pytest.raises(errors.InputError, match="was changed"):
         kestrel.knn("s3://lake/a.npy", 1)
+
+
+def test_two_dots_after_a_link_lead_where_they_do_for_the_shell(tmp_path):
+    (tmp_path / "releases/new").mkdir(parents=True)
+    (tmp_path / "current").symlink_to("releases/new")
+    above = f"{tmp_path}/current/.."
+    for folder, start in ((tmp_path, 0), (above, 100)):
+        write(Path(folder, "in/a.parquet"), start)
+        write_deltalake(os.path.realpath(f"{folder}/table"), rows(start, start + 100))
+        assert cli.main(["knn", f"{folder}/in", f"{folder}/out", "--scores"]) == 0
+    for name in ("in", "in/*.parquet", "table"):
+        assert_reads(f"{above}/{name}", range(100, 200))
+    assert sorted(kestrel.outliers(f"{above}/out")["id"].to_pylist()) == list(range(100, 200))
+    shutil.rmtree(tmp_path / "in")
+    assert cli.main(["verify", f"{above}/in", f"{above}/out"]) == 0
+
+
+def test_a_folder_named_like_a_version_of_the_table_beside_it_is_refused(tmp_path, publish):  # noqa: F811
+    write_deltalake(tmp_path / "in/cards", rows(0, 100))
+    write(tmp_path / "in/cards@v0/a.parquet", 100)
+    write_deltalake(tmp_path / "in/copy@v7", rows(200, 300))
+    url = publish(tmp_path / "in")
+    assert_refused([f"{url}/cards@v0"], "is both a folder and a version of the table")
+    assert_reads(f"{url}/cards@v0/*", range(100, 200))
+    assert_reads(f"{url}/copy@v7", range(200, 300))
+
+
+def test_an_empty_path_is_not_the_current_folder(given, monkeypatch):
+    """A shell makes one of a variable that is not set."""
+    monkeypatch.chdir(given)
+    for read in (kestrel.knn, lambda paths: PinnedInput(paths, Reading())):
+        with pytest.raises(errors.NotFoundError):
+            read([""])

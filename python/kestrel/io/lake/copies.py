@@ -93,8 +93,10 @@ def _is_plain(path: str | os.PathLike) -> bool:
     text = os.fspath(path)
     if store.is_url(text) or text.startswith("file:") or text.endswith(".metadata.json"):
         return False
+    if re.search(r"@v\d+/*$", text):
+        return False
     if not os.path.exists(text):
-        return not re.search(r"[*?\[]|@v\d+$", text)
+        return not re.search(r"[*?\[]", text)
     return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
 
 

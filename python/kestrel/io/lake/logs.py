@@ -50,7 +50,7 @@ def refuse_logs_above(paths: Iterable[str]) -> None:
     """Raises `InputError` if any of these files or folders is a part of a table, by its name or where its links lead."""
     folders = set()
     for path in paths:
-        for name in [path] if store.is_url(path) else [os.path.abspath(path), os.path.realpath(path)]:
+        for name in [path] if store.is_url(path) else [store.locate(path), os.path.realpath(path)]:
             while (name := name.rpartition("/")[0]) not in folders and (
                 store.is_url(name) or name[:1] == "/"
             ):

@@ -33,7 +33,7 @@ def refuse_uncommitted(files: Iterable[store.Object], listed: Iterable[store.Obj
 
     For a bucket, `listed` has everything below those folders.
     """
-    chosen = _by_folder(file.url if store.is_url(file.url) else os.path.abspath(file.url) for file in files)
+    chosen = _by_folder(file.url if store.is_url(file.url) else store.locate(file.url) for file in files)
     if listed is None:
         present = {folder: set(os.listdir(folder or "/")) for folder in chosen}
     else:

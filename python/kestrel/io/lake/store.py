@@ -59,7 +59,13 @@ def locate(path: str | os.PathLike) -> str:
         # `"$BUCKET/$PREFIX"` easily doubles a slash, and a listing would give the names back without it.
         scheme, _, rest = path.partition("://")
         return f"{scheme}://{re.sub('/+', '/', rest).rstrip('/')}"
-    return os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
+    if not (text := re.sub(r"^file:(//)?", "", os.fspath(path))):
+        raise NotFoundError("a path is empty; say . for the current folder")
+    # `link/..` is the folder above the link's target, and not the one that holds the link.
+    above, dots, below = f"{text}/".rpartition("/../")
+    if dots and (real := os.path.realpath(above + dots)) != os.path.realpath(os.path.abspath(above + dots)):
+        text = f"{real.rstrip('/')}/{below}"
+    return os.path.abspath(text)
 
 
 def on_disk(path: str, status: os.stat_result) -> Object:

@@ -62,6 +62,10 @@ def snapshot(url: str) -> TableSnapshot | None:
         with _reading(url, "Iceberg", "iceberg"):
             return _iceberg(url if url.endswith(".metadata.json") else _latest_metadata(url))
     root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
+    if version and store.below(url):
+        if store.below(f"{root}/_delta_log"):
+            raise InputError(f"{url} is both a folder and a version of the table {root}; rename the folder")
+        root, version = url, None
     if log := store.below(f"{root}/_delta_log"):
         with _reading(root, "Delta Lake", "delta"):
             return _delta(root, version and int(version), log)
