@@ -178,6 +178,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job that was cancelled just after a restore of the user's own etcd left out a batch](bug-cancelled-across-own-restore.md)
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
+- [Ids, masks and repeated features of data in memory were passed over](bug-ids-and-masks-lost-in-memory.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)

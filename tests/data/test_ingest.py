@@ -5,6 +5,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pyarrow as pa
 import pytest
 from kestrel import errors
 from kestrel.cluster.storage import catalog, keys
@@ -187,3 +188,9 @@ def test_a_dataset_keeps_its_metric_for_its_jobs_and_refuses_another(rig):
     assert np.array_equal(found.neighbors, neighbors) and np.array_equal(found.distances, distances)
     rig.kestrel("verify", "angles")
     rig.client.delete("angles")
+
+
+def test_a_pandas_index_from_zero_gives_the_same_ids_in_a_frame_and_in_its_table(rig):
+    frame = rig.points(100).to_pandas().drop(columns="id").rename_axis("id")
+    rig.client.ingest("indexed", pa.table(frame))
+    assert rig.client.run("indexed", "indexed", k=2).to_numpy().ids.tolist() == list(range(100))

@@ -240,6 +240,44 @@ def test_a_pandas_index_of_evenly_spaced_ids_is_not_renumbered(tmp_path):
         kestrel.knn(path, 1, vector_column="x,y")
 
 
+def test_a_series_of_vectors_keeps_the_ids_of_its_index():
+    vectors = [[0.0], [1.0], [9.0]]
+    for ids in ([100, 102, 104], [7, 3, 50]):
+        series = pd.DataFrame({"id": ids, "embedding": vectors}).set_index("id")["embedding"]
+        assert kestrel.knn(series, 1).ids.tolist() == ids
+        assert kestrel.knn(vectors, 1, queries=series).ids.tolist() == ids
+    series = pd.Series(vectors, pd.Index(["a", "b", "c"], name="card"))
+    assert kestrel.knn(series, 1, id_column="card").kept["card"].to_pylist() == ["a", "b", "c"]
+    assert kestrel.knn(pd.Series(vectors, [5, 1, 3]), 1).ids.tolist() == [0, 1, 2]
+
+
+def test_ids_among_the_columns_beside_a_matrix_are_not_passed_over():
+    matrix, cards = np.float32([[0], [1], [9]]), pd.DataFrame({"id": [100, 102, 104], "amount": [1, 2, 3]})
+    for keep in (cards, cards.set_index("id"), cards.astype(str), {"id": [100, 102, 104]}):
+        with pytest.raises(errors.InputError, match="cannot keep column 'id'"):
+            kestrel.knn(matrix, 1, keep=keep)
+    assert kestrel.knn(matrix, 1, ids=cards["id"], keep=cards).kept.column_names == ["amount"]
+    by_card = cards.rename(columns={"id": "card"}).set_index("card")
+    assert kestrel.knn(matrix, 1, keep=by_card).kept["card"].to_pylist() == [100, 102, 104]
+
+
+def test_a_masked_value_is_refused_as_a_null_is():
+    matrix = np.float32([[0], [1], [-999]])
+    with pytest.raises(errors.InputError, match="row 2 has a masked value"):
+        kestrel.knn(np.ma.masked_equal(matrix, -999), 1)
+    with pytest.raises(errors.InputError, match="row 1 has a masked id"):
+        kestrel.knn(matrix, 1, ids=np.ma.masked_equal([5, 0, 7], 0))
+    assert kestrel.knn(np.ma.masked_equal(matrix, 5), 1).neighbors.tolist() == [[1], [0], [0]]
+
+
+def test_a_feature_that_is_named_twice_counts_twice_in_a_table_as_in_its_file(tmp_path):
+    pq.write_table(table := pa.table({"x": [0.0, 3, 0], "y": [0.0, 0, 4]}), path := tmp_path / "a.parquet")
+    for points in (path, table):
+        assert kestrel.knn(points, 1, vector_column=["x", "x", "y"]).neighbors[0] == [2]
+    with pytest.raises(errors.InputError, match="several columns called 'x'"):
+        kestrel.knn(table.rename_columns(["x", "x"]), 1)
+
+
 NUMBERS = np.arange(100)
 TYPED = {
     "bytes": pa.array([b"\xff%d" % row for row in NUMBERS]),

@@ -48,11 +48,12 @@ def opened(
     from kestrel.io.kept import KeptColumns, is_key
 
     is_numbered = has_key = False
+    has_own_ids = ids is None and _is_arrow(points)
     if _is_arrow(points):
         table = points = _table(points, vector_column)
         if ids is None:
             has_key = id_column in table.column_names and is_key(table[id_column].type)
-            is_numbered = has_key or id_column not in table.column_names
+            is_numbered = has_key or not (id_column in table.column_names or _lost_index(table, id_column))
             ids = np.arange(len(table), dtype=np.uint64) if has_key else None
         if vector_column == "vector" and vector_column not in table.column_names:
             # Every other column is then a feature.
@@ -60,14 +61,25 @@ def opened(
                 [name for name in keep if name in table.column_names and name != id_column]
             )
     else:
-        keep = (table := pa.table(keep)).column_names
+        table = _with_indexes(pa.table(keep)) if hasattr(keep, "iloc") else pa.table(keep)
+        keep = table.column_names
     points = from_memory(points, ids, **options)
+    if not has_own_ids and id_column == "id" and "id" in keep and "id" in table.column_names:
+        _refuse_other_ids(points, table["id"])
     kept = (
         KeptColumns.of_table(points, table, id_column, keep, has_key)
         if has_key or keeps_any(keep, id_column)
         else None
     )
     yield Source(points, kept, is_numbered)
+
+
+def _refuse_other_ids(points: Input, column) -> None:
+    """A kept column `id` is taken for the result's own, so it must hold the same numbers."""
+    if not np.array_equal(column.to_numpy(), np.frombuffer(points.ids(), np.uint64)):
+        raise InputError(
+            "cannot keep column 'id', since a result has its own; rename it, or give its integers as `ids`"
+        )
 
 
 def _is_arrow(points) -> bool:
@@ -112,6 +124,7 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
         matrix = matrix.astype(np.float32)
     if matrix.ndim != 2:
         raise InputError(f"the input has shape {matrix.shape}; give a matrix with one row for each point")
+    _refuse_masked(points, "value")
     if not len(matrix):
         raise InputError("the input has no rows; give at least one point")
     if matrix.dtype.kind in "iu" and (matrix.min(initial=0) < -(2**53) or matrix.max(initial=0) > 2**53):
@@ -125,15 +138,24 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
 
 
+def _refuse_masked(values, what: str) -> None:
+    """NumPy's masked arrays hold some number in the place of each missing one, and `np.asarray` bares it."""
+    if isinstance(values, np.ma.MaskedArray) and np.ma.is_masked(values):
+        raise InputError(
+            f"row {np.argwhere(values.mask)[0, 0]} has a masked {what}; drop the row or fill it in"
+        )
+
+
 def _name(value) -> str:
     return f"{type(value).__module__.partition('.')[0]}.{type(value).__name__}".removeprefix("builtins.")
 
 
 def _typed_ids(ids, rows: int) -> tuple[np.ndarray, str]:
     """The ids as the engine holds them, and the name of the type that they came in."""
-    ids = np.asarray(ids)
+    given, ids = ids, np.asarray(ids)
     if ids.dtype.kind not in "iu" or ids.shape != (rows,):
         raise InputError(f"the ids are {ids.dtype} of shape {ids.shape}; give {rows} integers, as uint64")
+    _refuse_masked(given, "id")
     if ids.min() < 0:
         row = int(np.argmax(ids < 0))
         raise InputError(f"row {row} has the negative id {ids[row]}; ids must be from 0 to 2^64 - 1")
@@ -146,6 +168,9 @@ def _table(source, vector_column: str):
     try:
         table = pa.table(source)
     except pa.ArrowInvalid:
+        # A pandas series leaves its index out of its stream.
+        if hasattr(source, "iloc") and source.ndim == 1 and any(source.index.names):
+            return _with_indexes(pa.table(source.to_frame(vector_column)))
         # A stream of anything but records is one column, such as a Polars series of arrays.
         return pa.table(
             {
@@ -167,11 +192,16 @@ def _with_indexes(table):
     return table
 
 
-def _refuse_lost_index(table, id_column: str) -> None:
-    """A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there."""
+def _lost_index(table, name: str) -> range | None:
+    """For a table without that column: the pandas index of its name, if the metadata has one."""
     from kestrel.io.lake.pinning import range_indexes
 
-    if range_indexes(table.schema).get(id_column, range(len(table))) != range(len(table)):
+    return range_indexes(table.schema).get(name)
+
+
+def _refuse_lost_index(table, id_column: str) -> None:
+    """A range stays in a table's metadata even when its rows are sorted or filtered, so it cannot be trusted there."""
+    if _lost_index(table, id_column) not in (None, range(len(table))):
         raise InputError(
             f"the table lacks its pandas index {id_column!r}; give the frame itself, or convert it with preserve_index=True"
         )
@@ -185,6 +215,8 @@ def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool
             raise InputError(
                 f"the input has no column {name!r}, only {table.column_names}; set {role}_column"
             )
+        if table.column_names.count(name) > 1:
+            raise InputError(f"the input has several columns called {name!r}; rename them")
         return table[name]
 
     if ids is None and id_column not in table.column_names:
@@ -202,14 +234,14 @@ def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool
         index = (table.schema.pandas_metadata or {}).get("index_columns", [])
         index = [each["name"] if isinstance(each, dict) else each for each in index]
         names = [name for name in table.column_names if name != id_column and name not in index]
-    return _matrix_of_features({name: column(name, "vector") for name in names}, may_round), ids
+    return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
 
 
-def _matrix_of_features(columns: dict, may_round: bool) -> np.ndarray:
+def _matrix_of_features(columns: list[tuple], may_round: bool) -> np.ndarray:
     import pyarrow as pa
 
     kinds = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
-    for name, values in columns.items():
+    for name, values in columns:
         if not any(is_kind(values.type) for is_kind in kinds):
             raise InputError(
                 f"the input has no column 'vector', and {name!r} is {values.type}, not a number; "
@@ -221,7 +253,7 @@ def _matrix_of_features(columns: dict, may_round: bool) -> np.ndarray:
             )
     if not columns:
         raise InputError("the input has no column but its ids; add the vectors")
-    return np.hstack([_float_matrix(values.to_numpy()[:, None], may_round) for values in columns.values()])
+    return np.hstack([_float_matrix(values.to_numpy()[:, None], may_round) for _, values in columns])
 
 
 def _matrix_of_lists(vectors, name: str) -> np.ndarray:
