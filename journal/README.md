@@ -301,6 +301,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One cut link or full disk failed a job, if its host had several nodes](bug-one-sick-host-failed-the-job.md)
 - [A nearly full disk under the coordinator got every job refused](bug-one-small-disk-refused-every-job.md)
 - [`outliers()` crashed when each list held only the point itself](bug-outliers-of-self-alone.md)
+- [One kept value could stop `outliers` and `report`](bug-one-value-stopped-the-list.md)
 - [A panic in a job's progress left the cluster with no coordinator](bug-panic-ended-all-coordinators.md)
 - [Planning ignored Ctrl-C and SIGTERM](bug-planning-ignored-interrupts.md)
 - [An absent Ray head outlasted `--wait`](bug-ray-absent-head.md)

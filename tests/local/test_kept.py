@@ -4,6 +4,8 @@ import csv
 import datetime
 import decimal
 import io
+import subprocess
+import sys
 import uuid
 
 import kestrel
@@ -399,3 +401,46 @@ def test_narrow_dictionaries_of_several_files_are_joined(tmp_path, nesting):
     ):
         assert len(found) == 200
         assert all(f"'{row['id']}'" in repr(row["tags"]) for row in found.to_pylist())
+
+
+NOT_UTF8 = pa.array([b"caf\xe9"]).view(pa.string())
+#: Values that Arrow holds and Python cannot, with how each is listed.
+UNUSUAL = {
+    "latin": (NOT_UTF8, r"caf\xe9"),
+    "year_zero": (pa.array([-719528], pa.date32()), "0000-01-01"),
+    "never": (pa.array([253402300799], pa.timestamp("s", "Asia/Tokyo")), "9999-12-31 23:59:59.000+00:00"),
+    "wrong_unit": (pa.array([17 * 10**14], pa.timestamp("ms")), "55840-11-08 22:13:20.000"),
+    "age": (pa.array([2**62], pa.duration("s")), f"{2**62} seconds"),
+    "shop": (pa.StructArray.from_arrays([NOT_UTF8, pa.array([1])], ["a", "b"]), r"{'a': 'caf\\xe9', 'b': 1}"),
+    "shops": (pa.ListArray.from_arrays([0, 1], NOT_UTF8), r"['caf\\xe9']"),
+    "tags": (pa.MapArray.from_arrays([0, 1], NOT_UTF8, pa.array([1])), r"[('caf\\xe9', 1)]"),
+}
+
+
+def listed(capsys, out, *options: str) -> list[dict]:
+    capsys.readouterr()
+    assert cli.main(["outliers", str(out), "--quiet", *options]) == 0
+    return list(csv.DictReader(io.StringIO(capsys.readouterr().out)))
+
+
+@pytest.mark.parametrize("name", UNUSUAL)
+def test_one_value_that_python_cannot_hold_does_not_stop_the_list(tmp_path, capsys, name):
+    value, text = UNUSUAL[name]
+    table = transactions()[:10].append_column(name, pa.concat_arrays([value, pa.nulls(9, value.type)]))
+    assert knn(tmp_path, table, f"--keep={name}") == 0
+    assert sorted(row[name] for row in listed(capsys, tmp_path / "out")) == [""] * 9 + [text]
+    assert cli.main(["outliers", str(tmp_path / "out"), "--format=table"]) == 0
+    assert cli.main(["report", str(tmp_path / "out"), f"--output={tmp_path}/page.html"]) == 0
+
+
+def test_nanoseconds_are_listed_and_found_without_pandas(typed, tmp_path, monkeypatch):
+    (tmp_path / "pandas.py").write_text("raise ImportError")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+
+    def rows(*options: str) -> list[dict]:
+        command = [sys.executable, "-m", "kestrel", "outliers", typed, *options]
+        return list(csv.DictReader(io.StringIO(subprocess.check_output(command, text=True))))
+
+    (row,) = (row for row in rows() if row["id"] == "7")
+    assert row["instant"] == "2023-11-14 22:13:20.000000007"
+    assert rows(*(f"--where={name}={row[name]}" for name in ("instant", "zoned", "lag"))) == [row]

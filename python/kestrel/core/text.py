@@ -1,17 +1,51 @@
 """The values of a table's columns, as text."""
 
+import contextlib
+
+import numpy as np
 import pyarrow as pa
+
+#: Arrow raises these for text that is not UTF-8, years outside 1 to 9999, unknown zones, and nanoseconds without pandas.
+_UNFIT = ValueError, OverflowError
 
 
 def texts(column: pa.ChunkedArray) -> list[str]:
     """A null is empty, bytes are in hexadecimal, and a float has just the digits that it needs."""
     # Python's times of day end at microseconds.
-    values = (column.cast(pa.string()) if column.type == pa.time64("ns") else column).to_pylist()
+    column = column.cast(pa.string()) if column.type == pa.time64("ns") else column
+    try:
+        values = column.to_pylist()
+    except _UNFIT:
+        values = list(map(_plain, column))
     if column.type == pa.float32():
         values = [value and number for value, number in zip(values, column.to_numpy(), strict=True)]
     return [
         "" if value is None else value.hex() if isinstance(value, bytes) else str(value) for value in values
     ]
+
+
+def _plain(value: pa.Scalar) -> object:
+    """The value as Python holds it, with text in the place of any part that Python has no room for."""
+    with contextlib.suppress(*_UNFIT):
+        return value.as_py()
+    kind = value.type
+    if isinstance(value, pa.ExtensionScalar | pa.DictionaryScalar):
+        return _plain(value.value)
+    if isinstance(value, pa.StructScalar):
+        return {field.name: _plain(value[at]) for at, field in enumerate(kind)}
+    if isinstance(value, pa.MapScalar):
+        return [(_plain(pair[0]), _plain(pair[1])) for pair in value.values]
+    if isinstance(value, pa.ListScalar):
+        return list(map(_plain, value.values))
+    if isinstance(value, pa.StringScalar):
+        return value.as_buffer().to_pybytes().decode(errors="backslashreplace")
+    if pa.types.is_duration(kind):
+        return str(np.timedelta64(value.value, kind.unit))
+    if pa.types.is_timestamp(kind):
+        return str(np.datetime64(value.value, kind.unit)).replace("T", " ") + ("+00:00" if kind.tz else "")
+    if pa.types.is_date(kind):
+        return str(np.datetime64(value.value, "D" if kind == pa.date32() else "ms"))
+    return pa.repeat(value, 1).cast(pa.string())[0].as_py()
 
 
 def short_number(value: float) -> str:
