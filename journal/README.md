@@ -189,6 +189,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [On Ray, new input got the old result](bug-stale-result-on-ray.md)
 - [Files that Spark had never committed were read as input](bug-uncommitted-spark-files.md)
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
+- [`--where` missed nulls, negative zeros and some NaNs](bug-where-missed-nulls-and-zeros.md)
 
 ### Lost data
 

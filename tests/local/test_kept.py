@@ -444,3 +444,26 @@ def test_nanoseconds_are_listed_and_found_without_pandas(typed, tmp_path, monkey
     (row,) = (row for row in rows() if row["id"] == "7")
     assert row["instant"] == "2023-11-14 22:13:20.000000007"
     assert rows(*(f"--where={name}={row[name]}" for name in ("instant", "zoned", "lag"))) == [row]
+
+
+#: Two rows each, which a user would ask for with the text beside them.
+ALIKE = {
+    "no_text": (pa.array([None, ""]), ""),
+    "no_number": (pa.array([None, None], pa.int64()), ""),
+    "zero": (pa.array([0.0, -0.0]), "0"),
+    "nan": (pa.array([np.nan, -np.nan], pa.float32()), "nan"),
+    "latin": (pa.concat_arrays([NOT_UTF8, NOT_UTF8]), r"caf\xe9"),
+}
+
+
+@pytest.mark.parametrize("name", ALIKE)
+def test_where_finds_all_the_rows_that_are_listed_with_its_value(tmp_path, capsys, name):
+    values, text = ALIKE[name]
+    others = pa.array(range(1, 9)).cast(values.type)
+    table = transactions()[:10].append_column(name, pa.concat_arrays([values, others]))
+    assert knn(tmp_path, table, f"--keep={name}") == 0
+    out, where = tmp_path / "out", f"--where={name}={text}"
+    assert {int(row["id"]) for row in listed(capsys, out, where)} == set(table["id"][:2].to_pylist())
+    assert cli.main(["report", str(out), where, f"--output={tmp_path}/page.html"]) == 0
+    if name in ("zero", "nan"):
+        assert len(listed(capsys, out, f"--by={name}")) == 9

@@ -126,7 +126,8 @@ def ranking(arguments: argparse.Namespace) -> dict:
         name, equals, value = condition.partition("=")
         if not equals:
             raise InputError(f"--where is {condition!r}; give a column and a value, such as day=2026-03-01")
-        where.setdefault(name, []).append(value)
+        # A null is listed as an empty text is.
+        where.setdefault(name, []).extend([value] if value else ["", None])
     return {"where": where, "batch": arguments.batch, "by": arguments.by}
 
 

@@ -1,6 +1,7 @@
 """The values of a table's columns, as text."""
 
 import contextlib
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -46,6 +47,12 @@ def _plain(value: pa.Scalar) -> object:
     if pa.types.is_date(kind):
         return str(np.datetime64(value.value, "D" if kind == pa.date32() else "ms"))
     return pa.repeat(value, 1).cast(pa.string())[0].as_py()
+
+
+def with_stray_bytes(text: str) -> bytes:
+    """The bytes that are listed as `text` for not being UTF-8, if any are, and otherwise its own."""
+    raw = re.sub(rb"\\x([89a-f][0-9a-f])", lambda found: bytes([int(found[1], 16)]), text.encode())
+    return raw if raw.decode(errors="backslashreplace") == text else text.encode()
 
 
 def short_number(value: float) -> str:

@@ -142,7 +142,8 @@ def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: 
         details=(_neighbours(point, names, kept, rows) for point in points),
     )
     conditions = [f"batch {ranking['batch']}"] * bool(ranking["batch"])
-    conditions += [f"{name} = {' or '.join(values)}" for name, values in ranking["where"].items()]
+    for name, values in ranking["where"].items():
+        conditions.append(f"{name} = {' or '.join(value for value in values if value is not None)}")
     title = "Top outliers" + f" by {by}" * bool(by) + "".join(f", {each}" for each in conditions)
     caption = (
         "Open a row to see its neighbours. “kestrel outliers” lists more." if points else "No point matches."

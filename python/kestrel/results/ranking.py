@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
-from kestrel.core.text import texts
+from kestrel.core.text import texts, with_stray_bytes
 from kestrel.errors import InputError, NotFoundError
 
 #: The ids that pass a filter are held if there are no more than this. They take 8 bytes each.
@@ -158,6 +158,8 @@ def _matching(piece: pa.Table, where: dict) -> pa.Table:
 def _is_among(column: pa.ChunkedArray, values: list) -> pa.ChunkedArray:
     """Each value is one that the column could hold, or the text that `outliers` lists for one."""
     comparable = _comparable(column)
+    if comparable.type not in (pa.string(), pa.binary()):
+        values = [None if isinstance(value, str) and not value else value for value in values]
     if pa.types.is_duration(column.type) or pa.types.is_time(column.type):
         # Arrow cannot parse these.
         listed = dict(zip(texts(distinct := column.unique()), distinct, strict=True))
@@ -167,9 +169,11 @@ def _is_among(column: pa.ChunkedArray, values: list) -> pa.ChunkedArray:
         scalars = [value for value in values if value is not None]
     else:
         scalars = [_scalar(value, column.type) for value in values]
-    return pc.is_in(
-        comparable, pa.array([scalar.cast(comparable.type) for scalar in scalars], comparable.type)
-    )
+    wanted = pa.chunked_array([[scalar.cast(comparable.type) for scalar in scalars]], comparable.type)
+    if comparable.type == pa.string():
+        raw = [with_stray_bytes(value) for value in values if isinstance(value, str)]
+        wanted = pa.chunked_array([*wanted.chunks, pa.array(raw, pa.binary()).view(pa.string())])
+    return pc.is_in(comparable, _comparable(wanted).combine_chunks())
 
 
 def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
@@ -194,6 +198,10 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
 
 
 def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Arrow compares floats by their bits, but there are two zeros and many NaNs."""
+    if column.type in (pa.float32(), pa.float64()):
+        nan, zero = (pa.scalar(value, column.type) for value in (np.nan, 0.0))
+        return pc.if_else(pc.is_nan(column), nan, pc.add(column, zero))
     return column.cast(column.type.storage_type) if isinstance(column.type, pa.BaseExtensionType) else column
 
 
