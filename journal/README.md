@@ -181,6 +181,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Ids, masks and repeated features of data in memory were passed over](bug-ids-and-masks-lost-in-memory.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
+- [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)

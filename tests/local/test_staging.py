@@ -1,6 +1,7 @@
 """OUT appears whole, and where it was asked for, whatever others do in the folder that holds it."""
 
 import os
+import resource
 import shutil
 import stat
 import subprocess
@@ -105,3 +106,31 @@ def test_a_file_url_names_its_path(tmp_path, monkeypatch):
     given = points("in.parquet"), f"file://{tmp_path}/out"
     assert cli.main(["knn", *given]) == cli.main(["verify", *given]) == 0
     assert sorted(os.listdir()) == ["in.parquet", "out"]
+
+
+@pytest.mark.parametrize("command", ["outliers", "outliers --format=parquet", "report"])
+@pytest.mark.parametrize("earlier", [None, "file", "link"])
+def test_a_list_that_cannot_be_written_whole_is_not_left_in_part(tmp_path, command, earlier):
+    """A CSV that is cut short looks like a shorter list, and its last row may name another card."""
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), f"{tmp_path}/out", "--scores", *OPTIONS]) == 0
+    (reports := tmp_path / "reports").mkdir()
+    path = reports / "cards"
+    if earlier == "link":
+        path.symlink_to("../elsewhere")
+    if earlier:
+        path.write_text("the earlier list")
+        path.chmod(0o640)
+    arguments = [*command.split(), f"{tmp_path}/out", f"--output={path}"]
+    limit = lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096))
+    assert subprocess.run(
+        [sys.executable, "-m", "kestrel", *arguments], preexec_fn=limit, check=False
+    ).returncode
+    left = {None: [], "file": [b"the earlier list"], "link": [b""]}[earlier]
+    assert [file.read_bytes() for file in reports.iterdir()] == left
+
+    assert cli.main(arguments) == 0
+    assert os.listdir(reports) == ["cards"] and path.stat().st_size > 4096
+    assert path.is_symlink() == (earlier == "link")
+    assert stat.S_IMODE(path.stat().st_mode) == (
+        0o640 if earlier else stat.S_IMODE((tmp_path / "in.parquet").stat().st_mode)
+    )

@@ -1,10 +1,12 @@
 """`kestrel outliers`: the points with the highest scores, and the groups of near-duplicates."""
 
 import contextlib
+import io
 import sys
 
 from kestrel.cli import arguments as shared
 from kestrel.cli.table import print_table
+from kestrel.core.files import write_for_user
 
 _NEIGHBOURS_SHOWN = 3
 _GROUPS_SHOWN = 10
@@ -36,11 +38,13 @@ def _run(arguments) -> None:
     form = arguments.format or _default_format(arguments.output)
     if not arguments.quiet:
         _print_groups(result.report["duplicate_groups"])
-    with contextlib.ExitStack() as stack:
-        if arguments.output:
-            stack.enter_context(contextlib.redirect_stdout(stack.enter_context(open(arguments.output, "w"))))
+    with contextlib.redirect_stdout(
+        io.TextIOWrapper(io.BytesIO()) if arguments.output else sys.stdout
+    ) as out:
         {"table": _print_table, "csv": _print_csv, "parquet": _print_parquet}[form](found)
-        sys.stdout.flush()
+        out.flush()
+    if arguments.output:
+        write_for_user(arguments.output, out.buffer.getvalue())
 
 
 def _default_format(output: str | None) -> str:

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 from kestrel.cli import arguments as shared
+from kestrel.core.files import write_for_user
 
 
 def register(commands) -> None:
@@ -30,5 +31,5 @@ def _run(arguments) -> None:
         sys.stdout.buffer.write(page)
         return
     path = Path(arguments.output or f"{name}.html")
-    path.write_bytes(page)
+    write_for_user(path, page)
     print(f"wrote {path}")
