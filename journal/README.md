@@ -216,6 +216,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [An empty token admitted anyone](bug-empty-token.md)
 - [Idle strangers could lock everyone out of a store](bug-idle-strangers.md)
 - [A link planted at the stage's name had its target emptied](bug-planted-stage-link.md)
+- [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](bug-run-folder-taken.md)
 - [A stranger could make a Ray worker empty a private folder](bug-ray-scratch-link.md)
 - [A reader could stall etcd](bug-reader-stalls-etcd.md)
 - [A reader's unread downloads stopped every job](bug-unread-downloads.md)

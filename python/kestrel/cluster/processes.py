@@ -14,6 +14,7 @@ import json
 import logging
 import os
 import queue
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator, Mapping, Sequence
@@ -44,8 +45,12 @@ def private_folder(path: Path) -> Path:
     path.mkdir(mode=0o700, exist_ok=True)
     status = path.lstat()
     if status.st_uid != os.getuid() or status.st_mode & 0o077:
-        raise ConfigError(f"{path} must belong to this user alone: remove it, or change run_dir")
+        raise _not_private(path)
     return path
+
+
+def _not_private(path: Path) -> ConfigError:
+    return ConfigError(f"{path} must belong to this user alone: remove it, or change run_dir")
 
 
 class ProcessRegistry:
@@ -55,8 +60,20 @@ class ProcessRegistry:
         self.config = config
         self.host = config.host(host)
         # Short, because Ray's sockets go here and their paths have room for 107 bytes.
-        self.folder = Path(config.settings.run_dir, f"kestrel-{config.settings.id[:12]}-{host}")
+        self._folder = Path(config.settings.run_dir, f"kestrel-{config.settings.id[:12]}-{host}")
         self._children: list[subprocess.Popen] = []
+
+    @property
+    def folder(self) -> Path:
+        """Raises `ConfigError` if it is another user's. Anyone can take its name once `run_dir` has been cleaned."""
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            if self._folder.lstat().st_uid != os.getuid():
+                raise _not_private(self._folder)
+        return self._folder
+
+    def remove(self) -> None:
+        """Deletes as much of its folder as can be, and follows no link."""
+        shutil.rmtree(self._folder, ignore_errors=True)
 
     def create(self) -> ProcessRegistry:
         """Makes its folder if need be, and returns itself."""
@@ -80,12 +97,19 @@ class ProcessRegistry:
         return process
 
     def recall(self, name: str) -> tuple[Process, dict] | None:
-        """The last process of that name, alive or not, and its notes."""
+        """The last process of that name, alive or not, and its notes.
+
+        Another user's folder is believed only of that user's processes, since whoever asks may go on to kill one.
+        """
         try:
-            notes = json.loads((self.folder / f"{name}.pid").read_text())
+            owner = self._folder.lstat().st_uid
+            notes = json.loads((self._folder / f"{name}.pid").read_text())
+            process = Process(*notes.pop("process"))
+            if owner not in (0, os.getuid()) and os.stat(f"/proc/{process.pid}").st_uid != owner:
+                return None
         except (OSError, ValueError):
             return None
-        return Process(*notes.pop("process")), notes
+        return process, notes
 
     def find(self, name: str) -> Process | None:
         """The process of that name, if it is alive."""
@@ -94,7 +118,7 @@ class ProcessRegistry:
 
     def running(self) -> Iterator[tuple[str, Process]]:
         """Every recorded process that is alive, with its name."""
-        for path in self.folder.glob("*.pid"):
+        for path in self._folder.glob("*.pid"):
             if process := self.find(path.stem):
                 yield path.stem, process
 

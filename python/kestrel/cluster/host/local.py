@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import multiprocessing
 import os
-import shutil
 import time
 from collections.abc import Sequence
 
@@ -154,7 +153,7 @@ def down(config: Config) -> None:
             _drop_leased_keys(config)
     _kill(registries)
     for registry in registries.values():
-        shutil.rmtree(registry.folder, ignore_errors=True)
+        registry.remove()
 
 
 def _kill(registries: dict[str, ProcessRegistry], spare: str = "") -> None:
