@@ -301,6 +301,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A task that hung on every worker gave no reason, and took hours to fail](bug-task-hung-on-every-worker.md)
 - [The nightly script never recovered from full disks](bug-nightly-script-never-frees-disks.md)
 - [NumPy's numbers and unaligned ids raised bare errors](bug-numbers-of-other-types.md)
+- [A NumPy integer for `top` wrapped around](bug-top-wrapped-around.md)
 - [One cut link or full disk failed a job, if its host had several nodes](bug-one-sick-host-failed-the-job.md)
 - [A nearly full disk under the coordinator got every job refused](bug-one-small-disk-refused-every-job.md)
 - [`outliers()` crashed when each list held only the point itself](bug-outliers-of-self-alone.md)

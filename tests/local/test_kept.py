@@ -18,6 +18,7 @@ import pytest
 from kestrel import cli, errors
 from kestrel.io import kept, keys
 from kestrel.results import ranking
+from kestrel.results.folder import FolderResult
 
 ROWS = 6000
 KEEP = ["card", "day", "amount"]
@@ -467,3 +468,14 @@ def test_where_finds_all_the_rows_that_are_listed_with_its_value(tmp_path, capsy
     assert cli.main(["report", str(out), where, f"--output={tmp_path}/page.html"]) == 0
     if name in ("zero", "nan"):
         assert len(listed(capsys, out, f"--by={name}")) == 9
+
+
+@pytest.mark.parametrize("top", [np.uint8(200), np.int16(5000), 5.0], ids=repr)
+def test_top_may_be_any_whole_number(out, top):
+    """NumPy's integers wrap around, as an int32 of 5000 does when it is multiplied by half a million points."""
+    assert kestrel.outliers(out, top) == kestrel.outliers(out, int(top))
+
+
+def test_a_float_is_not_taken_for_the_id_near_it(out):
+    with pytest.raises(TypeError):
+        FolderResult(out).neighbors(7.5)

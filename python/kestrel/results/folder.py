@@ -1,5 +1,6 @@
 """A result that lies in a folder or under a bucket's prefix."""
 
+import operator
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -98,6 +99,7 @@ class FolderResult:
 
     def neighbors(self, point: int):
         """Looks up one id, and returns its `NeighborList`. Of other rows it reads only the ids."""
+        point = operator.index(point)
         ids = np.array([point] if 0 <= point < 2**64 else [], np.uint64)
         for part, positions in enumerate(
             in_parallel(lambda part: self.find(part, ids), range(self.part_count))

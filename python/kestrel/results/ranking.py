@@ -9,6 +9,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from kestrel.core.options import whole_number
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import id_type_of
 from kestrel.core.text import texts, with_stray_bytes
@@ -81,7 +82,7 @@ def rank(
     """Does what `kestrel.outliers` describes. It reads every score, but only the ids, columns and lists that it must."""
     require_scores(result)
     where, names, points = dict(where or {}), kept_names(result.report), result.report["points"]
-    if top < 1:
+    if (top := whole_number("top", top)) < 1:
         raise InputError(f"top is {top}: ask for at least one point")
     for name in [*where, *([by] if by else [])]:
         if name not in names:
