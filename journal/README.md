@@ -183,6 +183,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
+- [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)

@@ -99,6 +99,18 @@ def test_keyed_rows_in_another_order_are_the_same_batch(rig):
     assert len(rig.client.batches("reordered")) == 1
 
 
+def test_rows_without_ids_in_another_order_are_not_added_twice(rig):
+    """A table that is compacted between two tries is delivered so. Each point would be its own neighbour."""
+    table = rig.points(3000).drop_columns("id")
+    first = rig.client.ingest("shuffled", table)
+    for name in (None, "again", first.name):
+        with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in another order"):
+            rig.client.ingest("shuffled", table[::-1], batch=name)
+    assert rig.client.ingest("shuffled", table).folder == first.folder
+    rig.client.ingest("shuffled", table[1:])
+    assert len(rig.client.batches("shuffled")) == 2
+
+
 def test_the_order_of_a_dictionary_inside_a_kept_column_is_no_difference(rig):
     def ingest(table: pa.Table, names: list[str]):
         tags = pa.ListArray.from_arrays(range(601), pa.array(names).dictionary_encode())

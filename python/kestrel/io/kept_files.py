@@ -64,6 +64,19 @@ def keyed_digest(points: "Input", kept: KeptFiles) -> str:
     return f"{sum(in_parallel(lambda run: points.digest_under(*run), runs(), 4)) % 2**128:032x}"
 
 
+def unnumbered_digest(points: "Input") -> str:
+    """A digest of the vectors alone, whatever their order."""
+    import numpy as np
+
+    from kestrel.core.parallel import in_parallel
+
+    def of_run(start: int) -> int:
+        return points.digest_under(start, np.zeros(min(step, points.rows - start), np.uint64))
+
+    step = points.shard_rows // 4
+    return f"{sum(in_parallel(of_run, range(0, points.rows, step), 4)) % 2**128:032x}"
+
+
 def first_row_number(digest: str) -> int:
     """The id of the first row of a batch whose rows are numbered.
 

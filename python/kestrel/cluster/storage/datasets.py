@@ -168,10 +168,10 @@ def admit(
     return Vacancy(dataset, existing[0].created if existing else None)
 
 
-def digest_of_keyed(etcd: Etcd, dataset: str, keyed_digest: str) -> str | None:
-    """The digest of the batch that has these keys and vectors in some order, if there is one."""
+def find_in_any_order(etcd: Etcd, dataset: str, keyed_digest: str) -> Batch | None:
+    """The batch that has these vectors, under any keys that they have, in some order."""
     batches = (Batch.decode(entry.value) for entry in etcd.list(keys.batch(dataset)))
-    return next((batch.digest for batch in batches if batch.keyed_digest == keyed_digest), None)
+    return next((batch for batch in batches if batch.keyed_digest == keyed_digest), None)
 
 
 def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:

@@ -94,7 +94,16 @@ def _validated(
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
     if keyed_digest := kept_files.keyed_digest(source.points, kept):
-        digest = datasets.digest_of_keyed(etcd, dataset, keyed_digest) or digest
+        twin = datasets.find_in_any_order(etcd, dataset, keyed_digest)
+        digest = twin.digest if twin else digest
+    elif source.is_numbered:
+        keyed_digest = kept_files.unnumbered_digest(source.points)
+        # Only its number names a row, so this cannot pass for the same batch.
+        if (twin := datasets.find_in_any_order(etcd, dataset, keyed_digest)) and twin.digest != digest:
+            raise ConflictError(
+                f"these vectors are already batch {twin.name} of dataset {dataset}, in another order; "
+                "to number them anew, drop it first"
+            )
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
     return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest)

@@ -112,7 +112,7 @@ class Batch(_Record):
     metric: str = "euclidean"
     #: The kept column that stands in for ids. Empty without one, and None in the records of earlier releases.
     key: str | None = None
-    #: With a key, `digest` depends on the order of the rows, as their numbers do. This one does not.
+    #: Where rows are numbered, with a key or without, `digest` depends on their order. This one does not.
     keyed_digest: str = ""
 
     @classmethod
