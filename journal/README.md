@@ -165,6 +165,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A link in a folder had its files read twice](bug-files-read-twice.md)
 - [A kept value could add a row to the CSV of outliers](bug-forged-csv-row.md)
 - [A dropped column of an Iceberg table was searched](bug-iceberg-name-mapping.md)
+- [A kept struct of a table was read under the names in its file](bug-kept-struct-old-names.md)
 - [After a restore, jobs ran before the catalog was whole](bug-jobs-before-the-catalog-is-whole.md)
 - [A point beside two dense groups lost a true neighbour](bug-lost-neighbour.md)
 - [A write through a memory map changed the input unseen](bug-mapped-write.md)

@@ -153,3 +153,48 @@ def test_a_damaged_deletion_vector_of_an_iceberg_table_is_refused(tmp_path):
     data[len(blob) - 2] ^= 1  # 64 becomes 65.
     path.write_bytes(data)
     assert_refused(table.metadata_location, "does not have its checksum")
+
+
+def assert_not_kept(path, name: str) -> None:
+    for read in (
+        lambda: kestrel.knn(path, 3, keep=name),
+        lambda: PinnedInput([path], Reading()).kept([name]),
+    ):
+        with pytest.raises(errors.InputError, match=f"holds '{name}.*renamed or dropped"):
+            read()
+
+
+@pytest.mark.parametrize("change", ["swapped", "dropped"])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_kept_struct_of_an_iceberg_table_is_not_read_under_its_old_names(tmp_path, change, is_listed):
+    parties = [{"payer": "Ann", "payee": "Bob"}] if is_listed else {"payer": "Ann", "payee": "Bob"}
+    given = rows(0, 9).append_column("who", pa.array([parties] * 9))
+    (table := iceberg_table(tmp_path, given.schema)).append(given)
+    assert kestrel.knn(table.metadata_location, 3, keep="who").kept["who"][0].as_py() == parties
+    inside = ("who", "element") if is_listed else ("who",)
+    if change == "dropped":
+        table.update_schema().delete_column((*inside, "payer")).commit()
+    for old, new in (("payer", "was"), ("payee", "payer"), ("was", "payee")) if change == "swapped" else ():
+        table.update_schema().rename_column((*inside, old), new).commit()
+    assert_not_kept(table.metadata_location, "who")
+    assert_reads(table.metadata_location, range(9))
+
+
+@pytest.mark.parametrize("stored", [("payer", "payee"), ("payee", "payer"), ("col-1", "col-2")])
+def test_a_kept_struct_of_a_delta_table_is_not_read_under_its_physical_names(tmp_path, stored):
+    members = [
+        {"name": name, "type": "string", "nullable": True}
+        | {"metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": physical}}
+        for number, name, physical in zip((7, 8), ("payer", "payee"), stored, strict=True)
+    ]
+    columns = {
+        "id": ("long", "id"),
+        "vector": (FLOATS, "vector"),
+        "who": ({"type": "struct", "fields": members}, "who"),
+    }
+    parties = dict(zip(stored, ("Ann", "Bob"), strict=True))
+    write_mapped(tmp_path, rows(0, 9).append_column("who", pa.array([parties] * 9)), "name", columns, {})
+    if stored == ("payer", "payee"):
+        assert kestrel.knn(tmp_path, 3, keep="who").kept["who"][0].as_py() == parties
+    else:
+        assert_not_kept(tmp_path, "who")

@@ -166,7 +166,7 @@ class PinnedInput:
     def fingerprint(self) -> str:
         """Equal for two inputs only if they are the same rows of the same versions of the same files, read alike."""
         digest = hashlib.sha256(repr(self._options).encode())
-        for found, stored, deleted, partition, _ in self.files:
+        for found, stored, deleted, partition, *_ in self.files:
             deleted = None if deleted is None else deleted.tolist()
             digest.update(repr((found, self._columns, stored, deleted, partition)).encode())
         digest.update(repr(self.contents.digests).encode())

@@ -22,7 +22,7 @@ from kestrel.errors import InputError, KestrelError, NotFoundError
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
-from kestrel.io.lake.tables import Column
+from kestrel.io.lake.tables import Column, Members
 
 #: Parquet is read in requests of this size, so that a huge row group need not fit in memory.
 _BUFFER_BYTES = 8 << 20
@@ -44,6 +44,8 @@ class PinnedFile(NamedTuple):
     partition: dict[str, pa.Scalar] | None = None
     #: The hashes of its blocks, if it is among some `Contents`.
     blocks: bytes | None = None
+    #: See `TableSnapshot`.
+    members: dict[str, Members] | None = None
 
     def checked_by(self, contents: Contents) -> PinnedFile:
         """The same file, of which only the bytes that `contents` saw can be read."""
@@ -87,7 +89,9 @@ def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
     for url, found in zip(urls, in_parallel(store.head, urls, REQUESTS_AT_ONCE), strict=True):
         if not found:
             raise NotFoundError(f"{url}, a file of {table.name}, does not exist; name a later snapshot")
-        files.append(PinnedFile(found, table.columns, table.files[url], table.partitions[url]))
+        files.append(
+            PinnedFile(found, table.columns, table.files[url], table.partitions[url], members=table.members)
+        )
     if not files:
         raise InputError(f"{table.name} has no rows; give at least one point")
     return PinnedPath(table.name, files, is_table=True)
@@ -166,10 +170,22 @@ class ParquetRows:
                 f"{self._url} has no column {absent[0]!r} to keep, only {', '.join(self.schema.names)}"
             )
         for name in filter(self._stored.__contains__, names):
+            self._refuse_other_members(name)
             if self._has_far_times(self._stored[name].name):
                 raise InputError(
                     f"{self._url}: column {name!r} has a time outside the years 1678 to 2261, which cannot be kept "
                     "from INT96; write it as TIMESTAMP_MICROS"
+                )
+
+    def _refuse_other_members(self, name: str) -> None:
+        """A kept struct is read as the file has it, so the table must still mean the same by each of its names."""
+        if (members := (self._pinned.members or {}).get(name)) is None:
+            return
+        for path, number in _members(self.types[name]):
+            if path not in members or (number and members[path] and int(number) != members[path]):
+                raise InputError(
+                    f"{self._url} holds {'.'.join((name, *path))!r}, which its table has mapped, renamed or dropped; "
+                    "keep what you need of it as columns of their own"
                 )
 
     def _has_far_times(self, stored: str) -> bool:
@@ -283,6 +299,20 @@ def range_indexes(schema: pa.Schema) -> dict[str, range]:
     indexes = json.loads((schema.metadata or {}).get(b"pandas", "{}")).get("index_columns", [])
     ranges = (index for index in indexes if isinstance(index, dict) and isinstance(index.get("name"), str))
     return {index["name"]: range(index["start"], index["stop"], index["step"]) for index in ranges}
+
+
+def _members(kind: pa.DataType, above: tuple = ()) -> Iterator[tuple[tuple, bytes | None]]:
+    """The path and any field id of each member of the structs inside this type."""
+    parts = (
+        (kind.key_field, kind.item_field)
+        if pa.types.is_map(kind)
+        else map(kind.field, range(kind.num_fields))
+    )
+    for field in parts:
+        path = (*above, field.name) if pa.types.is_struct(kind) else above
+        if pa.types.is_struct(kind):
+            yield path, (field.metadata or {}).get(b"PARQUET:field_id")
+        yield from _members(field.type, path)
 
 
 def _fields(schema: pa.Schema, columns: dict[str, Column] | None) -> dict[str, list[pa.Field]]:

@@ -39,6 +39,10 @@ class Column(NamedTuple):
     field_id: int | None = None
 
 
+#: The path of each member of the structs inside a column, with its field id if files know it by that.
+Members = dict[tuple[str, ...], int | None]
+
+
 class TableSnapshot(NamedTuple):
     """What is needed to read a table as it was at one moment."""
 
@@ -50,6 +54,8 @@ class TableSnapshot(NamedTuple):
     columns: dict[str, Column]
     #: For each file, the columns that have one value in it, which the table records.
     partitions: dict[str, dict[str, pa.Scalar]]
+    #: For each column that has structs inside, the members that a file may hold under their present names.
+    members: dict[str, Members]
 
 
 def snapshot(url: str) -> TableSnapshot | None:
@@ -92,7 +98,8 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
     _refuse_empty_commits(log, table.version())
-    fields = {field["name"]: field["metadata"] for field in json.loads(table.schema().to_json())["fields"]}
+    schema = json.loads(table.schema().to_json())["fields"]
+    fields = {field["name"]: field["metadata"] for field in schema}
     mode = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
     # The log has the last word on a partition's value, even if a file has a column of that name.
     by = table.metadata().partition_columns
@@ -109,7 +116,14 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
             if (url := store.locate(urllib.parse.unquote(uri))) not in files:
                 raise ValueError(f"it has deletes for {url}, which is not among its files")
             files[url] = np.flatnonzero(~is_live.values.to_numpy(zero_copy_only=False))
-    return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions)
+    members = {
+        field["name"]: {
+            path: column.field_id for path, column in inside if column.field_id or column.names == path[-1:]
+        }
+        for field in schema
+        if (inside := list(_delta_members(field["type"], mode)))
+    }
+    return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions, members)
 
 
 def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
@@ -130,6 +144,16 @@ def _delta_column(name: str, metadata: dict, mapping_mode: str) -> Column:
         return Column((name,))
     number = metadata["delta.columnMapping.id"] if mapping_mode == "id" else None
     return Column((metadata["delta.columnMapping.physicalName"],), number)
+
+
+def _delta_members(kind: dict | str, mapping_mode: str, above: tuple = ()) -> Iterator[tuple[tuple, Column]]:
+    if isinstance(kind, str):
+        return
+    for field in kind.get("fields", ()):
+        yield (path := (*above, field["name"])), _delta_column(field["name"], field["metadata"], mapping_mode)
+        yield from _delta_members(field["type"], mapping_mode, path)
+    for part in ("elementType", "keyType", "valueType"):
+        yield from _delta_members(kind.get(part, ""), mapping_mode, above)
 
 
 def _delta_partition(actions: pa.Table, name: str) -> pa.ChunkedArray:
@@ -175,6 +199,14 @@ def _promised_vectors(table) -> Iterator[tuple[str, str]]:
                 file = named(schema.find_type("data_file").fields, entry["data_file"])
                 if entry["status"] != ManifestEntryStatus.DELETED and file["file_format"].upper() == "PUFFIN":
                     yield file["file_path"], file["referenced_data_file"]
+
+
+def _iceberg_members(kind, above: tuple = ()) -> Iterator[tuple[tuple, int]]:
+    for field in kind.fields if kind.is_struct else ():
+        yield (path := (*above, field.name)), field.field_id
+        yield from _iceberg_members(field.field_type, path)
+    for part in ("element_type", "key_type", "value_type"):
+        yield from _iceberg_members(getattr(kind, part), above) if hasattr(kind, part) else ()
 
 
 def _iceberg(url: str) -> TableSnapshot:
@@ -225,4 +257,6 @@ def _iceberg(url: str) -> TableSnapshot:
     # Imported files have no field ids, and only the name mapping says what they call each column.
     names = {field.field_id: tuple(field.names) for field in table.name_mapping() or ()}
     stored = {column.name: Column(names.get(number, ()), number) for number, column in columns.items()}
-    return TableSnapshot(table.metadata_location, files, stored, partitions)
+    inside = ((column.name, dict(_iceberg_members(column.field_type))) for column in columns.values())
+    members = {name: paths for name, paths in inside if paths}
+    return TableSnapshot(table.metadata_location, files, stored, partitions, members)
