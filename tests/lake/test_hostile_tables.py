@@ -198,3 +198,20 @@ def test_a_kept_struct_of_a_delta_table_is_not_read_under_its_physical_names(tmp
         assert kestrel.knn(tmp_path, 3, keep="who").kept["who"][0].as_py() == parties
     else:
         assert_not_kept(tmp_path, "who")
+
+
+def test_a_folder_with_the_logs_of_two_formats_is_read_only_by_the_one_that_is_named(tmp_path):
+    """Tools that translate a table write the second log later than the first, or stop."""
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
+    folder = Path(store.locate(table.location()))
+    shutil.copy(store.locate(table.metadata_location), folder / "metadata/v1.metadata.json")
+    (hint := folder / "metadata/version-hint.text").write_text("1")
+    write_deltalake(folder, rows(0, 200))
+    assert_refused(folder, "has the logs of Iceberg and Delta Lake")
+    assert_reads(f"{folder}@v0", range(200))
+    assert_reads(folder / "metadata/v1.metadata.json", range(100))
+    hint.unlink()
+    assert_reads(folder, range(200))
+    (folder / ".hoodie").mkdir()
+    (folder / ".hoodie/hoodie.properties").touch()
+    assert_refused(folder, "has the logs of Delta Lake and Hudi")

@@ -29,6 +29,13 @@ def find(files: Iterable[str]) -> Iterator[tuple[str, str]]:
     return ((table, file) for file in files for table, _ in _tables_proved_by(file))
 
 
+def has_log(table: str, kind: str) -> bool:
+    """Whether this folder has anything where that format keeps its log."""
+    with contextlib.suppress(AccessDeniedError):
+        return bool(store.below(f"{table}/{_LOGS[kind][0]}"))
+    return False
+
+
 def refuse_logs(root: str, files: Iterable[str]) -> None:
     """Raises `InputError` if any of `files`, whose paths are relative to `root`, is in a table's log."""
     for file in files:

@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.errors import InputError, KestrelError
-from kestrel.io.lake import store
+from kestrel.io.lake import logs, store
 
 #: The features of Delta Lake that change nothing about a file's ids and vectors, or are dealt with here.
 _DELTA_FEATURES = {
@@ -65,6 +65,8 @@ def snapshot(url: str) -> TableSnapshot | None:
     or by its folder if that has a version hint.
     """
     if url.endswith(".metadata.json") or store.head(f"{url}/metadata/version-hint.text"):
+        if not url.endswith(".metadata.json"):
+            _refuse_other_logs(url, "Iceberg", "Delta Lake", "Hudi")
         with _reading(url, "Iceberg", "iceberg"):
             return _iceberg(url if url.endswith(".metadata.json") else _latest_metadata(url))
     root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
@@ -73,9 +75,21 @@ def snapshot(url: str) -> TableSnapshot | None:
             raise InputError(f"{url} is both a folder and a version of the table {root}; rename the folder")
         root, version = url, None
     if log := store.below(f"{root}/_delta_log"):
+        if not version:
+            _refuse_other_logs(root, "Delta Lake", "Hudi")
         with _reading(root, "Delta Lake", "delta"):
             return _delta(root, version and int(version), log)
     return None
+
+
+def _refuse_other_logs(folder: str, kind: str, *others: str) -> None:
+    """One log is then a translation of the other, and nothing says which of them may lag behind."""
+    for other in others:
+        if logs.has_log(folder, other):
+            raise InputError(
+                f"{folder} has the logs of {kind} and {other}, and one may be stale; "
+                "name a version of Delta Lake, as in @v12, or a metadata file of Iceberg"
+            )
 
 
 @contextlib.contextmanager
