@@ -217,6 +217,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### Security
 
 - [An empty token admitted anyone](bug-empty-token.md)
+- [A token that was all zero bytes admitted anyone who guessed so](bug-zeroed-token.md)
 - [Idle strangers could lock everyone out of a store](bug-idle-strangers.md)
 - [A link planted at the stage's name had its target emptied](bug-planted-stage-link.md)
 - [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](bug-run-folder-taken.md)

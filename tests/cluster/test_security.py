@@ -201,6 +201,14 @@ def test_a_host_refuses_an_empty_token(start_cluster, name):
     assert refused.returncode == ConfigError.exit_code and f"{name} is empty" in refused.stderr
 
 
+@pytest.mark.parametrize("name", ["read-token", "token"])
+def test_a_token_that_a_power_cut_has_zeroed_is_refused(tmp_path, name):
+    (secrets := Secrets(tmp_path)).generate()
+    (tmp_path / name).write_bytes(bytes(64))
+    with pytest.raises(ConfigError, match=f"{name} is empty"):
+        secrets.read(name)
+
+
 def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):
     config = cluster.config
     host, node = config.hosts["host0"], config.nodes["host0-0"]

@@ -41,7 +41,8 @@ class Secrets:
             text = path.read_text().strip()
         except OSError as error:
             raise ConfigError(f"cannot read {path}: {error.strerror}; {remedy}") from None
-        if not text:
+        # A power cut just after a file was copied can leave it with its length, and only zeros.
+        if not text.strip("\0"):
             raise ConfigError(f"{path} is empty: {remedy}, or `kestrel rotate` them")
         return text
 
