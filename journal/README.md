@@ -212,6 +212,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
+- [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](bug-out-taken-literally.md)
 - [A job committed files that had vanished since they were confirmed](bug-vanished-before-commit.md)
 
 ### Security

@@ -101,6 +101,13 @@ def test_an_unknown_url_is_not_taken_for_a_folder(tmp_path, monkeypatch, capsys,
     assert url in capsys.readouterr().err and os.listdir() == ["in.parquet"]
 
 
+@pytest.mark.parametrize("out", [" s3://lake/out", "base/s3://lake/out", "~/out", "file://{}/my%20out"])
+def test_a_name_that_was_meant_otherwise_is_not_made_a_folder(tmp_path, monkeypatch, out):
+    monkeypatch.chdir(tmp_path)
+    assert cli.main(["knn", points("in.parquet"), out.format(tmp_path)]) == errors.InputError.exit_code
+    assert os.listdir() == ["in.parquet"]
+
+
 def test_a_file_url_names_its_path(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     given = points("in.parquet"), f"file://{tmp_path}/out"

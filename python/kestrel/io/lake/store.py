@@ -82,6 +82,10 @@ def destination(out: str | os.PathLike) -> str:
         raise InputError(
             f"cannot write to {text}; give a path, or a string that begins with s3://, gs://, az:// or file:///"
         )
+    if re.match(r"~/|file:.*%[0-9A-Fa-f]{2}|(?!file://).*://", text, re.DOTALL):
+        raise InputError(
+            f"cannot write to {text!r}, which would be taken letter for letter; give its plain path or URL"
+        )
     # Only the folder that holds it is resolved, so that `link/../out` means what it does to the shell.
     path = Path(re.sub(r"^file:(//)?", "", text))
     return locate(path.parent.resolve() / path.name if ".." in path.parts else path)
