@@ -173,6 +173,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A stale ETag was taken for a file's version](bug-stale-etag.md)
 - [A corrected batch with null keys was taken for a repeat](bug-null-keys-correction.md)
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
+- [A table whose log was out of reach was read with its deleted rows](bug-log-out-of-reach.md)
 - [A table with the logs of two formats was read by the stale one](bug-table-with-two-logs.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)

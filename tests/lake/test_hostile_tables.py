@@ -215,3 +215,29 @@ def test_a_folder_with_the_logs_of_two_formats_is_read_only_by_the_one_that_is_n
     (folder / ".hoodie").mkdir()
     (folder / ".hoodie/hoodie.properties").touch()
     assert_refused(folder, "has the logs of Delta Lake and Hudi")
+
+
+@pytest.mark.parametrize("part", ["", "/*.parquet"])
+@pytest.mark.parametrize("log", ["empty", "a broken link"])
+def test_a_table_whose_log_is_out_of_reach_is_not_read_as_a_folder(tmp_path, log, part):
+    write_deltalake(tmp_path, rows(0, 100))
+    write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
+    shutil.rmtree(folder := tmp_path / "_delta_log")
+    folder.mkdir() if log == "empty" else folder.symlink_to("unmounted")
+    assert_refused(f"{tmp_path}{part}", "_delta_log is empty or cannot be read")
+
+
+def test_the_log_of_sparks_sink_is_not_passed_over_for_being_a_broken_link(tmp_path):
+    pq.write_table(rows(0, 100), tmp_path / "a.parquet")
+    (tmp_path / "_spark_metadata").symlink_to("unmounted")
+    assert_refused(tmp_path, "_spark_metadata is a link that leads nowhere")
+
+
+def test_an_emptied_checkpoint_covers_no_emptied_commit(tmp_path):
+    """One power cut empties all that was written just before it."""
+    write_deltalake(tmp_path, rows(0, 100))
+    DeltaTable(tmp_path).delete("id < 50")
+    DeltaTable(tmp_path).create_checkpoint()
+    for file in (*tmp_path.glob(f"_delta_log/{1:020}.*"), tmp_path / "_delta_log/_last_checkpoint"):
+        file.write_bytes(b"")
+    assert_refused(tmp_path, "0001.json is empty")

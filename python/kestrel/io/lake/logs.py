@@ -64,6 +64,13 @@ def refuse_logs_above(paths: Iterable[str]) -> None:
                 folders.add(name)
     for folder in sorted(folders):
         refuse_logs(folder, _log_files(folder))
+        # Only these two names prove a table by themselves, and only a disk has folders that list nothing.
+        for log in (f"{folder}/{_LOGS[kind][0]}" for kind in ("Delta Lake", "Hudi")):
+            if not store.is_url(log) and (os.path.isdir(log) or os.path.islink(log)):
+                raise InputError(
+                    f"{log} is empty or cannot be read, so nothing says which rows beside it are live; "
+                    "mend it, or remove it if this is no table"
+                )
 
 
 def _log_files(table: str) -> Iterator[str]:

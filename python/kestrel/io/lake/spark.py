@@ -143,6 +143,8 @@ def _live_in_sink(table: str) -> dict[str, set[str]] | None:
         else:
             names = os.listdir(log)
     if names is None:
+        if not store.is_url(log) and os.path.islink(log):
+            raise _UnreadableLog(f"{log} is a link that leads nowhere; mend it, or name the files themselves")
         return None
 
     def read(batch: re.Match) -> list[tuple[str, bool]]:

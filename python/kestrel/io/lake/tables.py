@@ -147,7 +147,7 @@ def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
         names = ((re.search(rf"/_delta_log/(\d{{20}})\.{kind}", file.url), file) for file in log)
         return {int(name[1]): file for name, file in names if name and int(name[1]) <= version}
 
-    covered = max(versions(r"checkpoint\."), default=-1)
+    covered = max((number for number, file in versions(r"checkpoint\.").items() if file.size), default=-1)
     for number, commit in versions("json$").items():
         if number > covered and not commit.size:
             raise ValueError(f"its commit {commit.url} is empty")
