@@ -241,3 +241,20 @@ def test_a_large_integer_is_rounded_once(tmp_path):
     pq.write_table(pa.table({"x": large, "y": VECTORS[:, 0]}), path := tmp_path / "a.parquet")
     expected = inputs.from_memory(np.column_stack([large.astype(np.float32), VECTORS[:, 0]]))
     assert Input.open([path], "id", "x,y", round_float64=True).validate() == expected.validate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow opens only names that are UTF-8")
+def test_a_file_whose_name_is_not_utf8_can_be_verified(tmp_path):
+    (tmp_path / "in").mkdir()
+    with open(bytes(tmp_path) + b"/in/caf\xe9.parquet", "wb") as file:
+        pq.write_table(table(), file)
+    given = f"{tmp_path}/in", f"{tmp_path}/out"
+    assert cli.main(["knn", *given]) == cli.main(["verify", *given]) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine sees a duration as an int64")
+def test_ids_that_are_durations_are_refused_or_verified(tmp_path):
+    ids = pa.array(range(len(VECTORS)), pa.duration("s"))
+    pq.write_table(table().set_column(0, "id", ids), tmp_path / "a.parquet")
+    given = f"{tmp_path}/a.parquet", f"{tmp_path}/out"
+    assert cli.main(["knn", *given]) == 3 or cli.main(["verify", *given]) == 0
