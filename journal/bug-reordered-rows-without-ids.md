@@ -8,7 +8,9 @@ Both were acknowledged, and the next job committed with each point as its own ne
 **Fix.** A numbered batch without a key records that digest too, of its vectors alone. `ingest` refuses a match in another order with exit 4.
 It does not call it the same batch, as it does with keys, since the stored numbers would not be those of the rows that were given.
 
-**Test.** `test_rows_without_ids_in_another_order_are_not_added_twice`.
+The same rows were also added twice if `card` was their `--id-column` once, and only kept the other time. So the input is compared with each numbered batch of its size under that batch's key.
+
+**Test.** `test_rows_without_ids_in_another_order_are_not_added_twice`, `test_the_same_rows_are_not_added_once_with_their_key_and_once_without`.
 
 **Cost.** `ingest` reads such a table's vectors once more. The record has no new field.
 

@@ -111,6 +111,14 @@ def test_rows_without_ids_in_another_order_are_not_added_twice(rig):
     assert len(rig.client.batches("shuffled")) == 2
 
 
+@pytest.mark.parametrize("first", ["id_column", "keep"])
+def test_the_same_rows_are_not_added_once_with_their_key_and_once_without(rig, first):
+    second = "keep" if first == "id_column" else "id_column"
+    batch = rig.client.ingest(f"twice-{first}", cards(rig), **{first: "card"})
+    with pytest.raises(errors.ConflictError, match=f"already batch {batch.name} .* --id-column"):
+        rig.client.ingest(f"twice-{first}", cards(rig), **{second: "card"})
+
+
 def test_the_order_of_a_dictionary_inside_a_kept_column_is_no_difference(rig):
     def ingest(table: pa.Table, names: list[str]):
         tags = pa.ListArray.from_arrays(range(601), pa.array(names).dictionary_encode())

@@ -168,10 +168,10 @@ def admit(
     return Vacancy(dataset, existing[0].created if existing else None)
 
 
-def find_in_any_order(etcd: Etcd, dataset: str, keyed_digest: str) -> Batch | None:
-    """The batch that has these vectors, under any keys that they have, in some order."""
+def numbered_batches(etcd: Etcd, dataset: str) -> list[Batch]:
+    """The batches that have a `keyed_digest`."""
     batches = (Batch.decode(entry.value) for entry in etcd.list(keys.batch(dataset)))
-    return next((batch for batch in batches if batch.keyed_digest == keyed_digest), None)
+    return [batch for batch in batches if batch.keyed_digest]
 
 
 def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Callable
 from datetime import UTC, datetime
+from functools import cache
 from typing import NamedTuple
 
 from kestrel import _native
@@ -93,20 +94,39 @@ def _validated(
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    if keyed_digest := kept_files.keyed_digest(source.points, kept):
-        twin = datasets.find_in_any_order(etcd, dataset, keyed_digest)
-        digest = twin.digest if twin else digest
-    elif source.is_numbered:
-        keyed_digest = kept_files.unnumbered_digest(source.points)
-        # Only its number names a row, so this cannot pass for the same batch.
-        if (twin := datasets.find_in_any_order(etcd, dataset, keyed_digest)) and twin.digest != digest:
-            raise ConflictError(
-                f"these vectors are already batch {twin.name} of dataset {dataset}, in another order; "
-                "to number them anew, drop it first"
-            )
+    keyed_digest = ""
+    if source.is_numbered or kept.key:
+        keyed_digest, digest = _in_any_order(etcd, dataset, source.points, kept, digest)
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
     return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest)
+
+
+def _in_any_order(
+    etcd: Etcd, dataset: str, points: _native.Input, kept: kept_files.KeptFiles, digest: str
+) -> tuple[str, str]:
+    """For numbered rows, whose repeats no job would notice: their `keyed_digest`, and the digest that they go by."""
+
+    @cache
+    def under(key: str) -> str:
+        return (
+            kept_files.keyed_digest(points, kept._replace(key=key))
+            if key
+            else kept_files.unnumbered_digest(points)
+        )
+
+    own = under(kept.key)
+    for batch in datasets.numbered_batches(etcd, dataset):
+        if batch.kept != kept.types or batch.points != points.rows or batch.keyed_digest != under(batch.key):
+            continue
+        # Without a key only its number names a row, so another order cannot pass for the same batch.
+        if batch.key == kept.key and (kept.key or batch.digest == digest):
+            return own, batch.digest
+        how = "in another order" if batch.key == kept.key else "with another --id-column"
+        raise ConflictError(
+            f"these vectors are already batch {batch.name} of dataset {dataset}, {how}; to number them anew, drop it first"
+        )
+    return own, digest
 
 
 def _add(
