@@ -167,6 +167,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A link in a folder had its files read twice](bug-files-read-twice.md)
 - [A kept value could add a row to the CSV of outliers](bug-forged-csv-row.md)
 - [A dropped column of an Iceberg table was searched](bug-iceberg-name-mapping.md)
+- [A kept struct of a table was read under the names in its file](bug-kept-struct-old-names.md)
 - [After a restore, jobs ran before the catalog was whole](bug-jobs-before-the-catalog-is-whole.md)
 - [A point beside two dense groups lost a true neighbour](bug-lost-neighbour.md)
 - [A write through a memory map changed the input unseen](bug-mapped-write.md)
@@ -174,14 +175,20 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A stale ETag was taken for a file's version](bug-stale-etag.md)
 - [A corrected batch with null keys was taken for a repeat](bug-null-keys-correction.md)
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
+- [A table whose log was out of reach was read with its deleted rows](bug-log-out-of-reach.md)
+- [A table with the logs of two formats was read by the stale one](bug-table-with-two-logs.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
 - [A new node could hide a restore of the user's own etcd to before the upgrade](bug-own-etcd-restore-hidden.md)
 - [A job that was cancelled just after a restore of the user's own etcd left out a batch](bug-cancelled-across-own-restore.md)
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
+- [Ids, masks and repeated features of data in memory were passed over](bug-ids-and-masks-lost-in-memory.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
+- [Some paths led to other files than they name](bug-path-led-elsewhere.md)
+- [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
+- [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
@@ -189,6 +196,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [On Ray, new input got the old result](bug-stale-result-on-ray.md)
 - [Files that Spark had never committed were read as input](bug-uncommitted-spark-files.md)
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
+- [`--where` missed nulls, negative zeros and some NaNs](bug-where-missed-nulls-and-zeros.md)
 
 ### Lost data
 
@@ -209,13 +217,16 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
+- [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](bug-out-taken-literally.md)
 - [A job committed files that had vanished since they were confirmed](bug-vanished-before-commit.md)
 
 ### Security
 
 - [An empty token admitted anyone](bug-empty-token.md)
+- [A token that was all zero bytes admitted anyone who guessed so](bug-zeroed-token.md)
 - [Idle strangers could lock everyone out of a store](bug-idle-strangers.md)
 - [A link planted at the stage's name had its target emptied](bug-planted-stage-link.md)
+- [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](bug-run-folder-taken.md)
 - [A stranger could make a Ray worker empty a private folder](bug-ray-scratch-link.md)
 - [A reader could stall etcd](bug-reader-stalls-etcd.md)
 - [A reader's unread downloads stopped every job](bug-unread-downloads.md)
@@ -304,9 +315,11 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A task that hung on every worker gave no reason, and took hours to fail](bug-task-hung-on-every-worker.md)
 - [The nightly script never recovered from full disks](bug-nightly-script-never-frees-disks.md)
 - [NumPy's numbers and unaligned ids raised bare errors](bug-numbers-of-other-types.md)
+- [A NumPy integer for `top` wrapped around](bug-top-wrapped-around.md)
 - [One cut link or full disk failed a job, if its host had several nodes](bug-one-sick-host-failed-the-job.md)
 - [A nearly full disk under the coordinator got every job refused](bug-one-small-disk-refused-every-job.md)
 - [`outliers()` crashed when each list held only the point itself](bug-outliers-of-self-alone.md)
+- [One kept value could stop `outliers` and `report`](bug-one-value-stopped-the-list.md)
 - [A panic in a job's progress left the cluster with no coordinator](bug-panic-ended-all-coordinators.md)
 - [Planning ignored Ctrl-C and SIGTERM](bug-planning-ignored-interrupts.md)
 - [An absent Ray head outlasted `--wait`](bug-ray-absent-head.md)

@@ -99,6 +99,26 @@ def test_keyed_rows_in_another_order_are_the_same_batch(rig):
     assert len(rig.client.batches("reordered")) == 1
 
 
+def test_rows_without_ids_in_another_order_are_not_added_twice(rig):
+    """A table that is compacted between two tries is delivered so. Each point would be its own neighbour."""
+    table = rig.points(3000).drop_columns("id")
+    first = rig.client.ingest("shuffled", table)
+    for name in (None, "again", first.name):
+        with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* in another order"):
+            rig.client.ingest("shuffled", table[::-1], batch=name)
+    assert rig.client.ingest("shuffled", table).folder == first.folder
+    rig.client.ingest("shuffled", table[1:])
+    assert len(rig.client.batches("shuffled")) == 2
+
+
+@pytest.mark.parametrize("first", ["id_column", "keep"])
+def test_the_same_rows_are_not_added_once_with_their_key_and_once_without(rig, first):
+    second = "keep" if first == "id_column" else "id_column"
+    batch = rig.client.ingest(f"twice-{first}", cards(rig), **{first: "card"})
+    with pytest.raises(errors.ConflictError, match=f"already batch {batch.name} .* --id-column"):
+        rig.client.ingest(f"twice-{first}", cards(rig), **{second: "card"})
+
+
 def test_the_order_of_a_dictionary_inside_a_kept_column_is_no_difference(rig):
     def ingest(table: pa.Table, names: list[str]):
         tags = pa.ListArray.from_arrays(range(601), pa.array(names).dictionary_encode())

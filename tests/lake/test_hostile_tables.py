@@ -153,3 +153,91 @@ def test_a_damaged_deletion_vector_of_an_iceberg_table_is_refused(tmp_path):
     data[len(blob) - 2] ^= 1  # 64 becomes 65.
     path.write_bytes(data)
     assert_refused(table.metadata_location, "does not have its checksum")
+
+
+def assert_not_kept(path, name: str) -> None:
+    for read in (
+        lambda: kestrel.knn(path, 3, keep=name),
+        lambda: PinnedInput([path], Reading()).kept([name]),
+    ):
+        with pytest.raises(errors.InputError, match=f"holds '{name}.*renamed or dropped"):
+            read()
+
+
+@pytest.mark.parametrize("change", ["swapped", "dropped"])
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_kept_struct_of_an_iceberg_table_is_not_read_under_its_old_names(tmp_path, change, is_listed):
+    parties = [{"payer": "Ann", "payee": "Bob"}] if is_listed else {"payer": "Ann", "payee": "Bob"}
+    given = rows(0, 9).append_column("who", pa.array([parties] * 9))
+    (table := iceberg_table(tmp_path, given.schema)).append(given)
+    assert kestrel.knn(table.metadata_location, 3, keep="who").kept["who"][0].as_py() == parties
+    inside = ("who", "element") if is_listed else ("who",)
+    if change == "dropped":
+        table.update_schema().delete_column((*inside, "payer")).commit()
+    for old, new in (("payer", "was"), ("payee", "payer"), ("was", "payee")) if change == "swapped" else ():
+        table.update_schema().rename_column((*inside, old), new).commit()
+    assert_not_kept(table.metadata_location, "who")
+    assert_reads(table.metadata_location, range(9))
+
+
+@pytest.mark.parametrize("stored", [("payer", "payee"), ("payee", "payer"), ("col-1", "col-2")])
+def test_a_kept_struct_of_a_delta_table_is_not_read_under_its_physical_names(tmp_path, stored):
+    members = [
+        {"name": name, "type": "string", "nullable": True}
+        | {"metadata": {"delta.columnMapping.id": number, "delta.columnMapping.physicalName": physical}}
+        for number, name, physical in zip((7, 8), ("payer", "payee"), stored, strict=True)
+    ]
+    columns = {
+        "id": ("long", "id"),
+        "vector": (FLOATS, "vector"),
+        "who": ({"type": "struct", "fields": members}, "who"),
+    }
+    parties = dict(zip(stored, ("Ann", "Bob"), strict=True))
+    write_mapped(tmp_path, rows(0, 9).append_column("who", pa.array([parties] * 9)), "name", columns, {})
+    if stored == ("payer", "payee"):
+        assert kestrel.knn(tmp_path, 3, keep="who").kept["who"][0].as_py() == parties
+    else:
+        assert_not_kept(tmp_path, "who")
+
+
+def test_a_folder_with_the_logs_of_two_formats_is_read_only_by_the_one_that_is_named(tmp_path):
+    """Tools that translate a table write the second log later than the first, or stop."""
+    (table := iceberg_table(tmp_path, rows(0, 1).schema)).append(rows(0, 100))
+    folder = Path(store.locate(table.location()))
+    shutil.copy(store.locate(table.metadata_location), folder / "metadata/v1.metadata.json")
+    (hint := folder / "metadata/version-hint.text").write_text("1")
+    write_deltalake(folder, rows(0, 200))
+    assert_refused(folder, "has the logs of Iceberg and Delta Lake")
+    assert_reads(f"{folder}@v0", range(200))
+    assert_reads(folder / "metadata/v1.metadata.json", range(100))
+    hint.unlink()
+    assert_reads(folder, range(200))
+    (folder / ".hoodie").mkdir()
+    (folder / ".hoodie/hoodie.properties").touch()
+    assert_refused(folder, "has the logs of Delta Lake and Hudi")
+
+
+@pytest.mark.parametrize("part", ["", "/*.parquet"])
+@pytest.mark.parametrize("log", ["empty", "a broken link"])
+def test_a_table_whose_log_is_out_of_reach_is_not_read_as_a_folder(tmp_path, log, part):
+    write_deltalake(tmp_path, rows(0, 100))
+    write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
+    shutil.rmtree(folder := tmp_path / "_delta_log")
+    folder.mkdir() if log == "empty" else folder.symlink_to("unmounted")
+    assert_refused(f"{tmp_path}{part}", "_delta_log is empty or cannot be read")
+
+
+def test_the_log_of_sparks_sink_is_not_passed_over_for_being_a_broken_link(tmp_path):
+    pq.write_table(rows(0, 100), tmp_path / "a.parquet")
+    (tmp_path / "_spark_metadata").symlink_to("unmounted")
+    assert_refused(tmp_path, "_spark_metadata is a link that leads nowhere")
+
+
+def test_an_emptied_checkpoint_covers_no_emptied_commit(tmp_path):
+    """One power cut empties all that was written just before it."""
+    write_deltalake(tmp_path, rows(0, 100))
+    DeltaTable(tmp_path).delete("id < 50")
+    DeltaTable(tmp_path).create_checkpoint()
+    for file in (*tmp_path.glob(f"_delta_log/{1:020}.*"), tmp_path / "_delta_log/_last_checkpoint"):
+        file.write_bytes(b"")
+    assert_refused(tmp_path, "0001.json is empty")

@@ -4,6 +4,8 @@ import csv
 import datetime
 import decimal
 import io
+import subprocess
+import sys
 import uuid
 
 import kestrel
@@ -16,6 +18,7 @@ import pytest
 from kestrel import cli, errors
 from kestrel.io import kept, keys
 from kestrel.results import ranking
+from kestrel.results.folder import FolderResult
 
 ROWS = 6000
 KEEP = ["card", "day", "amount"]
@@ -240,6 +243,44 @@ def test_a_pandas_index_of_evenly_spaced_ids_is_not_renumbered(tmp_path):
         kestrel.knn(path, 1, vector_column="x,y")
 
 
+def test_a_series_of_vectors_keeps_the_ids_of_its_index():
+    vectors = [[0.0], [1.0], [9.0]]
+    for ids in ([100, 102, 104], [7, 3, 50]):
+        series = pd.DataFrame({"id": ids, "embedding": vectors}).set_index("id")["embedding"]
+        assert kestrel.knn(series, 1).ids.tolist() == ids
+        assert kestrel.knn(vectors, 1, queries=series).ids.tolist() == ids
+    series = pd.Series(vectors, pd.Index(["a", "b", "c"], name="card"))
+    assert kestrel.knn(series, 1, id_column="card").kept["card"].to_pylist() == ["a", "b", "c"]
+    assert kestrel.knn(pd.Series(vectors, [5, 1, 3]), 1).ids.tolist() == [0, 1, 2]
+
+
+def test_ids_among_the_columns_beside_a_matrix_are_not_passed_over():
+    matrix, cards = np.float32([[0], [1], [9]]), pd.DataFrame({"id": [100, 102, 104], "amount": [1, 2, 3]})
+    for keep in (cards, cards.set_index("id"), cards.astype(str), {"id": [100, 102, 104]}):
+        with pytest.raises(errors.InputError, match="cannot keep column 'id'"):
+            kestrel.knn(matrix, 1, keep=keep)
+    assert kestrel.knn(matrix, 1, ids=cards["id"], keep=cards).kept.column_names == ["amount"]
+    by_card = cards.rename(columns={"id": "card"}).set_index("card")
+    assert kestrel.knn(matrix, 1, keep=by_card).kept["card"].to_pylist() == [100, 102, 104]
+
+
+def test_a_masked_value_is_refused_as_a_null_is():
+    matrix = np.float32([[0], [1], [-999]])
+    with pytest.raises(errors.InputError, match="row 2 has a masked value"):
+        kestrel.knn(np.ma.masked_equal(matrix, -999), 1)
+    with pytest.raises(errors.InputError, match="row 1 has a masked id"):
+        kestrel.knn(matrix, 1, ids=np.ma.masked_equal([5, 0, 7], 0))
+    assert kestrel.knn(np.ma.masked_equal(matrix, 5), 1).neighbors.tolist() == [[1], [0], [0]]
+
+
+def test_a_feature_that_is_named_twice_counts_twice_in_a_table_as_in_its_file(tmp_path):
+    pq.write_table(table := pa.table({"x": [0.0, 3, 0], "y": [0.0, 0, 4]}), path := tmp_path / "a.parquet")
+    for points in (path, table):
+        assert kestrel.knn(points, 1, vector_column=["x", "x", "y"]).neighbors[0] == [2]
+    with pytest.raises(errors.InputError, match="several columns called 'x'"):
+        kestrel.knn(table.rename_columns(["x", "x"]), 1)
+
+
 NUMBERS = np.arange(100)
 TYPED = {
     "bytes": pa.array([b"\xff%d" % row for row in NUMBERS]),
@@ -361,3 +402,80 @@ def test_narrow_dictionaries_of_several_files_are_joined(tmp_path, nesting):
     ):
         assert len(found) == 200
         assert all(f"'{row['id']}'" in repr(row["tags"]) for row in found.to_pylist())
+
+
+NOT_UTF8 = pa.array([b"caf\xe9"]).view(pa.string())
+#: Values that Arrow holds and Python cannot, with how each is listed.
+UNUSUAL = {
+    "latin": (NOT_UTF8, r"caf\xe9"),
+    "year_zero": (pa.array([-719528], pa.date32()), "0000-01-01"),
+    "never": (pa.array([253402300799], pa.timestamp("s", "Asia/Tokyo")), "9999-12-31 23:59:59.000+00:00"),
+    "wrong_unit": (pa.array([17 * 10**14], pa.timestamp("ms")), "55840-11-08 22:13:20.000"),
+    "age": (pa.array([2**62], pa.duration("s")), f"{2**62} seconds"),
+    "shop": (pa.StructArray.from_arrays([NOT_UTF8, pa.array([1])], ["a", "b"]), r"{'a': 'caf\\xe9', 'b': 1}"),
+    "shops": (pa.ListArray.from_arrays([0, 1], NOT_UTF8), r"['caf\\xe9']"),
+    "tags": (pa.MapArray.from_arrays([0, 1], NOT_UTF8, pa.array([1])), r"[('caf\\xe9', 1)]"),
+}
+
+
+def listed(capsys, out, *options: str) -> list[dict]:
+    capsys.readouterr()
+    assert cli.main(["outliers", str(out), "--quiet", *options]) == 0
+    return list(csv.DictReader(io.StringIO(capsys.readouterr().out)))
+
+
+@pytest.mark.parametrize("name", UNUSUAL)
+def test_one_value_that_python_cannot_hold_does_not_stop_the_list(tmp_path, capsys, name):
+    value, text = UNUSUAL[name]
+    table = transactions()[:10].append_column(name, pa.concat_arrays([value, pa.nulls(9, value.type)]))
+    assert knn(tmp_path, table, f"--keep={name}") == 0
+    assert sorted(row[name] for row in listed(capsys, tmp_path / "out")) == [""] * 9 + [text]
+    assert cli.main(["outliers", str(tmp_path / "out"), "--format=table"]) == 0
+    assert cli.main(["report", str(tmp_path / "out"), f"--output={tmp_path}/page.html"]) == 0
+
+
+def test_nanoseconds_are_listed_and_found_without_pandas(typed, tmp_path, monkeypatch):
+    (tmp_path / "pandas.py").write_text("raise ImportError")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+
+    def rows(*options: str) -> list[dict]:
+        command = [sys.executable, "-m", "kestrel", "outliers", typed, *options]
+        return list(csv.DictReader(io.StringIO(subprocess.check_output(command, text=True))))
+
+    (row,) = (row for row in rows() if row["id"] == "7")
+    assert row["instant"] == "2023-11-14 22:13:20.000000007"
+    assert rows(*(f"--where={name}={row[name]}" for name in ("instant", "zoned", "lag"))) == [row]
+
+
+#: Two rows each, which a user would ask for with the text beside them.
+ALIKE = {
+    "no_text": (pa.array([None, ""]), ""),
+    "no_number": (pa.array([None, None], pa.int64()), ""),
+    "zero": (pa.array([0.0, -0.0]), "0"),
+    "nan": (pa.array([np.nan, -np.nan], pa.float32()), "nan"),
+    "latin": (pa.concat_arrays([NOT_UTF8, NOT_UTF8]), r"caf\xe9"),
+}
+
+
+@pytest.mark.parametrize("name", ALIKE)
+def test_where_finds_all_the_rows_that_are_listed_with_its_value(tmp_path, capsys, name):
+    values, text = ALIKE[name]
+    others = pa.array(range(1, 9)).cast(values.type)
+    table = transactions()[:10].append_column(name, pa.concat_arrays([values, others]))
+    assert knn(tmp_path, table, f"--keep={name}") == 0
+    out, where = tmp_path / "out", f"--where={name}={text}"
+    assert {int(row["id"]) for row in listed(capsys, out, where)} == set(table["id"][:2].to_pylist())
+    assert cli.main(["report", str(out), where, f"--output={tmp_path}/page.html"]) == 0
+    if name in ("zero", "nan"):
+        assert len(listed(capsys, out, f"--by={name}")) == 9
+
+
+@pytest.mark.parametrize("top", [np.uint8(200), np.int16(5000), 5.0], ids=repr)
+def test_top_may_be_any_whole_number(out, top):
+    """NumPy's integers wrap around, as an int32 of 5000 does when it is multiplied by half a million points."""
+    assert kestrel.outliers(out, top) == kestrel.outliers(out, int(top))
+
+
+def test_a_float_is_not_taken_for_the_id_near_it(out):
+    with pytest.raises(TypeError):
+        FolderResult(out).neighbors(7.5)

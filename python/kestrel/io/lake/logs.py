@@ -29,6 +29,13 @@ def find(files: Iterable[str]) -> Iterator[tuple[str, str]]:
     return ((table, file) for file in files for table, _ in _tables_proved_by(file))
 
 
+def has_log(table: str, kind: str) -> bool:
+    """Whether this folder has anything where that format keeps its log."""
+    with contextlib.suppress(AccessDeniedError):
+        return bool(store.below(f"{table}/{_LOGS[kind][0]}"))
+    return False
+
+
 def refuse_logs(root: str, files: Iterable[str]) -> None:
     """Raises `InputError` if any of `files`, whose paths are relative to `root`, is in a table's log."""
     for file in files:
@@ -50,13 +57,20 @@ def refuse_logs_above(paths: Iterable[str]) -> None:
     """Raises `InputError` if any of these files or folders is a part of a table, by its name or where its links lead."""
     folders = set()
     for path in paths:
-        for name in [path] if store.is_url(path) else [os.path.abspath(path), os.path.realpath(path)]:
+        for name in [path] if store.is_url(path) else [store.locate(path), os.path.realpath(path)]:
             while (name := name.rpartition("/")[0]) not in folders and (
                 store.is_url(name) or name[:1] == "/"
             ):
                 folders.add(name)
     for folder in sorted(folders):
         refuse_logs(folder, _log_files(folder))
+        # Only these two names prove a table by themselves, and only a disk has folders that list nothing.
+        for log in (f"{folder}/{_LOGS[kind][0]}" for kind in ("Delta Lake", "Hudi")):
+            if not store.is_url(log) and (os.path.isdir(log) or os.path.islink(log)):
+                raise InputError(
+                    f"{log} is empty or cannot be read, so nothing says which rows beside it are live; "
+                    "mend it, or remove it if this is no table"
+                )
 
 
 def _log_files(table: str) -> Iterator[str]:

@@ -63,7 +63,13 @@ def locate(path: str | os.PathLike) -> str:
         # `"$BUCKET/$PREFIX"` easily doubles a slash, and a listing would give the names back without it.
         scheme, _, rest = path.partition("://")
         return f"{scheme}://{re.sub('/+', '/', rest).rstrip('/')}"
-    return os.path.abspath(re.sub(r"^file:(//)?", "", os.fspath(path)))
+    if not (text := re.sub(r"^file:(//)?", "", os.fspath(path))):
+        raise NotFoundError("a path is empty; say . for the current folder")
+    # `link/..` is the folder above the link's target, and not the one that holds the link.
+    above, dots, below = f"{text}/".rpartition("/../")
+    if dots and (real := os.path.realpath(above + dots)) != os.path.realpath(os.path.abspath(above + dots)):
+        text = f"{real.rstrip('/')}/{below}"
+    return os.path.abspath(text)
 
 
 def on_disk(path: str, status: os.stat_result) -> Object:
@@ -79,6 +85,10 @@ def destination(out: str | os.PathLike) -> str:
     if re.match(r"[A-Za-z][\w+.:-]*:/", text) and not re.match(r"file:(///|/[^/])", text):
         raise InputError(
             f"cannot write to {text}; give a path, or a string that begins with s3://, gs://, az:// or file:///"
+        )
+    if re.match(r"~/|file:.*%[0-9A-Fa-f]{2}|(?!file://).*://", text, re.DOTALL):
+        raise InputError(
+            f"cannot write to {text!r}, which would be taken letter for letter; give its plain path or URL"
         )
     # Only the folder that holds it is resolved, so that `link/../out` means what it does to the shell.
     path = Path(re.sub(r"^file:(//)?", "", text))

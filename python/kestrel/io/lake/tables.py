@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from kestrel.errors import InputError, KestrelError
-from kestrel.io.lake import store
+from kestrel.io.lake import logs, store
 
 #: The features of Delta Lake that change nothing about a file's ids and vectors, or are dealt with here.
 _DELTA_FEATURES = {
@@ -39,6 +39,10 @@ class Column(NamedTuple):
     field_id: int | None = None
 
 
+#: The path of each member of the structs inside a column, with its field id if files know it by that.
+Members = dict[tuple[str, ...], int | None]
+
+
 class TableSnapshot(NamedTuple):
     """What is needed to read a table as it was at one moment."""
 
@@ -50,6 +54,8 @@ class TableSnapshot(NamedTuple):
     columns: dict[str, Column]
     #: For each file, the columns that have one value in it, which the table records.
     partitions: dict[str, dict[str, pa.Scalar]]
+    #: For each column that has structs inside, the members that a file may hold under their present names.
+    members: dict[str, Members]
 
 
 def snapshot(url: str) -> TableSnapshot | None:
@@ -59,13 +65,31 @@ def snapshot(url: str) -> TableSnapshot | None:
     or by its folder if that has a version hint.
     """
     if url.endswith(".metadata.json") or store.head(f"{url}/metadata/version-hint.text"):
+        if not url.endswith(".metadata.json"):
+            _refuse_other_logs(url, "Iceberg", "Delta Lake", "Hudi")
         with _reading(url, "Iceberg", "iceberg"):
             return _iceberg(url if url.endswith(".metadata.json") else _latest_metadata(url))
     root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
+    if version and store.below(url):
+        if store.below(f"{root}/_delta_log"):
+            raise InputError(f"{url} is both a folder and a version of the table {root}; rename the folder")
+        root, version = url, None
     if log := store.below(f"{root}/_delta_log"):
+        if not version:
+            _refuse_other_logs(root, "Delta Lake", "Hudi")
         with _reading(root, "Delta Lake", "delta"):
             return _delta(root, version and int(version), log)
     return None
+
+
+def _refuse_other_logs(folder: str, kind: str, *others: str) -> None:
+    """One log is then a translation of the other, and nothing says which of them may lag behind."""
+    for other in others:
+        if logs.has_log(folder, other):
+            raise InputError(
+                f"{folder} has the logs of {kind} and {other}, and one may be stale; "
+                "name a version of Delta Lake, as in @v12, or a metadata file of Iceberg"
+            )
 
 
 @contextlib.contextmanager
@@ -88,7 +112,8 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
     _refuse_empty_commits(log, table.version())
-    fields = {field["name"]: field["metadata"] for field in json.loads(table.schema().to_json())["fields"]}
+    schema = json.loads(table.schema().to_json())["fields"]
+    fields = {field["name"]: field["metadata"] for field in schema}
     mode = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
     # The log has the last word on a partition's value, even if a file has a column of that name.
     by = table.metadata().partition_columns
@@ -105,7 +130,14 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
             if (url := store.locate(urllib.parse.unquote(uri))) not in files:
                 raise ValueError(f"it has deletes for {url}, which is not among its files")
             files[url] = np.flatnonzero(~is_live.values.to_numpy(zero_copy_only=False))
-    return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions)
+    members = {
+        field["name"]: {
+            path: column.field_id for path, column in inside if column.field_id or column.names == path[-1:]
+        }
+        for field in schema
+        if (inside := list(_delta_members(field["type"], mode)))
+    }
+    return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions, members)
 
 
 def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
@@ -115,7 +147,7 @@ def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
         names = ((re.search(rf"/_delta_log/(\d{{20}})\.{kind}", file.url), file) for file in log)
         return {int(name[1]): file for name, file in names if name and int(name[1]) <= version}
 
-    covered = max(versions(r"checkpoint\."), default=-1)
+    covered = max((number for number, file in versions(r"checkpoint\.").items() if file.size), default=-1)
     for number, commit in versions("json$").items():
         if number > covered and not commit.size:
             raise ValueError(f"its commit {commit.url} is empty")
@@ -126,6 +158,16 @@ def _delta_column(name: str, metadata: dict, mapping_mode: str) -> Column:
         return Column((name,))
     number = metadata["delta.columnMapping.id"] if mapping_mode == "id" else None
     return Column((metadata["delta.columnMapping.physicalName"],), number)
+
+
+def _delta_members(kind: dict | str, mapping_mode: str, above: tuple = ()) -> Iterator[tuple[tuple, Column]]:
+    if isinstance(kind, str):
+        return
+    for field in kind.get("fields", ()):
+        yield (path := (*above, field["name"])), _delta_column(field["name"], field["metadata"], mapping_mode)
+        yield from _delta_members(field["type"], mapping_mode, path)
+    for part in ("elementType", "keyType", "valueType"):
+        yield from _delta_members(kind.get(part, ""), mapping_mode, above)
 
 
 def _delta_partition(actions: pa.Table, name: str) -> pa.ChunkedArray:
@@ -171,6 +213,14 @@ def _promised_vectors(table) -> Iterator[tuple[str, str]]:
                 file = named(schema.find_type("data_file").fields, entry["data_file"])
                 if entry["status"] != ManifestEntryStatus.DELETED and file["file_format"].upper() == "PUFFIN":
                     yield file["file_path"], file["referenced_data_file"]
+
+
+def _iceberg_members(kind, above: tuple = ()) -> Iterator[tuple[tuple, int]]:
+    for field in kind.fields if kind.is_struct else ():
+        yield (path := (*above, field.name)), field.field_id
+        yield from _iceberg_members(field.field_type, path)
+    for part in ("element_type", "key_type", "value_type"):
+        yield from _iceberg_members(getattr(kind, part), above) if hasattr(kind, part) else ()
 
 
 def _iceberg(url: str) -> TableSnapshot:
@@ -221,4 +271,6 @@ def _iceberg(url: str) -> TableSnapshot:
     # Imported files have no field ids, and only the name mapping says what they call each column.
     names = {field.field_id: tuple(field.names) for field in table.name_mapping() or ()}
     stored = {column.name: Column(names.get(number, ()), number) for number, column in columns.items()}
-    return TableSnapshot(table.metadata_location, files, stored, partitions)
+    inside = ((column.name, dict(_iceberg_members(column.field_type))) for column in columns.values())
+    members = {name: paths for name, paths in inside if paths}
+    return TableSnapshot(table.metadata_location, files, stored, partitions, members)
