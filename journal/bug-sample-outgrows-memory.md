@@ -43,7 +43,7 @@ Hashing an input makes twice as many reads. On a loaded machine 1.2 GB took 0.5 
   The last, with 61 segments in each region, is 5 MiB over. A tenth of its points does not show it.
   Its peak is in `price`, which holds the region's sample as a message, as vectors and as an index. That sample is as large as two of 64 segments, up to 16,384 points, and the forecast leaves it out.
   `profile` and `search` come within 12 MiB of that peak. 300,000 such points took 0.97 to 1.07 times a limit of 140 MiB, and 800,000 took 0.97 times 240 MiB.
-  This is not mended, and `test_a_wide_region_of_sixty_segments_is_priced_within_memory` is expected to fail.
+  [That has since been mended](bug-region-sample-outgrew-memory.md).
 - Workers were not refused at first. [Now they are](bug-small-worker-outgrew-memory.md).
 - `profile` was suspected too, since its sample also takes no heed of memory. But that is a thirty-second of a region, which has at most 64 segments.
   With 53 to 61 segments, in 256 and 1,024 dimensions, it took 0.99 to 1.06 times the limit.

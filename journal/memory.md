@@ -14,7 +14,7 @@ on a machine with two runnable threads to each core, so CPU times are rough.
 
 | Cause | Seen | Mend |
 |---|---|---|
-| The allocator kept freed memory. | The long lists: 223 MiB allocated, 477 resident. Freeing at once gave 276, and without huge pages too, 258. | Freed memory is kept only while the process is under 65% of its limit (`crates/python/src/allocator.rs`), and in a worker, under half of the node's. |
+| The allocator kept freed memory. | The long lists: 223 MiB allocated, 477 resident. Freeing at once gave 276, and without huge pages too, 258. | Freed memory is kept only while the process is under 65% of its limit (`crates/python/src/allocator.rs`), and in a worker, under half of the node's. Under a limit of 640 MiB [none is kept](bug-region-sample-outgrew-memory.md). |
 | A thread's columns grow with the dimension. | 192 MiB at 4,096. A batch writes a hundredth of them, but huge pages make all resident. | They are in the budget, so wide vectors get fewer threads. A limit too small for one thread is refused. |
 | `shrink`, `merge` and `finish` held all of a segment's pairs twice, and `finish` all its lists. | On noise in two segments, half of all neighbours are such pairs. | They work a part at a time, and read only that part's matches in other segments. |
 | A receiver took 20 MiB for each thread, and a wave a quarter of the memory, by the size of a sketch. | `measure` on `broad`: 57 MiB where the model said 35. | Searches take at most an eighth of a task's memory. Waves are a third as long after the first pass. Tasks that run together share the memory out. |

@@ -201,13 +201,17 @@ def test_the_search_of_a_large_region_is_priced_within_memory(tmp_path):
     assert share_of_limit_before("balance", tmp_path, (1_100_000, 24), 20, 2, 80) < 1
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="the forecast leaves out the sample that `price` holds of a region",
-)
+def test_the_sample_of_a_region_is_less_than_one_of_its_segments(tmp_path):
+    """`price` holds it several times over, in the memory that was forecast for one segment."""
+    points, segments = cloud(200_000, 16, 2), 64
+    _, expected = run(points, tmp_path / "whole", "--k=5", "--regions=1")
+    _, report = run(points, tmp_path / "cut", "--k=5", "--regions=2", f"--segments={segments}")
+    assert 0 < report["kinds"]["region-sample"]["written_bytes"] < points.nbytes / segments / 2
+    assert report["digest"] == expected["digest"]
+
+
 def test_a_wide_region_of_sixty_segments_is_priced_within_memory(tmp_path):
-    """Most runs pass the limit, by up to 7%."""
+    """The job is ended before its long search."""
     source, peaks = tmp_path / "in.npy", []
     for shape, stage in [((10, 2), "route"), ((300_000, 1024), "balance")]:
         np.save(source, cloud(*shape, 2))
@@ -217,6 +221,17 @@ def test_a_wide_region_of_sixty_segments_is_priced_within_memory(tmp_path):
         shutil.rmtree(folder)
     source.unlink()
     assert peaks[1] - peaks[0] < 140
+
+
+def test_a_job_with_little_memory_keeps_none_that_it_has_freed(tmp_path):
+    """It is far from its limit, but on a busy machine it could get there before it next looks. Between two stages it holds little."""
+    np.save(source := tmp_path / "in.npy", cloud(20_000, 1024, 2))
+    resident = []
+    for stage in "sample", "route":
+        command = [sys.executable, "-c", UNTIL_STAGE, source, tmp_path, stage, "5", "4", "600"]
+        status = subprocess.check_output(command, text=True)
+        resident.append(int(re.search(r"VmRSS:\s*(\d+)", status)[1]) / 1024)
+    assert resident[1] - resident[0] < (peak_mib(status) - resident[0]) / 2
 
 
 def test_wide_vectors_are_planned_within_memory(tmp_path):

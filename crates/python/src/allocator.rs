@@ -13,6 +13,8 @@ const LOCAL_KEPT_MS: c_long = 1_000;
 const PLENTIFUL_SHARE: f64 = 0.65;
 /// A process is looked at often enough that, at this many bytes a second, it cannot fill its limit in between.
 const GROWTH_RATE_MAX: f64 = 100e9;
+/// Under a smaller limit no freed memory is kept. On a busy machine a look can come so late that it would fill the rest.
+const AMPLE_BYTES: u64 = 640 << 20;
 
 /// Keeps freed memory for `kept_ms` from now on, or if memory `is_short` returns it at once.
 pub fn set_retention(kept_ms: c_long, is_short: bool) {
@@ -26,17 +28,21 @@ pub fn release_freed_memory() {
     mimalloc::collect(true);
 }
 
-/// Runs `work`, and keeps no freed memory whenever the process has grown by a good part of `limit_bytes`.
+/// Runs `work`, and keeps no freed memory if `limit_bytes` is small, or whenever the process has grown by a good part of it.
 pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
+    let is_small = limit_bytes < AMPLE_BYTES;
+    if is_small {
+        set_retention(LOCAL_KEPT_MS, true);
+    }
     let threshold = resident_bytes() + (PLENTIFUL_SHARE * limit_bytes as f64) as u64;
     let period = Duration::from_secs_f64((limit_bytes as f64 / GROWTH_RATE_MAX).clamp(0.002, 1.0));
     std::thread::scope(|scope| {
         // Dropping the sender ends the watch, however the work ends.
         let (_working, ended) = channel::<()>();
         scope.spawn(move || {
-            let mut was_short = false;
+            let mut was_short = is_small;
             while ended.recv_timeout(period) == Err(RecvTimeoutError::Timeout) {
-                let is_short = resident_bytes() > threshold;
+                let is_short = is_small || resident_bytes() > threshold;
                 if std::mem::replace(&mut was_short, is_short) != is_short {
                     set_retention(LOCAL_KEPT_MS, is_short);
                 }

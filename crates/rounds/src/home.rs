@@ -16,7 +16,7 @@ use kestrel_task::{Kind, Result, TaskOutput};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::exchange::{profile_rows, profile_stride, send_profiles};
+use crate::exchange::{profile_rows, profile_stride, region_sample_max, send_profiles};
 use crate::radius::{FINAL, code_above};
 use crate::region::Segment;
 use crate::route::read_routed;
@@ -74,28 +74,44 @@ pub fn index(context: Context) -> Result<TaskOutput> {
 /// The `Profile` stage. It searches only a sample, so that the borders' rules are chosen while the search goes on.
 pub fn profile(context: Context) -> Result<TaskOutput> {
     let (first, dim) = (Segment::of_region(context)?, context.spec.dim);
-    let (mut vectors, mut stride) = (Vec::new(), None);
-    for segment in first.siblings() {
-        let index = segment.index()?;
-        let points = index.points();
-        // Segments are of about one size, so the first that has any points speaks for all.
-        if !points.is_empty() {
-            let count = points.len() * first.layout.segments as usize;
-            vectors.extend(
-                points.select(&profile_rows(points, *stride.get_or_insert(profile_stride(count)))).coords,
-            );
-        }
-    }
+    let (vectors, stride) = sample_segments(first)?;
     // Each finds itself too.
     let mut nearest = Nearest::unknown(vectors.len() / dim, context.spec.list_length() + 1);
     for segment in first.siblings() {
         nearest.search(context, &*segment.index()?, &vectors, None, |_, _, _| ())?;
     }
-    let sample =
-        RegionSample { stride: stride.unwrap_or(1), vectors: Vectors(vectors), radii: nearest.radii() };
+    let sample = RegionSample { stride, vectors: Vectors(vectors), radii: nearest.radii() };
     send_profiles(context, &Plan::read(context.files)?, &sample, true)?;
     REGION_SAMPLE.write(context.files, [(0, sample)])?;
     Ok(TaskOutput::default())
+}
+
+/// The vectors of a sample of all the region's segments, and how many points each stands for.
+///
+/// The plan's figure for a task's memory is that of one segment, so the sample is thinned whenever it outgrows its share of one.
+fn sample_segments(first: Segment) -> Result<(Vec<f32>, usize)> {
+    let dim = first.context.spec.dim;
+    let (mut vectors, mut stride, mut largest) = (Vec::new(), None, 0);
+    for segment in first.siblings() {
+        let index = segment.index()?;
+        let points = index.points();
+        if points.is_empty() {
+            continue;
+        }
+        // Segments are of about one size, so the first that has any points speaks for all.
+        let stride =
+            stride.get_or_insert_with(|| profile_stride(points.len() * first.layout.segments as usize));
+        let sampled = points.select(&profile_rows(points, *stride)).coords;
+        largest = largest.max(points.len());
+        drop(index);
+        vectors.reserve_exact(sampled.len());
+        vectors.extend(sampled);
+        while vectors.len() / dim > region_sample_max(largest) {
+            vectors = Vec::from_iter(vectors.chunks_exact(dim).step_by(2)).concat();
+            *stride *= 2;
+        }
+    }
+    Ok((vectors, stride.unwrap_or(1)))
 }
 
 /// The `Search` stage: the neighbours within their region of one part of a segment's positions.

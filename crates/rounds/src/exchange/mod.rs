@@ -54,7 +54,7 @@ mod ties;
 mod tuning;
 
 pub use balance::{balance, price};
-pub use profile::{profile_rows, profile_stride, send_profiles};
+pub use profile::{profile_rows, profile_stride, region_sample_max, send_profiles};
 pub use receive::{answer, join, match_sketches, measure};
 pub use send::{complete, refine, shrink};
 pub use support::send_support;

@@ -26,6 +26,11 @@ pub fn profile_stride(count: usize) -> usize {
     count.div_ceil(size).max(1)
 }
 
+/// The most points that are sampled from a region whose largest segment has so many.
+pub fn region_sample_max(segment_points: usize) -> usize {
+    (segment_points / tuning::SEGMENT_POINTS_PER_SAMPLED).max(2 * tuning::PROFILE_SAMPLE_MIN)
+}
+
 /// The sampled positions of an index. Only a vector's first copy travels, so the others are left out.
 pub fn profile_rows(points: &Points, stride: usize) -> Vec<u32> {
     (0..points.len()).step_by(stride).filter(|&row| points.is_first_copy(row)).map(|row| row as u32).collect()

@@ -45,6 +45,9 @@ pub const PROFILE_STRIDE: usize = 32;
 pub const PROFILE_SAMPLE_MIN: usize = 256;
 /// And from at most this many, which keeps their search to about a fiftieth of a large region's.
 pub const PROFILE_SAMPLE_MAX: usize = 16_384;
+/// A region's sample has at most one point for this many in its largest segment. `price` holds the sample about four times, and
+/// `profile` twice beside an index, while the plan allows three times a segment. It binds only beyond eight segments.
+pub const SEGMENT_POINTS_PER_SAMPLED: usize = 4;
 /// A profile with fewer points is not worth its message.
 pub const PROFILE_POINTS_MIN: usize = 4;
 /// The most points in one profile. Choosing a rule takes time in proportion.
