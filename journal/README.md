@@ -259,6 +259,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)
+- [Small regions crowded on some hosts, so losing one cost more than the plan had room for](bug-small-regions-crowded-on-a-host.md)
 - [Points that tied on a cut all went to one segment](bug-uneven-segments.md)
 
 ### Hangs, outages, crashes and false refusals

@@ -50,3 +50,5 @@ and stayed down until the job had committed. These are all the runs, and each ha
 | `merge` | 1.68 |
 | `resolve` | 1.71 |
 | `finish` | 1.78 |
+
+The same on 24 hosts of two nodes is in [a later entry](bug-small-regions-crowded-on-a-host.md).

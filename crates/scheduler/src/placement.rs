@@ -134,6 +134,25 @@ struct Slots {
     is_engaged: bool,
 }
 
+/// How many regions each host has. The plan keeps room for losing a host's even share of them, so of two nodes that
+/// are otherwise as good, a region goes to the one whose host has fewer for its size.
+#[derive(Default)]
+struct RegionsByHost(Vec<u32>);
+
+impl RegionsByHost {
+    fn add(&mut self, job: &Job, node: NodeId) {
+        let host = job.nodes[node].host as usize;
+        self.0.resize(self.0.len().max(host + 1), 0);
+        self.0[host] += 1;
+    }
+
+    /// The regions of this node's host, over its nodes.
+    fn per_node(&self, job: &Job, node: NodeId) -> f64 {
+        let regions = self.0.get(job.nodes[node].host as usize).copied().unwrap_or(0);
+        f64::from(regions) / job.nodes.host_mates(node).len().max(1) as f64
+    }
+}
+
 /// One step's placing.
 struct Step<'a> {
     job: &'a Job,
@@ -295,14 +314,20 @@ impl Step<'_> {
             open.retain(|node| is_open(self, *node));
             let may_move = |need: &mut &Need| self.may_leave_its_shard(need);
             let moving: Vec<_> = movable.extract_if(.., may_move).take(spare.min(open.len())).collect();
-            if !moving.is_empty() {
-                let owed = self.later_work_by_node();
-                open.sort_by_cached_key(|&node| {
-                    (owed[node as usize].to_bits(), job.attempts.started_on(node))
-                });
+            if moving.is_empty() {
+                continue;
             }
+            let (owed, mut hosted) = (self.later_work_by_node(), self.regions_by_host());
+            open.sort_by_cached_key(|&node| (owed[node as usize].to_bits(), job.attempts.started_on(node)));
             for need in moving {
-                if let Some(at) = open.iter().position(|node| !job.shuns(need.task, *node)) {
+                let mut able = open.iter().enumerate().filter(|(_, node)| !job.shuns(need.task, **node));
+                let rank = |&(_, &node): &(usize, &NodeId)| {
+                    (owed[node as usize].to_bits(), hosted.per_node(job, node).to_bits())
+                };
+                if let Some((at, &node)) =
+                    if need.region.is_some() { able.min_by_key(rank) } else { able.next() }
+                {
+                    hosted.add(job, node);
                     self.start(need, open.remove(at), false);
                 }
             }
@@ -341,13 +366,27 @@ impl Step<'_> {
     /// The forecast seconds of later tasks that are pinned to each node, or soon will be.
     fn later_work_by_node(&self) -> Vec<f64> {
         let mut owed = vec![0.0; self.slots.len()];
+        self.owners().for_each(|(region, node)| owed[node as usize] += self.job.times.later_seconds(region));
+        owed
+    }
+
+    /// Each region that has an owner, or gets its first in this step, with that node.
+    fn owners(&self) -> impl Iterator<Item = (u32, NodeId)> {
         let owners = (0..).zip(&self.regions.teams).filter_map(|(region, team)| Some((region, team.owner?)));
         let new = self.starts.iter().filter_map(|start| Some((start.need.region?, start.node)));
-        let new = new.filter(|(region, _)| self.regions.teams[*region as usize].owner.is_none());
-        owners
-            .chain(new)
-            .for_each(|(region, node)| owed[node as usize] += self.job.times.later_seconds(region));
-        owed
+        owners.chain(new.filter(|(region, _)| self.regions.teams[*region as usize].owner.is_none()))
+    }
+
+    /// A region that may move, as by a speculative attempt, counts on both its hosts.
+    fn regions_by_host(&self) -> RegionsByHost {
+        let running = self.job.attempts.running().map(|each| (each.need.region, each.node));
+        let starting = self.starts.iter().map(|start| (start.need.region, start.node));
+        let placed = running.chain(starting).filter_map(|(region, node)| Some((region?, node)));
+        let mut hosted = RegionsByHost::default();
+        for (_, node) in BTreeSet::from_iter(self.owners().chain(placed)) {
+            hosted.add(self.job, node);
+        }
+        hosted
     }
 
     /// Starts another attempt at a late task, if a node has nothing better to do.
@@ -361,8 +400,11 @@ impl Step<'_> {
         let holders = own_holders(job, need.task, |_| true);
         let idle = job.fit_nodes().filter(|node| self.attempts(*node) == 0);
         let able = idle.filter(|node| !self.has_team(need) || self.regions.can_run(job, need, *node));
+        let may_take_region = need.region.is_some() && !self.has_team(need);
+        let hosted = if may_take_region { self.regions_by_host() } else { RegionsByHost::default() };
         let rank = |node: &NodeId| {
-            (job.shuns(need.task, *node), !holders.contains(node), job.attempts.started_on(*node))
+            let crowding = hosted.per_node(job, *node).to_bits();
+            (job.shuns(need.task, *node), !holders.contains(node), crowding, job.attempts.started_on(*node))
         };
         let Some(node) = able.min_by_key(rank) else { return };
         let leaves_state = !self.has_team(need) && remote_state(job, need, node) > 0.0;

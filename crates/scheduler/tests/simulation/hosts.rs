@@ -102,3 +102,20 @@ fn print_the_cost_of_a_lost_host_at_the_full_load() {
         print(&model, &format!("limit {limit}, {losses} hosts lost"), &report);
     });
 }
+
+/// The plan keeps room for the loss of an even share of the regions.
+#[test]
+fn small_regions_are_spread_over_the_hosts_so_that_losing_any_costs_one_region() {
+    let (model, per_host) = (Model::new(0, 48, 48, 12), 4);
+    let homes = |report: &Report| {
+        let spans = report.timeline.iter().filter(|span| span.ending == Ending::Done);
+        let spans = spans.filter(|span| span.task.stage == Stage::Home);
+        Vec::from_iter(spans.map(|span| number(&span.node) / per_host))
+    };
+    let hosts = homes(&run(&model, per_host, &[]));
+    assert_eq!(BTreeSet::from_iter(&hosts).len(), 12, "{hosts:?}");
+    for host in [1, 3, 7] {
+        let loss = forever(Trouble::Destroy, host * per_host);
+        assert!(homes(&run(&model, per_host, &[loss])).len() <= 13);
+    }
+}
