@@ -258,6 +258,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Planning for wide vectors outgrew `--memory`](bug-probes-outgrew-memory.md)
 - [The planner's sample outgrew a small `--memory`](bug-sample-outgrows-memory.md)
+- [A wide region of sixty segments passed `--memory` by a few percent](bug-region-sample-outgrew-memory.md)
 - [A small worker outgrew its memory while it planned](bug-small-worker-outgrew-memory.md)
 - [Queries that insisted on too little memory were cut into millions of parts](bug-queries-in-millions-of-parts.md)
 - [Queries among repeated vectors took seven times `--memory`](bug-queries-among-repeats.md)
@@ -273,6 +274,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job ended over its limit on replication without a word](bug-silent-overrun.md)
 - [One killed worker could multiply replication, with no file lost](bug-tasks-left-their-state.md)
 - [On fewer than 20 hosts, the plan kept too little room for the loss of one](bug-too-little-room-for-a-host.md)
+- [Small regions crowded on some hosts, so losing one cost more than the plan had room for](bug-small-regions-crowded-on-a-host.md)
 - [Points that tied on a cut all went to one segment](bug-uneven-segments.md)
 
 ### Hangs, outages, crashes and false refusals
