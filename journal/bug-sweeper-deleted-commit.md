@@ -37,7 +37,11 @@ The tombstone stays: it can be taken back, earlier releases know it, and it keep
 
 `test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else_was_removed` pauses before each of the sweeper's changes in turn. It fails without the brand, as does the case of
 `test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed` that removes the tombstone. The brand costs one more request for each look at a report. For each rival that left rows in a bucket,
-it costs a download and an upload of one file, through the sweeper's temporary folder. If that fails, the rows stay, and the command says so.
+it costs a download and an upload of one file. If that fails, the rows stay, and the command says so.
+
+At first the copy went through the sweeper's temporary folder. If that was full, the job failed after its commit, as did every repeat, and the rival's rows stayed. And a file over 32 MiB that its own run deleted
+during the upload came back. The copy is now streamed, and is completed only if the file is still there: see `test_a_rivals_rows_are_swept_from_a_bucket_by_a_driver_whose_own_disk_is_full` and the test after it.
+A file that goes during that last request still comes back, until its sweeper, or the next run, deletes it.
 
 A second write of the report, once its probe was kept, would have closed the gap too. But a report is promised never to change, and whatever waits for one would fire twice.
 

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -345,6 +346,36 @@ def test_a_brand_keeps_the_bytes_and_brings_nothing_back(out, size):
     store.delete(url)
     store.brand(url)
     assert not store.is_branded(url) and not names(out)
+
+
+@pytest.mark.parametrize("size", [1000, 33 << 20])
+def test_a_rivals_rows_are_swept_from_a_bucket_by_a_driver_whose_own_disk_is_full(s3, size):
+    winner, its_sizes = upload(out := "s3://lake/out")
+    for name in upload(out)[1]:
+        store.put(f"{out}/{name}", bytes(size))
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        winner.commit({"job_key": "same"}, its_sizes)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert names(out) == {"_report.json", *its_sizes}
+
+
+@pytest.mark.parametrize("size", [1000, 33 << 20])
+def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, monkeypatch, size):
+    store.put(url := "s3://lake/out/rows", bytes(size))
+    read = store.read
+
+    def read_and_delete(found, start=0, stop=size):
+        data = read(found, start, stop)
+        if stop >= size:
+            store.delete(url)
+        return data
+
+    monkeypatch.setattr(store, "read", read_and_delete)
+    store.brand(url)
+    assert not store.head(url)
 
 
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):

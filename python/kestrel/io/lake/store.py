@@ -12,7 +12,6 @@ import io
 import os
 import re
 import secrets
-import tempfile
 import time
 from collections.abc import Callable, Iterator
 from datetime import timedelta
@@ -295,27 +294,35 @@ class _Bucket:
     def brand(self, found: Object) -> bool:
         from obstore.exceptions import PreconditionError
 
-        key, is_large = self._key(found.url), found.size > _REQUEST_BYTES_MAX
+        key, field = self._key(found.url), {_BRAND_FIELD: "1"}
         with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
             if self._object(meta := self._store.head(key)) != found:
                 return False
+            if found.size > _REQUEST_BYTES_MAX:
+                return self._rewrite_in_parts(found, field)
             condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
-            step = _REQUEST_BYTES_MAX // 4
-            # An upload in parts can have no condition, so it may bring back what another has just deleted.
-            with tempfile.TemporaryFile() as copy:
-                copy.writelines(read(found, at, at + step) for at in range(0, found.size, step))
-                copy.seek(0)
-                self._store.put(
-                    key,
-                    copy,
-                    attributes={_BRAND_FIELD: "1"},
-                    mode="overwrite" if is_large else condition,
-                    use_multipart=is_large,
-                    chunk_size=step,
-                    max_concurrency=4,
-                )
+            self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
             return True
         return False
+
+    def _rewrite_in_parts(self, found: Object, attributes: dict[str, str]) -> bool:
+        """That can have no condition, so its last step may bring back what another has just deleted."""
+        from obstore import open_writer
+
+        step = _REQUEST_BYTES_MAX // 4
+        # Only closing it completes the upload, so no `with`: an error must not leave a file that is cut short.
+        writer = open_writer(
+            self._store, self._key(found.url), attributes=attributes, buffer_size=step, max_concurrency=4
+        )
+        try:
+            for at in range(0, found.size, step):
+                writer.write(read(found, at, at + step))
+            if self.head(found.url) != found:
+                return False
+            writer.close()
+        except OSError as error:  # How the writer reports the store's errors, after its own retries.
+            raise StorageError(f"{found.url}: {error}") from None
+        return True
 
     def is_branded(self, url: str) -> bool:
         with contextlib.suppress(NotFoundError), _explained(url):
