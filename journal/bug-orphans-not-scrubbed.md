@@ -14,6 +14,10 @@ The scrub and the repair delete nothing themselves, and a copy replaces only one
 - **Labels** matter at a second restore, which takes the catalog's copy. Each pass reads one of a node's again, and its report says whether it has a good one.
   If fewer than two hosts have the label, or the mark that the folder was sealed, other holders are given them. A node that has a writer's mark also makes its own, which has no bytes to damage.
 
+**Later.** A host that still had the writer's label of a result could be given no file of it, so with no other host to take one the file stayed short for good. Repair first hands its target the label, which etcd returns with
+its records in another order, and the store refused other bytes under the same name. The name is a hash of the contents, so that refusal now counts as success
+(`test_a_host_that_still_has_the_writers_label_of_a_result_is_given_the_file_that_it_lost`).
+
 **What stays.** A flipped bit counts until the scrub reaches it, as in any file. So does an unreadable file, once more after its node has restarted.
 A file of an orphan that has no copy left is not counted as short, since nothing could mend it: `adopt` and `copy` say that it is gone.
 

@@ -149,3 +149,20 @@ def test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good(start_rig)
             if node != willing:  # A name that other bytes have is refused.
                 client.put(membership.members(rig.etcd)[node].peer, orphan.name, b"other bytes")
         rig.until(lambda willing=willing: pass_of_repair() == {source, willing})
+
+
+def test_a_host_that_still_has_the_writers_label_of_a_result_is_given_the_file_that_it_lost(start_rig):
+    """The restore comes at the job's last step, so its holders have made no labels of their own."""
+    rig = start_rig(2, lease_seconds=4)
+    rig.client.ingest("cards", rig.points(POINTS))
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.arm("commit.before")
+    rig.kestrel("run", "cards", "--job", "job", "--k", "2", "--detach")
+    held = rig.caught("commit.before")
+    rig.kestrel("restore", rig.folder / "backup", "--overwrite")
+    held.unlink(missing_ok=True)
+    rig.until(lambda: len(rig.etcd.list(keys.ORPHANS)) == 2 and not rig.etcd.list(keys.UNHEARD))
+    lost = min(rig.path("node1").glob("job-*/*-rows-*.parquet"))
+    assert list(lost.parent.glob("label-*"))
+    lost.unlink()
+    rig.until(lost.exists)

@@ -112,8 +112,13 @@ def pass_on(
     """Gives a new holder of an orphan what the first ones have. The catalog's word would not outlast another restore."""
     if was_sealed:
         client.put(peer, f"{folder}/{_WRITERS_MARK}", folder.encode())
-    if label:
-        client.put(peer, *_as_a_writers(folder, label))
+    try:
+        if label:
+            client.put(peer, *_as_a_writers(folder, label))
+    except StoreError as error:
+        # The name says that it is the same label. Its writer had the records in another order than etcd has.
+        if error.kind != "conflict":
+            raise
 
 
 def _as_a_writers(folder: str, label: dict) -> tuple[str, bytes]:
