@@ -23,14 +23,19 @@ MEASURED = (
     "print(open('/proc/self/status').read())"
 )
 UNTIL_STAGE = """
-import os, pathlib, sys
+import os, pathlib, sys, tempfile
 from kestrel.core.options import JobOptions
 from kestrel.io import inputs
 from kestrel.runtime import local
 
-path, folder, stage, k, regions, mib = *sys.argv[1:4], *map(int, sys.argv[4:])
+path, folder, stage, k, regions, mib = *sys.argv[1:4], *map(int, sys.argv[4:7])
+other_inputs = sys.argv[7:]
 
 def observe(event):
+    # Each is a job of this process that begins and ends while the first one runs.
+    while other_inputs:
+        with inputs.opened(other_inputs.pop()) as other, tempfile.TemporaryDirectory(dir=folder) as out:
+            local.run_job(other.points, pathlib.Path(out), JobOptions(k), memory=8 << 30)
     if event.get("progress", {}).get("stage") == stage:
         print(open("/proc/self/status").read(), flush=True)
         os._exit(0)
@@ -223,13 +228,15 @@ def test_a_wide_region_of_sixty_segments_is_priced_within_memory(tmp_path):
     assert peaks[1] - peaks[0] < 140
 
 
-def test_a_job_with_little_memory_keeps_none_that_it_has_freed(tmp_path):
+@pytest.mark.parametrize("other_jobs", [0, 1], ids=["alone", "after another has ended beside it"])
+def test_a_job_with_little_memory_keeps_none_that_it_has_freed(tmp_path, other_jobs):
     """It is far from its limit, but on a busy machine it could get there before it next looks. Between two stages it holds little."""
     np.save(source := tmp_path / "in.npy", cloud(20_000, 1024, 2))
+    np.save(other := tmp_path / "other.npy", cloud(10, 2, 2))
     resident = []
     for stage in "sample", "route":
         command = [sys.executable, "-c", UNTIL_STAGE, source, tmp_path, stage, "5", "4", "600"]
-        status = subprocess.check_output(command, text=True)
+        status = subprocess.check_output(command + [other] * other_jobs, text=True)
         resident.append(int(re.search(r"VmRSS:\s*(\d+)", status)[1]) / 1024)
     assert resident[1] - resident[0] < (peak_mib(status) - resident[0]) / 2
 

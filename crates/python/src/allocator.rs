@@ -4,6 +4,7 @@
 //! the resident size, so it is kept only while memory is plentiful. See `journal/memory.md`.
 
 use std::ffi::c_long;
+use std::sync::Mutex;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
@@ -30,9 +31,9 @@ pub fn release_freed_memory() {
 
 /// Runs `work`, and keeps no freed memory if `limit_bytes` is small, or whenever the process has grown by a good part of it.
 pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
-    let is_small = limit_bytes < AMPLE_BYTES;
+    let (is_small, mut shortage) = (limit_bytes < AMPLE_BYTES, Shortage(false));
     if is_small {
-        set_retention(LOCAL_KEPT_MS, true);
+        shortage.set(true);
     }
     let threshold = resident_bytes() + (PLENTIFUL_SHARE * limit_bytes as f64) as u64;
     let period = Duration::from_secs_f64((limit_bytes as f64 / GROWTH_RATE_MAX).clamp(0.002, 1.0));
@@ -40,17 +41,28 @@ pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
         // Dropping the sender ends the watch, however the work ends.
         let (_working, ended) = channel::<()>();
         scope.spawn(move || {
-            let mut was_short = is_small;
             while ended.recv_timeout(period) == Err(RecvTimeoutError::Timeout) {
                 let is_short = is_small || resident_bytes() > threshold;
-                if std::mem::replace(&mut was_short, is_short) != is_short {
-                    set_retention(LOCAL_KEPT_MS, is_short);
+                if shortage.0 != is_short {
+                    shortage.set(is_short);
                 }
             }
-            set_retention(LOCAL_KEPT_MS, false);
+            shortage.set(false);
         });
         work()
     })
+}
+
+/// Whether one job is short of memory. The allocator has one setting for the process, so it keeps none while any job is.
+struct Shortage(bool);
+
+impl Shortage {
+    fn set(&mut self, is_short: bool) {
+        static SHORT_JOBS: Mutex<usize> = Mutex::new(0);
+        let mut jobs = SHORT_JOBS.lock().unwrap();
+        *jobs = *jobs + usize::from(is_short) - usize::from(std::mem::replace(&mut self.0, is_short));
+        set_retention(LOCAL_KEPT_MS, *jobs > 0);
+    }
 }
 
 /// Zero where the system does not tell.
