@@ -40,4 +40,10 @@ Two more jobs ran before the fix, on 2M points in 24 regions, and lost no host. 
 
 **Test.** `small_regions_are_spread_over_the_hosts_so_that_losing_any_costs_one_region`, in the schedule's simulation. Without the fix, its 12 regions lie on 8 of 12 hosts, three of them on one.
 
-**Cost.** None was seen.
+**Cost.** Time, in two cases that the simulation shows. Both are jobs whose regions are searched whole, and are fewer than the nodes.
+
+- A very small host gets a region too, and has no idle cores to lend it. Eight regions on hosts of 16, 16 and 1 nodes took 10.0 s for 6.2, in the mean of 12 seeds.
+- If more than a fifth of the nodes are slow, not all are taken for slow. Their hosts lose regions, and so attract the next speculative attempts.
+  With five slow hosts of twenty, 60 regions took 123 s for 80, in the mean of 10 seeds. With two slow hosts they took 24 s for 25.
+
+On hosts of one size with no fault, jobs were as fast or faster. At 1,000 nodes the 99th percentile of a step was 62 ms for 24, and with a quarter of them slow 447 for 378, in single runs.
