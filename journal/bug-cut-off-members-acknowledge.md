@@ -31,7 +31,7 @@ That left out old members with half of the hosts, and the time before the leases
 whether the three are dead or cut off. So one side must stop although the other may be dead, and we chose the one that lets a restore work. Two catalogs now need a wrong
 `--without` and one thing more:
 
-- A false `etcd write-off`.
+- A false `etcd write-off`, or a false `disk-is-current` beside a host that has forgotten the restore.
 - A false `orphans write-off` of both hosts with a commit's label, while that commit stands still between its last look and its transaction.
 - The loss of both disks on which the restored catalog began, before any other control host has heard of it. That catalog is then gone, and nobody is left to tell of it.
 - Two sides whose `cluster.toml` lists different hosts, or a side that runs an earlier release.
@@ -62,19 +62,33 @@ they acknowledged again. We had thought both beyond repair: the second looks jus
 - Every command that answers from the catalog first takes the same look (`cluster/host/census.py`). One look is enough: what another catalog acknowledges later is concurrent with the command.
   `cancel` looks before and after. `status` answers, and says what the look found.
 - A supervisor or node is *unsure* from its start, or from when its disk shows less than it did. Nothing on a disk tells an old copy from a current one, so this holds for every restart.
-  It has caught up once it finds that the catalog may go on without its own word, or has seen a restored catalog that had yet to start.
+  It has caught up once it finds that the catalog may go on without its own word, or has seen a restored catalog that had yet to start, or members about to start on an operator's word.
 - An unsure host is not counted, writes off nobody, and does not clear a pair whose other host is silent. Two unsure hosts clear each other, or no cluster could start cold.
 - A note from before a restart may lack a write-off on which the old catalog counts. So a host that has not since compared it with a working catalog brings itself to a restored one as written off.
   And a restored catalog begins only on hosts that still answer with such a note as they brought.
 
 **Test.** `tests/cluster/test_cut_off_members.py` has each kind of read, an emptied disk, a disk that was set back after the restore (on a control host of five, and on another of seven), and one that was set back before it.
-Those fail without the fix. It also has what must go on: hosts that are lost, restarted and replaced in turn, and a restore without one dead host. `test_exclusion_model.py` lets any hosts forget,
+Those fail without the fix. It also has what must go on: hosts that are lost, restarted and replaced in turn, and a restore without one dead host. Another takes a host away between its note and the beginning, and fails if the notes are not asked for again. `test_exclusion_model.py` lets any hosts forget,
 and finds two catalogs if they are believed.
 
 **Cost.**
 
 - Whatever stopped acknowledgements now stops reads, exports and backups too, until the hosts return or are written off. A reader cannot write them off.
-- If two control hosts go down together, it is no longer enough that one returns. After a power cut that one of them does not survive, a person gives `etcd write-off` as well as vouching for the disks.
+- If two control hosts go down together, it is no longer enough that one returns.
 - A restore that leaves out two or more hosts needs `etcd write-off` unless two of its control hosts have run since the old catalog worked.
 - With four hosts or more, each command makes one more transaction and asks the control hosts. It hangs up on the slow ones, so a paused one does not delay it.
-- A host's report has one more field, sent only to those who ask for it. A host of an earlier release counts as sure. No file or key has changed.
+- A host's report has two more fields, sent only to those who ask for it. A host of an earlier release counts as sure. No file or key has changed.
+
+## After a power cut, vouching was no longer enough
+
+**How it showed.** All power was lost, and one of the first five hosts never returned. The operator vouched for the members' disks, as `status` asked, and etcd started. Yet every command exited with 7,
+even the export of a committed job, on four, five and eight hosts alike.
+
+**Cause.** Every host had restarted, so none was sure, and each made a pair with the silent one. None could ever catch up, although the operator had just said that there was no restore.
+
+**Fix.** A supervisor has caught up once it sees that the members are about to start on that word. The word is removed when they serve, so they first wait until the hosts that answer are sure,
+or for 15 s. It writes off nobody, so two silent hosts still stop the catalog, and a host that starts later is unsure as before.
+
+**Test.** `test_cut_off_members.py` loses a spare host of four, and a member of five. Both fail without the fix.
+
+**Cost.** A false word is believed here too, as it was before hosts could be unsure.

@@ -9,13 +9,15 @@ import kestrel
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.cluster.etcd.write_offs import WRITTEN_OFF, NoteFile
+from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, NoteFile
+from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.jobs import client as jobs
+from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.options import JobOptions
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError
 
-from tests.cluster.test_etcd_members import crash, start_hosts
+from tests.cluster.test_etcd_members import crash, start_hosts, wait_until_waiting
 from tests.cluster.test_replaced_catalog import (
     NEW,
     OLD,
@@ -212,3 +214,44 @@ def test_a_restore_without_one_dead_host_needs_no_more_although_the_others_have_
     cluster.kestrel("restore", tmp_path / "backup", "--name", "host1", "--without", "host0")
     wait_for_nodes_on(cluster, others)
     assert batches(cluster) == ["first"]
+
+
+@pytest.mark.parametrize(("hosts", "dead"), [(4, "host3"), (5, "host0")])
+def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
+    start_cluster, tmp_path, hosts, dead
+):
+    cluster = start_cluster(hosts, lease_seconds=4)
+    others = [host for host in cluster.config.hosts if host != dead]
+    members = [host for host in OLD if host != dead]
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "first", 0)
+    cluster.kestrel("run", "d", "--job", "night", "--k", 2)
+    crash(cluster, *cluster.config.hosts)
+    take_away(cluster, dead)
+    start_hosts(cluster, *others)
+    wait_until_waiting(cluster, others, dead)
+    for host in members:
+        (cluster.dir / host / "etcd/disk-is-current").touch()
+    wait_for_nodes_on(cluster, others)
+    cluster.kestrel("export", "night", tmp_path / "out")
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
+
+
+def test_no_catalog_begins_on_a_host_that_has_gone_since_it_brought_its_note(start_cluster, tmp_path):
+    """It may be back with the old catalog, on an empty disk. Of the others, host2 has restarted and is in no pair."""
+    cluster, away, restorers = start_cluster(5, lease_seconds=4), ["host0", "host1"], ["host2", *NEW]
+    wait_until_none_is_written_off(cluster)
+    cluster.kestrel("backup", tmp_path / "backup")
+    crash(cluster, *OLD)
+    for node in ("node3", "node4"):  # So that too few have joined for it to begin yet.
+        ProcessRegistry(cluster.config, node.replace("node", "host")).kill(node)
+    start_hosts(cluster, "host2")
+    until(lambda: ask_hosts(cluster.config, ["host2"]))
+    cluster.kestrel("restore", tmp_path / "backup", "--name", "host3", "--without", *away)
+    catalog = connect(cluster.config, patience=120)
+    until(lambda: all(catalog.get(WRITTEN_OFF + host) for host in restorers))
+    assert [catalog.get(WRITTEN_OFF + host).value for host in NEW] == [[], []] and catalog.list(LEFT_OUT)
+    take_away(cluster, "host4")
+    request_node(ProcessRegistry(cluster.config, "host3"), "node3")
+    wait_for_nodes_on(cluster, ["host2", "host3"])
+    assert try_ingest(cluster, tmp_path, TOO_FEW).returncode == 7

@@ -44,6 +44,8 @@ class Report(NamedTuple):
     without: Sequence[str] | None = None
     #: Its disk may have forgotten a restore, and it has not caught up yet. Set only on request. See `exclusion`.
     is_unsure: bool = False
+    #: An operator has just said that no restore has replaced its catalog. Set only on the same request.
+    is_vouched_for: bool = False
 
 
 def latest_generation(reports: dict[str, Report]) -> int:

@@ -13,11 +13,12 @@ import time
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import quorum, write_offs
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts, encode
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host, ask_hosts, encode
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.parallel import in_parallel
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -27,6 +28,8 @@ log = logging.getLogger(__name__)
 _JOIN_SECONDS_MAX = 60
 #: After this many failed starts in a row, the fault is taken to be the disk's.
 _FAILURES_MAX = 2
+#: How long a member that is vouched for gives the other hosts to hear of that.
+_HEARING_SECONDS = 15
 
 
 class EtcdSupervisor:
@@ -55,6 +58,8 @@ class EtcdSupervisor:
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
         self._waiting, self._watches_waited = "", 0
+        #: When the member could first have started on an operator's word. None while it cannot.
+        self._vouched_since: float | None = None
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -70,13 +75,14 @@ class EtcdSupervisor:
 
     def answer(self, body: bytes) -> str:
         """This host's `Report`, in JSON."""
-        report = self._report(exact=body == b"exact")
+        report, is_asked = self._report(exact=body == b"exact"), body.decode() == ARE_YOU_SURE
         report = report._replace(
             is_running=self._registry.find("etcd") is not None,
             is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
-            is_unsure=body.decode() == ARE_YOU_SURE and not self.fence.is_sure(report.seen),
+            is_unsure=is_asked and not self.fence.is_sure(report.seen),
+            is_vouched_for=is_asked and self._disk.is_vouched_for(),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
 
@@ -135,6 +141,8 @@ class EtcdSupervisor:
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
         retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()
         allowed, reason = quorum.starters(reports, self._hosts, retired)
+        if self._is_word_spreading(reports, allowed):
+            allowed, reason = set(), "the hosts are taking note that its disks were vouched for"
         if self._me in allowed:
             if (own := self._report()).without is not None:
                 self._disk.save(own._replace(without=None))
@@ -151,6 +159,23 @@ class EtcdSupervisor:
                 return self._start_empty("refill", reports[last[0]].generation, list(known))
         self._waiting = reason
         self._stop.wait(0.2)
+
+    def _is_word_spreading(self, reports: dict[str, Report], allowed: set[str]) -> bool:
+        """An operator who vouches says that there was no restore, so no host that is on has one to forget.
+
+        The word is gone once the members serve, so they let the others catch up on it first.
+        """
+        answers = {}
+        if len(reports) < len(self._hosts) and any(reports[host].is_trusted for host in allowed):
+            asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
+            answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
+        if not any(answers[host].is_vouched_for for host in allowed & answers.keys()):
+            self._vouched_since = None
+            return False
+        self.fence.mark_caught_up()
+        self._vouched_since = self._vouched_since or time.monotonic()
+        is_late = time.monotonic() > self._vouched_since + _HEARING_SECONDS
+        return not is_late and any(host not in answers or answers[host].is_unsure for host in reports)
 
     def _join(self, desired: dict) -> None:
         others, current, self._waiting = self._others, members(self._config, self._others), ""
