@@ -15,7 +15,7 @@
 **Fix.** The submitter reads the live batches, and writes a fingerprint of their folders into the pin, under its checksum. The transaction holds only if no batch has been ingested or dropped since that read,
 and is otherwise tried again. A snapshot that does not have the pin's fingerprint is refused, on any member. Revisions still find the batches, but no longer vouch for them.
 
-A pin without a fingerprint is an earlier release's, or was written while no member's records added up. Such a job starts only if two members agree on its record and its batches. Otherwise it fails, and says to delete it and run it again.
+A pin without a fingerprint is an earlier release's, or was written while no member's records added up. Such a job starts only if two members agree on its record and its batches. Otherwise it fails, until [a client asks for it again](bug-earlier-jobs-refused.md).
 Nothing else that the earlier release stored repeats `k`.
 
 A first attempt let ingests pass between the read and the pin, and believed the revisions for those alone. The third row above widens that gap, so it was given up.
@@ -24,5 +24,5 @@ A first attempt let ingests pass between the read and the pin, and believed the 
 The last now runs on an etcd of one member. It used to write its damage to all three, which no reader can tell from an earlier release that asked for k = 2.
 
 **Cost.** A pin has one more field, which earlier releases pass over. A submission reads the dataset's records where it read their keys, and starts again if an ingest or a drop lands within those few milliseconds.
-If etcd has one member, or `--etcd` lists fewer than three, no job runs that an earlier release submitted: upgrade the clients too. With three, such a job fails if only one answers the coordinator for 15 s.
+If etcd has one member, or only one answers the coordinator, a job that an earlier release submitted does not run by itself: upgrade the clients too.
 The submission compares revisions that it did not compare before, so damage to them can [set a member apart](bug-member-acted-alone.md).

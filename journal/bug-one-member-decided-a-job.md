@@ -28,6 +28,6 @@ The reads go through the log, so a member that lags is silent. One that has a ne
 If only one answers, a turn starts 2 to 5 s later, and so does the purge of each such batch, behind which that node's repairs wait. If none does, or they differ, it is up to 15 s.
 A job now fails if one member is silent and either of the others has damage that no checksum shows. It used to commit if the coordinator's own member was the one that is well.
 
-**What is left.** Nothing can be outvoted if etcd has one member, if fewer than three of the user's own are listed, or if only the damaged one answers in time.
+**What is left.** Nothing can be outvoted if etcd has fewer than three members, or fewer of the user's own are listed, or if only the damaged one answers in time.
 To wait for a second would let a cut between the coordinator and two members stop every job.
 Since then, [a job no longer rests on that one member](bug-lone-member-decided-a-job.md).

@@ -10,6 +10,7 @@ from kestrel.cluster.storage import catalog, datasets, keys
 from kestrel.core.options import JobOptions
 
 from tests.data.test_collection import outlasts_collection
+from tests.data.test_own_etcd_restore import OwnEtcd, start
 
 
 @pytest.mark.parametrize("damaged", ["key", "revision", "pin"])
@@ -311,9 +312,9 @@ def test_no_job_takes_a_later_batch_whose_revisions_all_seem_earlier(rig):
         rig.client.run("all-early", "all-early", k=2)
 
 
-def interrupted(rig, by):
-    """A client whose first write is sent just after `by` has run."""
-    etcd, pending = connect(rig.config, patience=120), [by]
+def interrupted(rig, by, times: int = 1):
+    """A client whose first write, or so many, is sent just after `by` has run."""
+    etcd, pending = connect(rig.config, patience=120), [by] * times
     send = etcd.client.txn
 
     def txn(when, then, otherwise):
@@ -344,8 +345,41 @@ def test_a_change_during_a_submission_is_not_taken_for_damage(rig, change, point
     assert (job.error or job.summary["points"]) == points
 
 
-def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(start_rig):
-    rig = start_rig(2)  # So etcd has one member.
+def test_ingests_that_never_pause_do_not_starve_a_submission(rig):
+    added = [rig.client.ingest("storm", rig.points(10))]
+
+    def ingest_one_more() -> None:
+        added.append(rig.client.ingest("storm", rig.points(10, 10 * len(added))))
+
+    client.submit(interrupted(rig, ingest_one_more, times=20), "storm", "storm", JobOptions(k=2))
+    assert len(added) <= 20, "it had to wait for the last of them"
+    rig.client.ingest("storm", rig.points(10, 1000))
+    assert len(rig.client.run("storm", "storm", k=2)) == 10 * len(added)
+
+
+def test_a_submission_whose_conditions_never_hold_ends(rig):
+    rig.client.ingest("headless", rig.points(100))
+    rig.etcd.delete(keys.dataset("headless"))
+    tries = []
+
+    def count() -> None:
+        tries.append(None)
+        assert len(tries) < 500
+
+    with pytest.raises(errors.UnavailableError, match="try again"):
+        client.submit(interrupted(rig, count, times=500), "headless", "headless", JobOptions(k=2))
+
+
+@pytest.fixture
+def one_member(tmp_path):
+    yield (server := OwnEtcd(tmp_path))
+    server.stop()
+
+
+def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(
+    one_member, start_cluster, tmp_path
+):
+    rig = start(one_member, start_cluster, tmp_path, 2)
     rig.client.ingest("earlier-k", rig.points(100))
     held = queue_behind_another(rig, "earlier-k", k=3)
     record = rig.etcd.get(keys.JOBS + "earlier-k")
@@ -354,6 +388,8 @@ def test_a_job_that_an_earlier_release_queued_does_not_commit_with_a_damaged_k(s
     held.unlink()
     assert is_refused_or_gives(rig, "earlier-k", points=100, k=3)
 
-    assert "`kestrel delete earlier-k`" in records.find(rig.etcd, "earlier-k").error
+    assert "repeat its `kestrel run`" in records.find(rig.etcd, "earlier-k").error
+    with pytest.raises(errors.ConflictError, match="k 2, not 3.*`kestrel delete earlier-k`"):
+        rig.client.run("earlier-k", "earlier-k", k=3)
     rig.client.delete("earlier-k")
     assert rig.client.run("earlier-k", "earlier-k", k=3).report["k"] == 3

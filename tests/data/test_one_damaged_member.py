@@ -2,7 +2,9 @@
 
 import json
 import mmap
+import os
 import re
+import signal
 from collections.abc import Iterator
 
 import pytest
@@ -12,6 +14,7 @@ from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.jobs import client, question, records
 from kestrel.cluster.storage import catalog, datasets, ingest, keys
 from kestrel.core.options import JobOptions
+from kestrel.core.system import Process
 from kestrel.io import inputs
 
 REFUSED, UNAVAILABLE = 4, 7
@@ -25,7 +28,11 @@ def damage(rig, host: str, good: bytes, bad: bytes) -> None:
 
 
 def overwrite(rig, host: str, good: bytes, bad: bytes) -> None:
-    with open(rig.cluster.dir / host / DATABASE, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+    overwrite_file(rig.cluster.dir / host / DATABASE, good, bad)
+
+
+def overwrite_file(database, good: bytes, bad: bytes) -> None:
+    with open(database, "r+b") as file, mmap.mmap(file.fileno(), 0) as data:
         while (at := data.find(good)) >= 0:
             data[at : at + len(bad)] = bad
 
@@ -200,10 +207,14 @@ def test_an_unreadable_dropped_batch_holds_up_no_collection(start_rig):
         rig.wait_for_a_collection(node)
 
 
+def wait_until_compared(rig, host: str) -> None:
+    note = rig.cluster.dir / host / "etcd/data/agreed.json"
+    rig.until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == len(rig.config.hosts))
+
+
 def damage_record(rig, host: str, key: str, good: bytes, bad: bytes) -> None:
     """Returns once the member gives that record otherwise than it did, and just after it was last compared."""
-    note = rig.cluster.dir / host / "etcd/data/agreed.json"
-    rig.until(lambda: note.exists() and len(json.loads(note.read_text())["indexes"]) == 3)
+    wait_until_compared(rig, host)
     member = connect_to(rig.config, [host], patience=120)
     before = member.get(key)
     rig.until(lambda: overwrite(rig, host, good, bad) or member.get(key) != before)
@@ -315,6 +326,16 @@ def test_a_batch_is_not_acknowledged_by_a_damaged_member_alone(start_rig):
         assert is_refused_or_recorded(rig, asking_first(rig, "host1"))
 
 
+def test_a_batch_is_not_acknowledged_by_one_damaged_member_of_two(start_rig):
+    rig = start_rig(2)
+    while rig.etcd.put("filler", 0) < 128:
+        pass
+    rig.client.ingest("cards", rig.points(100), batch="monday")
+    raise_revision(rig, "host1", keys.dataset("cards"))
+    with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+        ingest_tuesday(rig, asking_first(rig, "host1"))
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="to wait for a second member would let a cut stop it"
 )
@@ -342,6 +363,52 @@ def test_no_command_succeeds_on_a_damaged_member_alone(start_rig, command):
         datasets.drop(etcd, "cards", ["monday"]) if command == "drop" else getattr(client, command)(
             etcd, "night"
         )
+
+
+def test_no_job_is_said_to_be_queued_by_a_damaged_member_alone(start_rig, capsys):
+    rig, _, _ = waiting_job(start_rig)
+    rig.client.cancel("night")
+    raise_revision(rig, f"host{os.getpid() % 3}", keys.JOBS + "night", "modified")
+    code = cli.main(["run", "cards", "--job=night", "--k=3", "--detach", f"--cluster={rig.cluster.file}"])
+    assert code == UNAVAILABLE and "etcd is damaged" in capsys.readouterr().err
+
+
+def test_no_job_is_said_to_have_committed_by_one_member_alone(start_rig):
+    """The comparisons of its commit fail on the other two."""
+    rig, host, held = waiting_job(start_rig)
+    client.delete(rig.etcd, "night")
+    for each in rig.config.hosts:
+        wait_until_compared(rig, each)
+    for other in rig.config.hosts.keys() - {host}:
+        raise_revision(rig, other, keys.JOBS + "ahead", "modified")
+    held.unlink()
+    etcd = asking_first(rig, host)
+    rig.until(lambda: not records.find(etcd, "ahead").is_active)
+    with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+        client.follow(etcd, records.find(etcd, "ahead"), 120, print, print)
+
+
+def test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left(start_rig):
+    rig, host, held = waiting_job(start_rig)
+    member = Process.of(next(each["pid"] for each in rig.cluster.status()["etcd"] if each["host"] == host))
+    raise_revision(rig, host, keys.JOBS + "night", "modified")
+    # A change that the coordinator cannot read has it load the jobs again, with the damage.
+    rig.etcd.txn(then=[Put(keys.JOBS + "unreadable", None)._replace(text="{|")])
+    rig.etcd.delete(keys.JOBS + "unreadable")
+    held.unlink()
+    rig.until(
+        lambda: any(
+            b"night waits for etcd" in log.read_bytes() for log in rig.cluster.dir.glob("host*/**/*.log")
+        )
+    )
+
+    well = connect_to(rig.config, [name for name in rig.config.hosts if name != host], patience=120)
+    member.signal(signal.SIGSTOP)
+    try:
+        rig.until(lambda: not records.find(well, "night").is_active)
+    finally:
+        member.signal(signal.SIGCONT)
+    assert records.find(well, "night").summary["points"] == 150
 
 
 def test_no_job_begins_on_a_member_that_has_missed_a_batch(start_rig):

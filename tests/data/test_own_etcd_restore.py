@@ -22,6 +22,10 @@ class OwnEtcd:
         self.url, self._peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
         self._start()
 
+    @property
+    def database(self) -> Path:
+        return self._folder / f"etcd-{self._restores}/member/snap/db"
+
     def save(self) -> None:
         assert self._ctl("snapshot", "save", self._folder / "snapshot")
 

@@ -89,6 +89,7 @@ class Client:
         """
         catalog = self._etcd
         submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options))
+        jobs.confirm_submitted(catalog, submitted)
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)
         for warning in filter(None, [result.report["plan"]["warning"], result.report.get("warning")]):

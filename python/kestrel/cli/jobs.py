@@ -49,6 +49,7 @@ def _run(arguments) -> None:
 
     etcd, patience = _connect(arguments)
     job = client.submit(etcd, arguments.job, arguments.dataset, shared.job_options(arguments))
+    client.confirm_submitted(etcd, job)
     was_committed = job.state == records.COMMITTED
     if arguments.detach:
         if not arguments.quiet:

@@ -236,6 +236,12 @@ impl EtcdClient {
         Ok(members.map(|m| (m.id(), m.peer_urls().concat(), m.is_learner())).collect())
     }
 
+    /// The addresses that each voting member gives for its clients.
+    fn client_urls(&self, py: Python<'_>) -> PyResult<Vec<Vec<String>>> {
+        let list = self.send(py, |mut client| async move { client.member_list().await })?;
+        Ok(list.members().iter().filter(|m| !m.is_learner()).map(|m| m.client_urls().to_vec()).collect())
+    }
+
     fn add_learner(&self, py: Python<'_>, peer_url: String) -> PyResult<()> {
         let options = Some(MemberAddOptions::new().with_is_learner());
         self.send(py, |mut client| async move { client.member_add([peer_url], options).await.map(drop) })

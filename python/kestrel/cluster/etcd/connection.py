@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import copy
 import os
+from collections import Counter
 from collections.abc import Sequence
 from functools import cache
 
@@ -10,6 +12,7 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.quorum import VOTERS
 
 #: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
 OWN_REQUEST_BYTES_MAX = 8 << 20
@@ -35,6 +38,23 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
     return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
+
+
+def with_every_member(config: Config, etcd: Etcd) -> Etcd:
+    """The same client, with a second opinion from the members of the user's own etcd that `--etcd` does not list.
+
+    Their addresses may be out of reach, so this suits only a vote that would otherwise have too few members.
+    """
+    listed = config.settings.etcd_endpoints
+    if not 0 < len(listed) < VOTERS:
+        return etcd
+    given = etcd.call(etcd.client.client_urls, idempotent=True)
+    # An address that several give, as they may give localhost, would count one member twice.
+    uses, scheme = Counter(url for urls in given for url in urls), listed[0].partition("//")[0]
+    own = ([url for url in urls if uses[url] == 1 and url.startswith(scheme)] for urls in given)
+    clients, wider = [_outside_client(config, urls) for urls in own if urls], copy.copy(etcd)
+    wider.member_clients = lambda: clients
+    return wider if len(clients) > len(listed) else etcd
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:

@@ -18,8 +18,8 @@ Answer = TypeVar("Answer")
 #: The client of etcd, which imports this module.
 Etcd = TypeVar("Etcd", bound=_HasMembers)
 
-#: A cluster of fewer hosts has one member.
-_SERVERS_MIN = 3
+#: Two members cannot outvote each other, but they can agree, or show that one of them is wrong.
+_SERVERS_MIN = 2
 #: How long to wait for two members to agree, and how often to ask while none answers, or those that do differ.
 _ROUND_SECONDS, _ROUNDS_MAX = 5.0, 3
 

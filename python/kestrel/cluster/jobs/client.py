@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import threading
 import time
 from collections.abc import Callable
@@ -11,7 +12,7 @@ from kestrel import _native
 from kestrel.cluster import schema
 from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
-from kestrel.cluster.jobs import records
+from kestrel.cluster.jobs import question, records
 from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.storage import catalog, completeness, datasets, keys
 from kestrel.core.options import JobOptions
@@ -20,6 +21,8 @@ from kestrel.errors import ConflictError, JobFailedError, NotFoundError, Unavail
 #: A client that hears nothing for this long checks that etcd and a coordinator are still there.
 _QUIET_SECONDS = 2.0
 _FORECAST_LEASE_SECONDS = 20
+#: After so many tries, a submission no longer waits for ingests to pause; and after so many, it gives up.
+_STRICT_TRIES, _TRIES_MAX = 8, 200
 
 
 def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
@@ -30,10 +33,12 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
     reads.append(Get(keys.pin(dataset, job_id), keys_only=True))
     found, batches, pin = etcd.txn(then=reads).reads
-    while True:
+    for tries in itertools.count():
         old = Job.decode(found[0]) if found else None
         if old:
             _check_same(old, dataset, options)
+            if pin and old.folder not in offered:
+                question.vouch(etcd, old, pin[0])
             if old.is_active or old.folder in offered:
                 return old
         completeness.check_job_id(etcd, job_id)
@@ -48,6 +53,10 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
             raise catalog.damaged_pin(job_id)
         elif not batches:
             raise _empty(dataset)
+        if tries >= _TRIES_MAX:
+            raise UnavailableError(
+                f"dataset {dataset} kept changing, or etcd is damaged, and job {job_id} was not queued; try again"
+            )
         # No request is sent twice: the first may have landed, and its folder have died since.
         folder, revision = catalog.new_folder("job"), old.revision if old else 0
         offered.add(folder)
@@ -55,7 +64,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         writes = queue_writes(etcd, job, after=old)
         conditions = [job.is_unchanged]
         if not pin:
-            seen, are_same = datasets.census(etcd, dataset)
+            seen, are_same = datasets.census(etcd, dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
             writes += catalog.pin(dataset, job_id, options.k, seen, is_renewed=bool(old))
             # A dataset goes with its last batch, and a job that pinned nothing could never run.
             conditions += [Exists(keys.dataset(dataset)), *are_same]
@@ -69,6 +78,19 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         found, batches, pin = outcome.reads
         if outcome.succeeded:
             _native.failpoint("submit.after_record")
+
+
+def confirm_submitted(etcd: Etcd, job: Job) -> None:
+    """Comes before any word of the job that `submit` returned, since one damaged member may have queued it alone."""
+    if job.state == records.COMMITTED:
+        return catalog.confirm_sealed(etcd, job.folder)
+
+    def is_done(known: list[Entry], found: list[Entry]) -> bool:
+        # A restore forgets the folders of the jobs that it is about to fail.
+        return bool(known) or any(Job.decode(entry).folder == job.folder for entry in found)
+
+    gets = [Get(keys.known(job.folder), keys_only=True), Get(JOBS + job.id)]
+    catalog.confirm(etcd, f"job {job.id}", gets, is_done)
 
 
 def queue_writes(etcd: Etcd, job: Job, after: Job | None) -> list[Clause]:

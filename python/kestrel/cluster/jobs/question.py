@@ -1,17 +1,18 @@
 """What a job is to compute, as two members of etcd have it.
 
 A job that this release submitted has its k and its batches under checksums, so one member's word will do if no other
-is to be had. One of an earlier release has not, and runs only on the word of two.
+is to be had. One of an earlier release has not, and runs only on the word of two, or once a client has asked for it again.
 """
 
+import contextlib
 from dataclasses import dataclass, field, replace
 
-from kestrel.cluster.errors import Inconsistent
-from kestrel.cluster.etcd import Etcd, majority
+from kestrel.cluster.errors import Garbled, Inconsistent
+from kestrel.cluster.etcd import Entry, Etcd, Modified, Put, majority
 from kestrel.cluster.jobs.records import JOBS, Job
 from kestrel.cluster.storage import catalog
 from kestrel.cluster.storage.manifest import Batch, Snapshot
-from kestrel.errors import JobFailedError, NotFoundError
+from kestrel.errors import AccessDeniedError, JobFailedError, NotFoundError
 
 
 @dataclass(frozen=True)
@@ -50,14 +51,40 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
         return _Reading.of(Job.decode(entry), found)
 
     agreed = majority.answer(etcd, read, own if snapshot.is_vouched_for else None)
+    if not agreed and not snapshot.is_vouched_for:
+        etcd.txn()  # If etcd has been away, that is no reason to fail: this waits for it, or raises.
+        agreed = majority.answer(etcd, read, None)
     if agreed and not agreed.job:
         raise Inconsistent(catalog.explain_damage(f"job {job.id}"))
     if not agreed and not snapshot.is_vouched_for:
         raise JobFailedError(
             f"no checksum covers the k and the batches of job {job.id}, as when an earlier release has submitted it, "
-            f"and no two members of etcd agree on them: `kestrel delete {job.id}`, and run it again with this "
-            "release; or if etcd has three members, start them all and run it again"
+            f"and no two members of etcd agree on them: repeat its `kestrel run` with this release, "
+            "and it keeps its batches"
         )
     if not agreed or not agreed.snapshot:
         raise catalog.damaged_pin(job.id)
     return agreed.job, agreed.snapshot
+
+
+def vouch(etcd: Etcd, job: Job, pin: Entry) -> None:
+    """Puts the k and the batches of an earlier release's job under a checksum. The caller has just been asked for
+    that very k. Nothing but revisions tells the batches, so other members are asked if there are any.
+
+    In doubt it does nothing, and leaves the job to the coordinator's vote.
+    """
+
+    def read(member: Etcd) -> str:
+        try:
+            batches = catalog.snapshot(member, job.dataset, job.id).batches
+        except (JobFailedError, NotFoundError):
+            return ""
+        return catalog.fingerprint(batch.folder for batch in batches)
+
+    with contextlib.suppress(Garbled, AccessDeniedError):
+        now = etcd.get(pin.key)
+        if not now or {"batches", "folders"} & now.value.keys():
+            return
+        if batches := majority.answer(etcd, read, read(etcd)):
+            notes = {"k": job.options["k"]} | now.value | {"batches": batches, "created": pin.created}
+            etcd.txn([Modified(pin.key, pin.modified)], [Put(pin.key, notes)], idempotent=True)

@@ -103,14 +103,14 @@ def is_recorded(etcd: Etcd, folder: str, records: Iterable[str]) -> bool:
     return any(isinstance(value, dict) and value.get("folder") == folder for value in values)
 
 
-def pin(dataset: str, job: str, k: int, batches: str | None, *, is_renewed: bool = False) -> list[Clause]:
+def pin(dataset: str, job: str, k: int, census: dict, *, is_renewed: bool = False) -> list[Clause]:
     """Fixes the job's input: the batches that are live when this takes effect.
 
     It is written together with the job's first record, unless it `is_renewed` for a job that gave up its pin.
     It repeats the job's `k`, which would otherwise rest on one record.
-    And it has the `fingerprint` of the `batches`, which would otherwise rest on revisions that have no checksum.
+    And it has the notes of a `census` of the batches, which would otherwise rest on revisions that have no checksum.
     """
-    notes = ({"batches": batches} if batches else {}) | ({"is_renewed": True} if is_renewed else {})
+    notes = census | ({"is_renewed": True} if is_renewed else {})
     return [Put(keys.pin(dataset, job), {"k": k} | notes)]
 
 
@@ -177,7 +177,8 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
             added.append((batch.added, batch))
     batches = [batch for at, batch in sorted(added, key=lambda pair: pair[0]) if at <= revision]
     notes = pins[0].value if pins else {}
-    if (seen := notes.get("batches")) and seen != fingerprint(batch.folder for batch in batches):
+    counted = (batch.folder for at, batch in added if at <= notes.get("counted_at", revision))
+    if (seen := notes.get("batches")) and seen != fingerprint(counted):
         raise damaged_pin(job)
     if not batches:
         raise NotFoundError(f"dataset {dataset} has no points; `kestrel ingest {dataset} PATH` adds some")
@@ -194,8 +195,11 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
 
 def is_pin_of(pin: Entry, job: Entry) -> bool:
     """Whether a second revision bears out the pin's, which decides what the job reads."""
+    if pin.modified < pin.created:
+        return False
     if pin.value.get("is_renewed"):
-        return job.created < pin.created == pin.modified
+        # Whoever writes it again notes when it was created.
+        return job.created < pin.created == pin.value.get("created", pin.modified)
     # A job that has just committed may have written its kept columns over a renewed pin.
     return pin.created == job.created or ("folders" in pin.value and job.created < pin.created)
 
@@ -203,6 +207,8 @@ def is_pin_of(pin: Entry, job: Entry) -> bool:
 def _is_misplaced(pinned: int, manifests: list[Entry], live: list[Entry], dropped: list[Entry]) -> bool:
     """Whether a batch's revisions disagree on which side of a pin it lies, or a dropped one after it is garbled."""
     later = {entry.key.removeprefix(keys.MANIFESTS) for entry in manifests if pinned < entry.created}
+    if any(entry.modified <= pinned < entry.created for entry in live):
+        return True
     # An adoption may write a manifest afresh, and a later release a live record, but nothing does both.
     if any(entry.created <= pinned < entry.modified and entry.value["folder"] in later for entry in live):
         return True

@@ -84,24 +84,25 @@ def recorded_batches(etcd: Etcd, dataset: str) -> list[Batch]:
     return _oldest_first(dataset, etcd.list(keys.batch(dataset)))
 
 
-def census(etcd: Etcd, dataset: str) -> tuple[str | None, list[Clause]]:
+def census(etcd: Etcd, dataset: str, *, lets_ingests_pass: bool) -> tuple[dict, list[Clause]]:
     """The fingerprint of the live batches, for a pin, and the conditions under which they are still the same.
 
-    None if no member's records add up. The coordinator will then say so, or ask for two members' word.
+    There is none if no member's records add up. The coordinator will then say so, or ask for two members' word.
+    If it `lets_ingests_pass`, only revisions will tell of a batch that lands between this and the pin.
     """
     (record,) = catalog.read(etcd, [Get(keys.dataset(dataset), keys_only=True)]).reads
     try:
-        live, revision = _checked_records(etcd, dataset)
+        live, read_at = _checked_records(etcd, dataset)
     except (Garbled, Inconsistent):
-        return None, []
+        return {}, []
     # A damaged revision may seem to lie in the future, and the conditions would then never hold.
-    revision = max([revision, *(entry.modified for entry in (*record, *live))])
+    revision = max([read_at, *(entry.modified for entry in (*record, *live))])
     # Every drop writes the dataset's key.
-    same = [
-        Unchanged(keys.batch(dataset), revision),
-        Unchanged(keys.dataset(dataset), revision, prefix=False),
-    ]
-    return catalog.fingerprint(entry.value["folder"] for entry in live), same
+    no_drop = Unchanged(keys.dataset(dataset), revision, prefix=False)
+    notes = {"batches": catalog.fingerprint(entry.value["folder"] for entry in live)}
+    if lets_ingests_pass:
+        return notes | {"counted_at": read_at}, [no_drop]
+    return notes, [Unchanged(keys.batch(dataset), revision), no_drop]
 
 
 def _checked_records(etcd: Etcd, dataset: str | None = None) -> tuple[list[Entry], int]:

@@ -1,0 +1,162 @@
+"""A job that an earlier release submitted has no checksums. It must still be finished, on the batches that it was given."""
+
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
+from types import SimpleNamespace
+
+import pytest
+from kestrel import errors
+from kestrel.cluster.etcd import Delete, Put, connect
+from kestrel.cluster.jobs import client, question, records
+from kestrel.cluster.storage import catalog, keys
+from kestrel.core.options import JobOptions
+from kestrel.core.system import Process
+
+from tests.cluster.test_machines import free_port
+from tests.data.test_damaged_records import cancelled_job, queue_behind_another
+from tests.data.test_one_damaged_member import (
+    as_an_earlier_release_wrote_it,
+    overwrite_file,
+    put_without_checksum,
+)
+from tests.data.test_own_etcd_restore import OwnEtcd, start
+
+
+@pytest.fixture(scope="module")
+def member(tmp_path_factory):
+    yield (server := OwnEtcd(tmp_path_factory.mktemp("etcd")))
+    server.stop()
+
+
+@pytest.fixture(scope="module")
+def lone(member, start_module_cluster, tmp_path_factory):
+    """Its etcd has one member, and a revision takes two bytes."""
+    rig = start(member, start_module_cluster, tmp_path_factory.mktemp("rig"), 2)
+    while rig.etcd.put("filler", 0) < 128:
+        pass
+    return rig
+
+
+def two_batches(rig, name: str) -> None:
+    rig.client.ingest(name, rig.points(100), batch="monday")
+    rig.client.ingest(name, rig.points(50, 100), batch="tuesday")
+
+
+def make_earlier(rig, name: str) -> None:
+    put_without_checksum(rig, keys.pin(name, name), "{}")
+    as_an_earlier_release_wrote_it(rig, keys.JOBS + name)
+
+
+def ended(rig, name: str) -> records.Job:
+    rig.until(lambda: not records.find(rig.etcd, name).is_active)
+    return records.find(rig.etcd, name)
+
+
+@pytest.mark.parametrize("state", ["queued", "failed", "cancelled"])
+def test_repeating_the_run_finishes_the_job_on_its_own_batches(lone, state):
+    two_batches(lone, state)
+    held = queue_behind_another(lone, state, k=3)
+    if state == "cancelled":
+        lone.client.cancel(state)
+    make_earlier(lone, state)
+    lone.client.drop(state, "tuesday")
+    lone.client.ingest(state, lone.points(20, 200), batch="wednesday")
+    if state == "queued":
+        client.submit(lone.etcd, state, state, JobOptions(k=3))
+    held.unlink()
+
+    assert (ended(lone, state).state == records.COMMITTED) == (state == "queued")
+    assert lone.client.run(state, state, k=3).report["batches"] == ["monday", "tuesday"]
+
+
+def test_repeating_the_run_finishes_a_job_whose_pin_was_renewed(lone):
+    two_batches(lone, "renewed")
+    cancelled_job(lone, "renewed")
+    lone.etcd.delete(pin := keys.pin("renewed", "renewed"))
+    lone.etcd.put(pin, {"k": 2, "is_renewed": True})
+    assert len(lone.client.run("renewed", "renewed", k=2)) == 150
+
+
+def raise_created(rig, member: OwnEtcd, key: str) -> None:
+    high, low = divmod(created := rig.etcd.get(key).created, 128)
+    good, bad = (key.encode() + bytes([0x10, low | 128, byte]) for byte in (high, high | 64))
+    rig.until(lambda: overwrite_file(member.database, good, bad) or rig.etcd.get(key).created != created)
+
+
+@pytest.mark.parametrize("damaged", ["batch", "pin"])
+def test_repeating_the_run_does_not_vouch_for_two_damaged_revisions(lone, member, damaged):
+    two_batches(lone, name := f"flipped-{damaged}")
+    cancelled_job(lone, name)
+    make_earlier(lone, name)
+    lone.client.ingest(name, lone.points(20, 200), batch="wednesday")
+    batch = keys.batch(name, "tuesday")
+    of_batch = (batch, keys.manifest(lone.etcd.get(batch).value["folder"]))
+    for key in of_batch if damaged == "batch" else (keys.pin(name, name), keys.JOBS + name):
+        raise_created(lone, member, key)
+    with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
+        lone.client.run(name, name, k=2)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing else tells what it was given")
+def test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch(lone):
+    two_batches(lone, "traceless")
+    cancelled_job(lone, "traceless")
+    make_earlier(lone, "traceless")
+    batch = lone.etcd.get(keys.batch("traceless", "tuesday"))
+    lone.etcd.txn(then=[Delete(batch.key), *catalog.discard_folder(batch.value["folder"])])
+    with pytest.raises(errors.JobFailedError):
+        lone.client.run("traceless", "traceless", k=2)
+
+
+@pytest.fixture
+def one_url_of_three(tmp_path):
+    urls, peers = ([f"http://127.0.0.1:{free_port()}" for _ in range(3)] for _ in range(2))
+    common = ["etcd", "--initial-cluster=" + ",".join(f"m{index}={peer}" for index, peer in enumerate(peers))]
+    servers = []
+    for index, (url, peer) in enumerate(zip(urls, peers, strict=True)):
+        own = [f"--name=m{index}", f"--data-dir={tmp_path}/m{index}"]
+        own += [f"--{role}-client-urls={url}" for role in ("listen", "advertise")]
+        own += [f"--{role}-peer-urls={peer}" for role in ("listen", "initial-advertise")]
+        servers.append(subprocess.Popen(common + own, stderr=subprocess.DEVNULL))
+    yield urls[0]
+    for server in servers:
+        server.kill()
+        server.wait()
+
+
+def test_the_job_runs_by_itself_if_one_url_names_an_etcd_of_three(one_url_of_three, start_cluster, tmp_path):
+    runs_by_itself(start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2))
+
+
+def test_the_job_runs_by_itself_on_the_two_members_of_two_hosts(start_rig):
+    runs_by_itself(start_rig(2))
+
+
+def runs_by_itself(rig) -> None:
+    two_batches(rig, "cards")
+    held = queue_behind_another(rig, "cards", k=3)
+    make_earlier(rig, "cards")
+    held.unlink()
+    job = ended(rig, "cards")
+    assert (job.error or job.summary["points"]) == 150
+
+
+def test_the_job_outlasts_an_etcd_that_is_away_for_as_long_as_a_vote(start_rig):
+    rig = start_rig(3)
+    two_batches(rig, "cards")
+    cancelled_job(rig, "cards")
+    rig.etcd.txn(then=[Put(keys.pin("cards", "cards"), {})])
+    etcd = connect(rig.config, patience=120)
+    asked = records.find(etcd, "cards"), catalog.snapshot(etcd, "cards", "cards")
+    members = rig.cluster.wait_for(lambda s: sum(m["healthy"] for m in s["etcd"]) == 3 and s["etcd"])
+    frozen = [Process.of(member["pid"]) for member in members]
+    with ThreadPoolExecutor() as pool:
+        try:
+            for member in frozen:
+                member.signal(signal.SIGSTOP)
+            wait([vote := pool.submit(question.borne_out, etcd, *asked)], timeout=17)
+        finally:
+            for member in frozen:
+                member.signal(signal.SIGCONT)
+        assert vote.result()[1].points == 150
