@@ -33,3 +33,23 @@ On two members, damage that no checksum shows fails a job whichever member has i
 **What is left.** On an etcd of one member, such a job still fails once, unless `run` is repeated before its turn.
 And if an old job's batch has lost its record and its manifest, nothing tells that it was there: `test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch` is expected to fail.
 The same goes for damage to several revisions that leaves them in a possible order. To refuse instead is to refuse every undamaged job too.
+
+## The addresses of your own etcd were taken for its members
+
+**How it showed.** Each row is a job that an earlier release had queued, on the user's own etcd.
+
+| Case | What followed |
+|---|---|
+| `--etcd` listed two addresses of one member, and one bit of `k` was flipped there | The job committed with k = 2, not 3. |
+| It listed one member of three, in which a batch's revisions all seemed later, and `run` was repeated | The job committed 100 points of 150. |
+| It listed two members of three, and the addresses that the members advertise were out of reach | The job failed, though nothing was damaged. |
+
+**Cause.** Each listed address had a vote. `vouch` asked only those, and once it had written a fingerprint the coordinator asked no others either.
+And where the coordinator did turn to the advertised addresses, it dropped the listed ones.
+
+**Fix.** Before a vote on a job without a fingerprint, by the coordinator or by `vouch`, every listed and advertised address is asked which member it leads to.
+Each member of this etcd that answers gets one vote (`Etcd.with_every_member`). The first two jobs are now refused, and the third commits.
+
+**Test.** In `tests/data/test_earlier_jobs.py`: `test_two_urls_of_one_member_are_not_two_votes` and the two before it.
+
+**Cost.** Such a vote waits 5 s longer if an address is silent. Jobs that have a fingerprint are not affected: their votes, and the confirmations of commands, still count addresses.

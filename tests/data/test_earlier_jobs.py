@@ -1,5 +1,6 @@
 """A job that an earlier release submitted has no checksums. It must still be finished, on the batches that it was given."""
 
+import contextlib
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -26,6 +27,12 @@ from tests.data.test_own_etcd_restore import OwnEtcd, start
 @pytest.fixture(scope="module")
 def member(tmp_path_factory):
     yield (server := OwnEtcd(tmp_path_factory.mktemp("etcd")))
+    server.stop()
+
+
+@pytest.fixture
+def own(tmp_path):
+    yield (server := OwnEtcd(tmp_path))
     server.stop()
 
 
@@ -109,24 +116,86 @@ def test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batc
         lone.client.run("traceless", "traceless", k=2)
 
 
-@pytest.fixture
-def one_url_of_three(tmp_path):
+@contextlib.contextmanager
+def three_members(folder, *, advertise_truly: bool = True):
     urls, peers = ([f"http://127.0.0.1:{free_port()}" for _ in range(3)] for _ in range(2))
     common = ["etcd", "--initial-cluster=" + ",".join(f"m{index}={peer}" for index, peer in enumerate(peers))]
     servers = []
     for index, (url, peer) in enumerate(zip(urls, peers, strict=True)):
-        own = [f"--name=m{index}", f"--data-dir={tmp_path}/m{index}"]
-        own += [f"--{role}-client-urls={url}" for role in ("listen", "advertise")]
+        advertised = url if advertise_truly else url.replace("127.0.0.1", "127.0.0.2")
+        own = [f"--name=m{index}", f"--data-dir={folder}/m{index}"]
+        own += [f"--listen-client-urls={url}", f"--advertise-client-urls={advertised}"]
         own += [f"--{role}-peer-urls={peer}" for role in ("listen", "initial-advertise")]
         servers.append(subprocess.Popen(common + own, stderr=subprocess.DEVNULL))
-    yield urls[0]
-    for server in servers:
-        server.kill()
-        server.wait()
+    try:
+        yield urls
+    finally:
+        for server in servers:
+            server.kill()
+            server.wait()
+
+
+@pytest.fixture
+def one_url_of_three(tmp_path):
+    with three_members(tmp_path) as urls:
+        yield urls[0]
+
+
+@pytest.fixture
+def two_urls_that_are_not_advertised(tmp_path):
+    with three_members(tmp_path, advertise_truly=False) as urls:
+        yield ",".join(urls[:2])
 
 
 def test_the_job_runs_by_itself_if_one_url_names_an_etcd_of_three(one_url_of_three, start_cluster, tmp_path):
     runs_by_itself(start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2))
+
+
+def test_the_job_runs_by_itself_if_only_the_listed_urls_can_be_reached(
+    two_urls_that_are_not_advertised, start_cluster, tmp_path
+):
+    runs_by_itself(start(SimpleNamespace(url=two_urls_that_are_not_advertised), start_cluster, tmp_path, 2))
+
+
+def test_repeating_the_run_asks_the_members_that_are_not_listed(one_url_of_three, start_cluster, tmp_path):
+    rig = start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2)
+    while rig.etcd.put("filler", 0) < 128:
+        pass
+    two_batches(rig, "cards")
+    held = queue_behind_another(rig, "cards", k=3)
+    make_earlier(rig, "cards")
+    batch, listed = rig.etcd.get(keys.batch("cards", "tuesday")), tmp_path / "m0/member/snap/db"
+    high, low = divmod(batch.created, 128)
+    for key in (batch.key, keys.manifest(batch.value["folder"])):
+        good, bad = (
+            key.encode() + bytes([0x10, low | 128, x, 0x18, low | 128, x]) for x in (high, high | 64)
+        )
+        rig.until(
+            lambda key=key, good=good, bad=bad: (
+                overwrite_file(listed, good, bad) or rig.etcd.get(key).created != batch.created
+            )
+        )
+    client.submit(rig.etcd, "cards", "cards", JobOptions(k=3))
+    held.unlink()
+    job = ended(rig, "cards")
+    assert job.summary["points"] == 150 if job.summary else "etcd is damaged" in job.error
+
+
+def test_two_urls_of_one_member_are_not_two_votes(own, start_cluster, tmp_path):
+    urls = f"{own.url},{own.url.replace('127.0.0.1', 'localhost')}"
+    rig = start(SimpleNamespace(url=urls), start_cluster, tmp_path, 2)
+    two_batches(rig, "cards")
+    held = queue_behind_another(rig, "cards", k=3)
+    make_earlier(rig, "cards")
+    rig.until(
+        lambda: (
+            overwrite_file(own.database, b'"k":3,"max', b'"k":2,"max')
+            or records.find(rig.etcd, "cards").options["k"] == 2
+        )
+    )
+    held.unlink()
+    job = ended(rig, "cards")
+    assert not job.summary, f"it committed with k = {job.summary['k']}"
 
 
 def test_the_job_runs_by_itself_on_the_two_members_of_two_hosts(start_rig):

@@ -19,7 +19,7 @@ from kestrel.cluster.etcd.client import (
     Unchanged,
     campaign,
 )
-from kestrel.cluster.etcd.connection import connect, connect_to, request_bytes_max, with_every_member
+from kestrel.cluster.etcd.connection import connect, connect_to, request_bytes_max
 
 __all__ = [
     "PATIENCE_SECONDS",
@@ -42,5 +42,4 @@ __all__ = [
     "connect",
     "connect_to",
     "request_bytes_max",
-    "with_every_member",
 ]

@@ -148,6 +148,8 @@ class Etcd:
         self._generation: _Generation | None = _Generation()
         #: Gives a connection to each single server that `client` may ask. See `each_member`.
         self.member_clients: Callable[[], Sequence[Any]] = tuple
+        #: For the user's own etcd, whose listed servers need not be its members. See `with_every_member`.
+        self.find_members: Callable[[Etcd], Sequence[Any]] | None = None
 
     def anew(self) -> Self:
         """A client on the same connection, for an operation that begins now."""
@@ -170,6 +172,16 @@ class Etcd:
             other = copy.copy(self)
             other.client, other.patience, other.member_clients = client, _ONE_MEMBER_SECONDS, tuple
             yield other
+
+    def with_every_member(self) -> Self:
+        """The same client, whose votes go once to each member of the user's own etcd, whatever `--etcd` lists.
+
+        Each vote waits for addresses that are out of reach, so this suits only what no checksum covers.
+        """
+        client = copy.copy(self)
+        if self.find_members:
+            client.member_clients = partial(self.find_members, self)
+        return client
 
     def from_a_sound_member(
         self, read: Callable[[Self], Answer], damage: tuple[type[KestrelError], ...] = (Garbled,)

@@ -2,22 +2,24 @@
 
 from __future__ import annotations
 
-import copy
+import contextlib
 import os
-from collections import Counter
 from collections.abc import Sequence
-from functools import cache
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, partial
 
 from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.quorum import VOTERS
+from kestrel.errors import KestrelError
 
 #: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
 OWN_REQUEST_BYTES_MAX = 8 << 20
 #: etcd's default, which is all that can be assumed of one that the user brings.
 OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
+#: How long an address has to say which member it leads to.
+_FIND_SECONDS = 5.0
 
 
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
@@ -34,27 +36,32 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
     if urls := config.settings.etcd_endpoints:
         etcd = Etcd(_outside_client(config, urls), config.settings.id, patience)
         etcd.member_clients = cache(lambda: [_outside_client(config, [url]) for url in urls])
+        etcd.find_members = partial(_find_members, config)
         return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
     return connect_to(config, [host.name for host in hosts[first:] + hosts[:first]], patience, fence).anew()
 
 
-def with_every_member(config: Config, etcd: Etcd) -> Etcd:
-    """The same client, with a second opinion from the members of the user's own etcd that `--etcd` does not list.
-
-    Their addresses may be out of reach, so this suits only a vote that would otherwise have too few members.
-    """
+def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
+    """One connection to each member of the user's own etcd that answers, at a listed address or at one that it gives."""
     listed = config.settings.etcd_endpoints
-    if not 0 < len(listed) < VOTERS:
-        return etcd
-    given = etcd.call(etcd.client.client_urls, idempotent=True)
-    # An address that several give, as they may give localhost, would count one member twice.
-    uses, scheme = Counter(url for urls in given for url in urls), listed[0].partition("//")[0]
-    own = ([url for url in urls if uses[url] == 1 and url.startswith(scheme)] for urls in given)
-    clients, wider = [_outside_client(config, urls) for urls in own if urls], copy.copy(etcd)
-    wider.member_clients = lambda: clients
-    return wider if len(clients) > len(listed) else etcd
+    ids, given = None, []
+    # A proxy may not pass these on.
+    with contextlib.suppress(KestrelError):
+        ids = {member for member, *_ in etcd.call(etcd.client.members, idempotent=True)}
+        given = [url for urls in etcd.call(etcd.client.client_urls, idempotent=True) for url in urls]
+    scheme = listed[0].partition("//")[0]
+    urls = dict.fromkeys([*listed, *(url for url in given if url.startswith(scheme))])
+    clients = [_outside_client(config, [url]) for url in urls]
+    with ThreadPoolExecutor(len(clients)) as pool:
+        statuses = list(pool.map(lambda client: client.status(_FIND_SECONDS), clients))
+    # Two addresses may lead to one member, and one such as localhost may lead to another etcd.
+    found = {}
+    for client, status in zip(clients, statuses, strict=True):
+        if status and (ids is None or status[0] in ids):
+            found.setdefault(status[0], client)
+    return list(found.values())
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:

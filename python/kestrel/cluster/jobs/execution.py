@@ -15,16 +15,7 @@ from functools import partial
 from kestrel import _native
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
-from kestrel.cluster.etcd import (
-    Clause,
-    Entry,
-    Get,
-    Leadership,
-    Modified,
-    Put,
-    request_bytes_max,
-    with_every_member,
-)
+from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
 from kestrel.cluster.jobs import question, records
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
@@ -74,11 +65,7 @@ class Execution:
         if is_takeover and not self._etcd.txn(self._guards(job)).succeeded:
             return  # Old news: most often this very coordinator has just ended it.
         _check_options(job.options)
-        snapshot = self._snapshot(job.dataset, job.id)
-        voters = (
-            self._etcd if snapshot.is_vouched_for else with_every_member(self._context.config, self._etcd)
-        )
-        job, snapshot = question.borne_out(voters, job, snapshot)
+        job, snapshot = question.borne_out(self._etcd, job, self._snapshot(job.dataset, job.id))
         _check_question(job, snapshot)
         excluded = self._excluded()
         if not is_takeover:

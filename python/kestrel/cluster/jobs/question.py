@@ -50,10 +50,11 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
             return _Reading(None, None, None) if etcd.txn([job.is_unchanged]).succeeded else own
         return _Reading.of(Job.decode(entry), found)
 
-    agreed = majority.answer(etcd, read, own if snapshot.is_vouched_for else None)
-    if not agreed and not snapshot.is_vouched_for:
+    if snapshot.is_vouched_for:
+        agreed = majority.answer(etcd, read, own)
+    elif not (agreed := majority.answer(etcd.with_every_member(), read, None)):
         etcd.txn()  # If etcd has been away, that is no reason to fail: this waits for it, or raises.
-        agreed = majority.answer(etcd, read, None)
+        agreed = majority.answer(etcd.with_every_member(), read, None)
     if agreed and not agreed.job:
         raise Inconsistent(catalog.explain_damage(f"job {job.id}"))
     if not agreed and not snapshot.is_vouched_for:
@@ -85,6 +86,6 @@ def vouch(etcd: Etcd, job: Job, pin: Entry) -> None:
         now = etcd.get(pin.key)
         if not now or {"batches", "folders"} & now.value.keys():
             return
-        if batches := majority.answer(etcd, read, read(etcd)):
+        if batches := majority.answer(etcd.with_every_member(), read, read(etcd)):
             notes = {"k": job.options["k"]} | now.value | {"batches": batches, "created": pin.created}
             etcd.txn([Modified(pin.key, pin.modified)], [Put(pin.key, notes)], idempotent=True)
