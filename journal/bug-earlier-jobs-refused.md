@@ -53,3 +53,9 @@ Each member of this etcd that answers gets one vote (`Etcd.with_every_member`). 
 **Test.** In `tests/data/test_earlier_jobs.py`: `test_two_urls_of_one_member_are_not_two_votes` and the two before it.
 
 **Cost.** Such a vote waits 5 s longer if an address is silent. Jobs that have a fingerprint are not affected: their votes, and the confirmations of commands, still count addresses.
+
+## A test assumed which member the coordinator asks
+
+`test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left` failed once, in a cluster whose third member joined after the coordinator was elected. It damages the member that the coordinator's pid prefers,
+but a coordinator that connects before that member has joined stays with another, and the job then commits without the wait that the test looks for.
+It now starts another cluster when that happens. It still fails unless one coordinator was seen to wait, and then to finish the job.

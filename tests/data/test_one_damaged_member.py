@@ -17,6 +17,8 @@ from kestrel.core.options import JobOptions
 from kestrel.core.system import Process
 from kestrel.io import inputs
 
+from tests.data.conftest import Rig
+
 REFUSED, UNAVAILABLE = 4, 7
 DATABASE = "etcd/data/member/snap/db"
 
@@ -388,19 +390,36 @@ def test_no_job_is_said_to_have_committed_by_one_member_alone(start_rig):
         client.follow(etcd, records.find(etcd, "ahead"), 120, print, print)
 
 
-def test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left(start_rig):
+def misled_coordinator(start_rig):
+    """The rig, and the host and process of a member whose damaged record of `night` the coordinator has loaded.
+
+    None if it asks another member, as it does if its own had yet to join when it first connected.
+    """
     rig, host, held = waiting_job(start_rig)
-    member = Process.of(next(each["pid"] for each in rig.cluster.status()["etcd"] if each["host"] == host))
     raise_revision(rig, host, keys.JOBS + "night", "modified")
+    member = Process.of(next(each["pid"] for each in rig.cluster.status()["etcd"] if each["host"] == host))
     # A change that the coordinator cannot read has it load the jobs again, with the damage.
     rig.etcd.txn(then=[Put(keys.JOBS + "unreadable", None)._replace(text="{|")])
     rig.etcd.delete(keys.JOBS + "unreadable")
     held.unlink()
-    rig.until(
-        lambda: any(
-            b"night waits for etcd" in log.read_bytes() for log in rig.cluster.dir.glob("host*/**/*.log")
-        )
-    )
+
+    def has_logged(line: bytes) -> bool:
+        return any(line in log.read_bytes() for log in rig.cluster.dir.glob("host*/**/*.log"))
+
+    rig.until(lambda: has_logged(b"night waits for etcd") or has_logged(b"job night: committed"))
+    if has_logged(b"night waits for etcd"):
+        return rig, host, member
+    rig.cluster.down()
+    return None
+
+
+def test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left(start_cluster, tmp_path_factory):
+    def start_rig(nodes: int) -> Rig:
+        return Rig(start_cluster, tmp_path_factory.mktemp("rig"), nodes, None, {})
+
+    staged = next(filter(None, (misled_coordinator(start_rig) for _ in range(8))), None)
+    assert staged, "no coordinator waited for the damaged member"
+    rig, host, member = staged
 
     well = connect_to(rig.config, [name for name in rig.config.hosts if name != host], patience=120)
     member.signal(signal.SIGSTOP)
