@@ -92,3 +92,18 @@ or for 15 s. It writes off nobody, so two silent hosts still stop the catalog, a
 **Test.** `test_cut_off_members.py` loses a spare host of four, and a member of five. Both fail without the fix.
 
 **Cost.** A false word is believed here too, as it was before hosts could be unsure.
+
+## A true word outlived a restore
+
+**How it showed.** The operator vouched for three members that were off, gave up on them, and restored on the other two hosts. Within the word's ten minutes those two failed, one came back
+with an empty disk, and the members returned. They listed a dataset without a batch that the restored catalog had acknowledged. Both the word and `--without` had been true.
+
+**Cause.** The word caught up whoever heard it, even a host that had started, and forgotten a restore, since it was given.
+
+**Fix.** A supervisor takes a member's word only if it has first seen that member without one. The word then covers the time before the process, and the process covers the rest, with no clock involved.
+For the same reason, the word no longer excuses a disk that has lost a marker while the process ran.
+
+**Test.** `test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgotten_it`.
+
+**Cost.** A file that is touched before the hosts have started still starts etcd, but catches up nobody, so the dead host needs `etcd write-off` too.
+While there is no quorum and a control host is silent, each supervisor asks the others once more in each round.

@@ -237,6 +237,32 @@ def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
     assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
 
 
+def test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgotten_it(
+    start_cluster, tmp_path
+):
+    """The word was true when it was given, and so was `--without`."""
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "saved", 200)
+    cluster.kestrel("backup", tmp_path / "backup")
+    crash(cluster, *OLD)
+    for host in OLD:
+        (cluster.dir / host / "etcd/disk-is-current").touch()
+    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(cluster, NEW)
+    ingest(cluster, "after", 100)
+    take_away(cluster, *NEW)
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    cluster.wipe("node3")
+    start_hosts(cluster, "host3")
+    until(lambda: ask_hosts(cluster.config, ["host3"]))
+    start_hosts(cluster, *OLD)
+    wait_for_nodes_on(cluster, [*OLD, "host3"])
+    reply = cluster.kestrel("batches", "d", check=False)
+    assert reply.returncode == 7, reply.stdout
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
+
+
 def test_no_catalog_begins_on_a_host_that_has_gone_since_it_brought_its_note(start_cluster, tmp_path):
     """It may be back with the old catalog, on an empty disk. Of the others, host2 has restarted and is in no pair."""
     cluster, away, restorers = start_cluster(5, lease_seconds=4), ["host0", "host1"], ["host2", *NEW]

@@ -13,7 +13,7 @@ the catalog may count on it, and so hosts can be lost or retired one after anoth
 A disk may be emptied or set back, and nothing on it shows that. So a process that starts is *unsure* until it has
 caught up, which is when it first finds that the catalog may go on. Meanwhile it is not counted as heard, clears
 no pair whose other host is silent, and writes off nobody. To a restored catalog it brings itself as written off.
-An operator who vouches for the members' disks says that there was no restore, and that catches up those who hear it.
+An operator who vouches for the members' disks says that there was no restore, and that catches up those who were on.
 
 These functions are pure, and `tests/cluster/test_exclusion_model.py` checks them in every case.
 """

@@ -88,6 +88,10 @@ class Fence:
         with self._lock:
             self._highest, self._has_caught_up = seen, True
 
+    def trust_the_start(self) -> None:
+        """The disk had forgotten nothing when this process started. What it has lost since still matters."""
+        self._has_caught_up = True
+
     def _markers(self) -> Iterator[tuple[Path, int]]:
         for folder in self.folders:
             with contextlib.suppress(OSError):

@@ -60,6 +60,8 @@ class EtcdSupervisor:
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
+        #: The hosts that this process has seen without such a word. Any that they show now is younger than it.
+        self._seen_unvouched: set[str] = set()
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -161,18 +163,21 @@ class EtcdSupervisor:
         self._stop.wait(0.2)
 
     def _is_word_spreading(self, reports: dict[str, Report], allowed: set[str]) -> bool:
-        """An operator who vouches says that there was no restore, so no host that is on has one to forget.
+        """An operator who vouches says that there was no restore until then, so a host that was on has none to forget.
 
+        One that started later may have forgotten a restore that came in between, and so the word is nothing to it.
         The word is gone once the members serve, so they let the others catch up on it first.
         """
         answers = {}
-        if len(reports) < len(self._hosts) and any(reports[host].is_trusted for host in allowed):
+        if len(reports) < len(self._hosts):
             asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
             answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        if not any(answers[host].is_vouched_for for host in allowed & answers.keys()):
+        vouched = {host for host, report in answers.items() if report.is_vouched_for}
+        self._seen_unvouched |= answers.keys() - vouched
+        if not vouched & allowed & self._seen_unvouched:
             self._vouched_since = None
             return False
-        self.fence.mark_caught_up()
+        self.fence.trust_the_start()
         self._vouched_since = self._vouched_since or time.monotonic()
         is_late = time.monotonic() > self._vouched_since + _HEARING_SECONDS
         return not is_late and any(host not in answers or answers[host].is_unsure for host in reports)
