@@ -4,7 +4,8 @@
 //! the resident size, so it is kept only while memory is plentiful. See `journal/memory.md`.
 
 use std::ffi::c_long;
-use std::sync::Mutex;
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
@@ -57,11 +58,19 @@ pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
 struct Shortage(bool);
 
 impl Shortage {
+    /// It takes no lock, which a child that was forked meanwhile would wait on for ever.
     fn set(&mut self, is_short: bool) {
-        static SHORT_JOBS: Mutex<usize> = Mutex::new(0);
-        let mut jobs = SHORT_JOBS.lock().unwrap();
-        *jobs = *jobs + usize::from(is_short) - usize::from(std::mem::replace(&mut self.0, is_short));
-        set_retention(LOCAL_KEPT_MS, *jobs > 0);
+        static SHORT_JOBS: AtomicIsize = AtomicIsize::new(0);
+        let was_short = std::mem::replace(&mut self.0, is_short);
+        SHORT_JOBS.fetch_add(isize::from(is_short) - isize::from(was_short), SeqCst);
+        // Another job may change the count meanwhile, and have its setting overwritten by this one.
+        loop {
+            let is_any_short = SHORT_JOBS.load(SeqCst) > 0;
+            set_retention(LOCAL_KEPT_MS, is_any_short);
+            if is_any_short == (SHORT_JOBS.load(SeqCst) > 0) {
+                break;
+            }
+        }
     }
 }
 
