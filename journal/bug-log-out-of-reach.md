@@ -11,4 +11,4 @@ A broken link at `_spark_metadata` was passed over too. And if a power cut had e
 
 **Cost.** Four more `stat` calls for each folder above an input.
 
-**Not covered.** A commit that is cut short exactly at the end of a line is a valid commit, for Delta's own library too.
+**Not covered.** A commit that is cut short exactly at the end of a line has [an entry of its own](bug-cut-delta-commit.md).

@@ -241,3 +241,94 @@ def test_an_emptied_checkpoint_covers_no_emptied_commit(tmp_path):
     for file in (*tmp_path.glob(f"_delta_log/{1:020}.*"), tmp_path / "_delta_log/_last_checkpoint"):
         file.write_bytes(b"")
     assert_refused(tmp_path, "0001.json is empty")
+
+
+def cut(commit: Path, lines: int) -> None:
+    commit.write_bytes(b"".join(commit.read_bytes().splitlines(keepends=True)[:lines]))
+
+
+def as_spark_writes(commit: Path) -> None:
+    """Its counts have other names, and need not be those of the actions."""
+    about = {"commitInfo": {"engineInfo": "Apache-Spark/3.5.1", "operationMetrics": {"numFiles": "9"}}}
+    commit.write_text("\n".join([json.dumps(about), *commit.read_text().splitlines()[1:], ""]))
+
+
+def two_partitions(start: int, stop: int) -> pa.Table:
+    return rows(start, stop).append_column("odd", [[row % 2 for row in range(start, stop)]])
+
+
+CHANGES = {
+    "append": lambda table: write_deltalake(table, two_partitions(40, 60), mode="append"),
+    "overwrite": lambda table: write_deltalake(table, two_partitions(40, 60), mode="overwrite"),
+    "replace": lambda table: write_deltalake(
+        table, two_partitions(40, 60), mode="overwrite", predicate="id >= 30"
+    ),
+    "delete": lambda table: table.delete("id < 10"),
+    "update": lambda table: table.update({"odd": "2"}, predicate="id < 10"),
+    "merge": lambda table: (
+        table.merge(two_partitions(30, 50), "s.id = t.id", source_alias="s", target_alias="t")
+        .when_matched_delete()
+        .when_not_matched_insert_all()
+        .execute()
+    ),
+    "compact": lambda table: table.optimize.compact(),
+    "compact in steps": lambda table: table.optimize.compact(max_concurrent_tasks=1, min_commit_interval=0),
+    "restore": lambda table: table.restore(0),
+}
+
+
+@pytest.mark.parametrize("feed", ["false", "true"])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused(tmp_path, change, feed):
+    settings = {"partition_by": ["odd"], "configuration": {"delta.enableChangeDataFeed": feed}}
+    write_deltalake(tmp_path, two_partitions(0, 20), **settings)
+    write_deltalake(tmp_path, two_partitions(20, 40), mode="append")
+    CHANGES[change](DeltaTable(tmp_path))
+    live = pq.read_table(DeltaTable(tmp_path).file_uris(), partitioning=None)["id"].to_pylist()
+    assert_reads(tmp_path, live)
+    commit = max(tmp_path.glob("_delta_log/*.json"))
+    actions = [next(iter(json.loads(line))) for line in commit.read_text().splitlines()]
+    for line in reversed([at for at, action in enumerate(actions) if action in ("add", "remove")]):
+        cut(commit, line)
+        assert_refused(tmp_path, f"{commit.name} is cut short")
+    assert_reads(f"{tmp_path}@v1", range(40))
+
+
+def test_a_delta_table_is_held_to_the_checksum_of_its_version(tmp_path):
+    write_deltalake(tmp_path, rows(0, 100))
+    write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
+    as_spark_writes(commit := tmp_path / f"_delta_log/{1:020}.json")
+    (file,) = DeltaTable(tmp_path).file_uris()
+    first = (json.loads(line) for line in (tmp_path / f"_delta_log/{0:020}.json").read_text().splitlines())
+    actions = {name.lower(): action for line in first for name, action in line.items()}
+    totals = {"numFiles": 1, "tableSizeBytes": Path(file).stat().st_size, "numMetadata": 1, "numProtocol": 1}
+    totals |= {name: actions[name] for name in ("metadata", "protocol")}
+    for text in ("", json.dumps(totals)):
+        commit.with_suffix(".crc").write_text(text)
+        assert_reads(tmp_path, range(100, 200))
+    cut(commit, 1)
+    assert_refused(tmp_path, "0001.crc counts")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing in the log says what it lacks")
+def test_a_cut_commit_of_sparks_is_refused_without_a_checksum(tmp_path):
+    write_deltalake(tmp_path, rows(0, 100))
+    write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
+    as_spark_writes(commit := tmp_path / f"_delta_log/{1:020}.json")
+    cut(commit, 1)
+    assert_refused(tmp_path, "cut short")
+
+
+@pytest.mark.parametrize("other", ["hudi", "iceberg"])
+def test_a_delta_table_that_says_it_writes_the_other_log_is_read_by_its_own(tmp_path, other):
+    """Delta's UniForm writes that log after each commit, and names it in the table's settings."""
+    write_deltalake(tmp_path, rows(0, 100))
+    commit, setting = tmp_path / f"_delta_log/{0:020}.json", {"delta.universalFormat.enabledFormats": other}
+    commit.write_text(
+        commit.read_text().replace('"configuration":{}', f'"configuration":{json.dumps(setting)}')
+    )
+    logs = {"hudi": ".hoodie/hoodie.properties", "iceberg": "metadata/version-hint.text"}
+    for name in sorted(logs, key=lambda name: name != other):
+        (tmp_path / logs[name]).parent.mkdir()
+        (tmp_path / logs[name]).write_text("1")
+        assert_reads(tmp_path, range(100)) if name == other else assert_refused(tmp_path, "has the logs of")

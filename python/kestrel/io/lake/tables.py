@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import contextlib
 import functools
 import itertools
@@ -17,6 +18,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError
 from kestrel.io.lake import logs, store
 
@@ -29,6 +31,12 @@ _DELTA_FEATURES = {
     "v2Checkpoint",
     "vacuumProtocolCheck",
     "variantType",
+}
+#: What delta-rs calls its counts of the files that a commit adds, change data included, and of those that it removes.
+#: Spark's counts are of no use, since they may include files that it wrote and did not commit.
+_DELTA_COUNTS = {
+    ("add", "cdc"): ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"),
+    ("remove",): ("num_removed_files", "num_target_files_removed", "numFilesRemoved", "numRemovedFile"),
 }
 
 
@@ -64,9 +72,10 @@ def snapshot(url: str) -> TableSnapshot | None:
     A Delta table is named by its folder, which `@v12` may follow. An Iceberg table is named by a metadata file,
     or by its folder if that has a version hint.
     """
-    if url.endswith(".metadata.json") or store.head(f"{url}/metadata/version-hint.text"):
-        if not url.endswith(".metadata.json"):
-            _refuse_other_logs(url, "Iceberg", "Delta Lake", "Hudi")
+    has_hint = not url.endswith(".metadata.json") and store.head(f"{url}/metadata/version-hint.text")
+    if url.endswith(".metadata.json") or (has_hint and not logs.has_log(url, "Delta Lake")):
+        if has_hint and logs.has_log(url, "Hudi"):
+            raise _two_logs(url, "Iceberg", "Hudi")
         with _reading(url, "Iceberg", "iceberg"):
             return _iceberg(url if url.endswith(".metadata.json") else _latest_metadata(url))
     root, version = re.fullmatch(r"(.*?)(?:@v(\d+))?", url, re.DOTALL).groups()
@@ -75,21 +84,18 @@ def snapshot(url: str) -> TableSnapshot | None:
             raise InputError(f"{url} is both a folder and a version of the table {root}; rename the folder")
         root, version = url, None
     if log := store.below(f"{root}/_delta_log"):
-        if not version:
-            _refuse_other_logs(root, "Delta Lake", "Hudi")
+        others = {"Iceberg": has_hint, "Hudi": not version and logs.has_log(root, "Hudi")}
         with _reading(root, "Delta Lake", "delta"):
-            return _delta(root, version and int(version), log)
+            return _delta(root, version and int(version), log, list(filter(others.get, others)))
     return None
 
 
-def _refuse_other_logs(folder: str, kind: str, *others: str) -> None:
+def _two_logs(folder: str, *kinds: str) -> InputError:
     """One log is then a translation of the other, and nothing says which of them may lag behind."""
-    for other in others:
-        if logs.has_log(folder, other):
-            raise InputError(
-                f"{folder} has the logs of {kind} and {other}, and one may be stale; "
-                "name a version of Delta Lake, as in @v12, or a metadata file of Iceberg"
-            )
+    return InputError(
+        f"{folder} has the logs of {' and '.join(sorted(kinds, key=lambda kind: kind != 'Iceberg'))}, and one may be stale; "
+        "name a version of Delta Lake, as in @v12, or a metadata file of Iceberg"
+    )
 
 
 @contextlib.contextmanager
@@ -104,14 +110,19 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
         raise InputError(f"{url} is a table of {kind} that cannot be read: {error}") from None
 
 
-def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnapshot:
+def _delta(root: str, version: int | None, log: list[store.Object], other_logs: list[str]) -> TableSnapshot:
     from deltalake import DeltaTable
 
     table = DeltaTable(root, version, storage_options={"allow_http": "true"})
+    # Delta's UniForm translates each commit afterwards, so Delta's own log is never behind those.
+    translations = table.metadata().configuration.get("delta.universalFormat.enabledFormats", "").lower()
+    for other in other_logs:
+        if other.lower() not in translations:
+            raise _two_logs(root, "Delta Lake", other)
     features = set(table.protocol().reader_features or [])
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
-    _refuse_empty_commits(log, table.version())
+    _refuse_cut_commits(log, table.version())
     schema = json.loads(table.schema().to_json())["fields"]
     fields = {field["name"]: field["metadata"] for field in schema}
     mode = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
@@ -119,6 +130,7 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
     by = table.metadata().partition_columns
     stored = {name: Column(()) if name in by else _delta_column(name, fields[name], mode) for name in fields}
     actions = pa.table(table.get_add_actions())
+    _require_totals(log, table.version(), actions["size_bytes"].to_pylist())
     # The log percent-encodes its paths, which are relative to the table unless it is a shallow clone.
     paths = map(urllib.parse.unquote, actions["path"].to_pylist())
     urls = [store.locate(path if ":/" in path else f"{root}/{path}") for path in paths]
@@ -140,17 +152,46 @@ def _delta(root: str, version: int | None, log: list[store.Object]) -> TableSnap
     return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions, members)
 
 
-def _refuse_empty_commits(log: list[store.Object], version: int) -> None:
-    """A crash can leave one, and the library passes over it. Only those since the last checkpoint are read."""
+def _refuse_cut_commits(log: list[store.Object], version: int) -> None:
+    """A crash can leave one, and the library takes any whole lines. Only those since the last checkpoint are read."""
 
     def versions(kind: str) -> dict[int, store.Object]:
         names = ((re.search(rf"/_delta_log/(\d{{20}})\.{kind}", file.url), file) for file in log)
         return {int(name[1]): file for name, file in names if name and int(name[1]) <= version}
 
     covered = max((number for number, file in versions(r"checkpoint\.").items() if file.size), default=-1)
-    for number, commit in versions("json$").items():
-        if number > covered and not commit.size:
-            raise ValueError(f"its commit {commit.url} is empty")
+    commits = [commit for number, commit in versions("json$").items() if number > covered]
+    list(in_parallel(_require_whole, commits))
+
+
+def _require_whole(commit: store.Object) -> None:
+    if not commit.size:
+        raise ValueError(f"its commit {commit.url} is empty")
+    found, counts = collections.Counter(), {}
+    for actions in map(json.loads, filter(bytes.strip, store.read(commit).splitlines())):
+        found.update(name for name, action in actions.items() if action)
+        if str((about := actions.get("commitInfo") or {}).get("engineInfo")).startswith("delta-rs"):
+            counts = about.get("operationMetrics") or {}
+    for kinds, names in _DELTA_COUNTS.items():
+        owed, held = max(int(counts.get(name) or 0) for name in names), sum(found[kind] for kind in kinds)
+        if held < owed:
+            raise ValueError(
+                f"its commit {commit.url} is cut short, with {held} of {owed} files to {kinds[0]}"
+            )
+
+
+def _require_totals(log: list[store.Object], version: int, sizes: list[int]) -> None:
+    """A writer may leave a version's totals beside its commit. They are optional, so unreadable ones prove nothing."""
+    for file in (file for file in log if file.url.endswith(f"/_delta_log/{version:020}.crc")):
+        try:
+            totals = json.loads(store.read(file))
+            count, size = int(totals["numFiles"]), int(totals["tableSizeBytes"])
+        except (ValueError, KeyError, TypeError):
+            return
+        if (count, size) != (len(sizes), sum(sizes)):
+            raise ValueError(
+                f"{file.url} counts {count} files of {size} bytes, but its commits give {len(sizes)} of {sum(sizes)}"
+            )
 
 
 def _delta_column(name: str, metadata: dict, mapping_mode: str) -> Column:
