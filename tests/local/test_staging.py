@@ -4,6 +4,7 @@ import os
 import resource
 import shutil
 import stat
+import struct
 import subprocess
 import sys
 import time
@@ -141,3 +142,47 @@ def test_a_list_that_cannot_be_written_whole_is_not_left_in_part(tmp_path, comma
     assert stat.S_IMODE(path.stat().st_mode) == (
         0o640 if earlier else stat.S_IMODE((tmp_path / "in.parquet").stat().st_mode)
     )
+
+
+def traced(log, options: list[str], *arguments) -> str:
+    if not shutil.which("strace"):
+        pytest.skip("strace is not installed")
+    command = [sys.executable, "-m", "kestrel", *arguments]
+    subprocess.run(["strace", "-fy", "-o", log, *options, *command], check=True)
+    return log.read_text()
+
+
+@pytest.mark.parametrize("made", ["by it", "by a run that was killed"])
+def test_fsync_reaches_every_folder_that_was_made_for_out(tmp_path, made):
+    given, out = points(tmp_path / "in.parquet"), tmp_path / "results/2026/03/out"
+    if made != "by it":
+        out.parent.mkdir(parents=True)
+    calls = traced(tmp_path / "log", ["-e", "trace=fsync"], "knn", given, out, "--fsync", "--quiet")
+    assert [folder for folder in out.parents[:4] if f"<{folder}>" not in calls] == []
+
+
+def test_a_list_is_written_to_a_file_system_that_cannot_rename(tmp_path):
+    """Those that mount a bucket answer that the call is not implemented."""
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), f"{tmp_path}/out", "--scores", *OPTIONS]) == 0
+    options = ["-e", "trace=/^rename", "-e", "inject=/^rename:error=ENOSYS"]
+    calls = traced(tmp_path / "log", options, "outliers", tmp_path / "out", f"--output={tmp_path}/a.csv")
+    assert "INJECTED" in calls and (tmp_path / "a.csv").read_text().startswith("id,")
+
+
+def test_a_list_that_is_replaced_gains_no_reader_and_keeps_its_attributes(tmp_path):
+    assert cli.main(["knn", points(tmp_path / "in.parquet"), f"{tmp_path}/out", "--scores", *OPTIONS]) == 0
+    (path := tmp_path / "a.csv").touch(0o640)
+    # The owner, user 65534, the group, the mask and others, as `setfacl -d -m u:65534:r` leaves them.
+    entries = (1, 7, -1), (2, 4, 65534), (4, 5, -1), (16, 5, -1), (32, 0, -1)
+    try:
+        os.setxattr(path, "user.label", b"secret")
+        os.setxattr(
+            tmp_path,
+            "system.posix_acl_default",
+            b"\2\0\0\0" + b"".join(struct.pack("<HHi", *e) for e in entries),
+        )
+    except OSError:
+        pytest.skip("this file system has no access lists")
+    before = os.listxattr(path)
+    assert cli.main(["outliers", f"{tmp_path}/out", f"--output={path}"]) == 0
+    assert path.stat().st_size and os.listxattr(path) == before

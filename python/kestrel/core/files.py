@@ -7,8 +7,7 @@ import secrets
 import stat
 from pathlib import Path
 
-_ACCESS_LIST = "system.posix_acl_access"
-#: The file is another user's or a mount point, or its folder is absent or takes no new files.
+#: The file is another user's or a mount point, its folder is absent or takes no new files, or a call is not offered.
 _CANNOT_REPLACE = (
     errno.EACCES,
     errno.EPERM,
@@ -16,6 +15,7 @@ _CANNOT_REPLACE = (
     errno.EROFS,
     errno.ENOENT,
     errno.ENOTSUP,
+    errno.ENOSYS,
     errno.EINVAL,
 )
 
@@ -28,6 +28,19 @@ def sync(*paths: str | Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def sync_folders_above(path: Path) -> None:
+    """Makes every name on the way to `path` durable, since any may be new: this run's, or that of one that was killed."""
+    folder = path.parent.resolve()
+    device = folder.stat().st_dev
+    sync(folder)
+    for above in folder.parents:
+        # Nothing that this user has made lies in a folder that is closed to them, or on another file system.
+        if above.stat().st_dev != device:
+            return
+        if os.access(above, os.R_OK | os.W_OK):
+            sync(above)
 
 
 def write_durably(path: Path, text: str) -> None:
@@ -71,6 +84,17 @@ def write_for_user(path: str | Path, data: bytes) -> None:
             raise
 
 
+def _copy_attributes(source: Path, target: int) -> None:
+    """Access lists and labels are among them, and a new file may have inherited others from its folder."""
+    wanted, inherited = (
+        {name: os.getxattr(file, name) for name in os.listxattr(file)} for file in (source, target)
+    )
+    for name in inherited.keys() - wanted.keys():
+        os.removexattr(target, name)
+    for name, value in wanted.items() - inherited.items():
+        os.setxattr(target, name, value)
+
+
 def _try_replacing(path: Path, data: bytes) -> bool:
     earlier = path.lstat() if os.path.lexists(path) else None
     if earlier and not (stat.S_ISREG(earlier.st_mode) and earlier.st_nlink == 1 and os.access(path, os.W_OK)):
@@ -82,9 +106,8 @@ def _try_replacing(path: Path, data: bytes) -> bool:
         ) as file:
             if earlier:
                 os.fchown(file.fileno(), earlier.st_uid, earlier.st_gid)
+                _copy_attributes(path, file.fileno())
                 os.fchmod(file.fileno(), stat.S_IMODE(earlier.st_mode))
-                if _ACCESS_LIST in os.listxattr(path):
-                    os.setxattr(file.fileno(), _ACCESS_LIST, os.getxattr(path, _ACCESS_LIST))
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
