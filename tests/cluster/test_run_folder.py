@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from kestrel import cli
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.host import layout
+from kestrel.cluster.host import layout, ray_launch
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.system import Process
 
@@ -52,3 +52,10 @@ def test_a_running_host_follows_no_link_in_a_folder_that_a_stranger_has_taken(re
         with pytest.raises(ConfigError, match="must belong to this user alone"):
             write()
     assert target.read_text() == "untouched"
+
+
+def test_a_folder_that_was_cleaned_away_comes_back_private_when_ray_starts(registry):
+    registry.create().remove()
+    ray_launch.start_head(registry, 1, {}).kill()
+    registry.reap()
+    assert registry.create().folder.stat().st_mode & 0o077 == 0

@@ -131,13 +131,15 @@ def _package() -> Path:
 def _fresh_folder(path: Path, epoch: int) -> Path:
     shutil.rmtree(path, ignore_errors=True)
     session = path / session_name(epoch)
-    (session / "logs").mkdir(parents=True)
+    # Not with `parents`, which would make the host's own folder again, open to all, if it has just been removed.
+    for folder in (path, session, session / "logs"):
+        folder.mkdir(exist_ok=True)
     return session
 
 
 def start_head(registry: ProcessRegistry, epoch: int, env: dict[str, str]) -> Process:
     """Starts Ray's control server, in a session of its own so that busy workers cannot starve it."""
-    session = _fresh_folder(registry.folder / "head", epoch)
+    session = _fresh_folder(registry.create().folder / "head", epoch)
     commit = re.search(r'commit = "(\w+)"', (_package() / "_version.py").read_text())[1]
     options = {
         "log_dir": session / "logs",
@@ -157,7 +159,7 @@ def start_head(registry: ProcessRegistry, epoch: int, env: dict[str, str]) -> Pr
 def start_raylet(registry: ProcessRegistry, epoch: int, head: dict, env: dict[str, str]) -> Process:
     """Starts a raylet that joins `head`, with room for a worker for each node of the host."""
     host, nodes = registry.host, len(registry.config.nodes_on(registry.host.name))
-    session = _fresh_folder(registry.folder / "ray", epoch)
+    session = _fresh_folder(registry.create().folder / "ray", epoch)
     raylet_socket, store_socket = session.parent / "raylet", session.parent / "store"
     shared = {"gcs-address": head["address"], "session-name": session.name, "cluster-id": head["cluster_id"]}
     worker_options = {
