@@ -9,4 +9,4 @@ a date in the year 0, or the last second of 9999 in a zone east of Greenwich. Wi
 
 **Test.** `test_one_value_that_python_cannot_hold_does_not_stop_the_list`, `test_nanoseconds_are_listed_and_found_without_pandas`.
 
-**Cost.** None. `--where` still refuses a year after 9999, with exit 3.
+**Cost.** None.

@@ -479,3 +479,27 @@ def test_top_may_be_any_whole_number(out, top):
 def test_a_float_is_not_taken_for_the_id_near_it(out):
     with pytest.raises(TypeError):
         FolderResult(out).neighbors(7.5)
+
+
+UNPARSED = {
+    "half": pa.array(np.array([0.1, 0.0, -0.0, np.nan, 65504, 1], "f2"), mask=np.arange(6) == 5),
+    "flag": pa.ExtensionArray.from_storage(pa.bool8(), pa.array([1, 0, 2, None, 0, 1], pa.int8())),
+    "date": pa.array([0, 3_000_000, -800_000, 2**31 - 1, 3_000_000, None], pa.date32()),
+    "time": pa.array([0, 253402300800 * 10**6 + 5, 2**63 - 1, -7 * 10**16, 1, None], pa.timestamp("us")),
+    "zoned": pa.array([0, 253402300799000, 3 * 10**14, 1, 2, None], pa.timestamp("ms", "Asia/Tokyo")),
+}
+
+
+@pytest.mark.parametrize("name", UNPARSED)
+def test_where_finds_listed_values_that_arrow_cannot_parse(tmp_path, capsys, name):
+    assert knn(tmp_path, transactions()[:6].append_column(name, UNPARSED[name]), f"--keep={name}") == 0
+    groups = {}
+    for row in listed(capsys, out := tmp_path / "out"):
+        groups.setdefault(row[name].replace("-0.0", "0.0"), []).append(row["id"])
+    for text, ids in groups.items():
+        assert [row["id"] for row in listed(capsys, out, f"--where={name}={text}")] == ids
+    assert len(listed(capsys, out, f"--by={name}")) == len(groups)
+    assert cli.main(["outliers", str(out), f"--where={name}=soon"]) == errors.InputError.exit_code
+    if name == "half":
+        assert len(listed(capsys, out, "--where=half=0.1")) == 1
+        assert not listed(capsys, out, "--where=half=1e9")

@@ -1,6 +1,7 @@
 """The points with the highest outlier scores, from any result: in memory, in a folder or on a cluster."""
 
 import contextlib
+import re
 import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Protocol
@@ -19,6 +20,8 @@ from kestrel.errors import InputError, NotFoundError
 SELECTED_MAX = 16 << 20
 #: A search for a cutoff holds up to this many scores. Beyond it, every row's id is looked at instead.
 CONTENDERS_MAX = 4 << 20
+#: A date or a time as it is listed if its year is before 0 or after 9999. Arrow cannot parse those.
+_FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?")
 
 
 class RowReader(Protocol):
@@ -159,6 +162,8 @@ def _matching(piece: pa.Table, where: dict) -> pa.Table:
 def _is_among(column: pa.ChunkedArray, values: list) -> pa.ChunkedArray:
     """Each value is one that the column could hold, or the text that `outliers` lists for one."""
     comparable = _comparable(column)
+    if column.type == pa.bool8():
+        column = comparable
     if comparable.type not in (pa.string(), pa.binary()):
         values = [None if isinstance(value, str) and not value else value for value in values]
     if pa.types.is_duration(column.type) or pa.types.is_time(column.type):
@@ -188,6 +193,17 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
     if isinstance(value, str) and (pa.types.is_binary(kind) or pa.types.is_fixed_size_binary(kind)):
         with contextlib.suppress(ValueError):
             return pa.scalar(bytes.fromhex(value))
+    if kind == pa.float16() and isinstance(value, str | float):
+        # As with wider floats, a number means the nearest that the column can hold.
+        with np.errstate(over="ignore"):
+            half = float(np.float16(number := float(value)))
+        return pa.scalar(half if np.isfinite(half) else number)
+    is_time = pa.types.is_date(kind) or pa.types.is_timestamp(kind)
+    if is_time and isinstance(value, str) and (far := _FAR_TIME.fullmatch(value)):
+        return _far_time(far[1], kind)
+    if is_time and isinstance(value, str):
+        # Milliseconds are listed with six digits, and Arrow takes no more than the unit has.
+        return pa.scalar(re.sub(r"(\.\d{3})000(?!\d)", r"\1", value))
     if isinstance(value, int) and value >= 2**63:
         return pa.scalar(str(value))
     # Arrow takes pandas' times for Python's, which end at microseconds.
@@ -198,8 +214,20 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
     return pa.scalar(value)
 
 
+def _far_time(text: str, kind: pa.DataType) -> pa.Scalar:
+    unit = "D" if kind == pa.date32() else getattr(kind, "unit", "ms")
+    # NumPy wraps around, or cuts off, what does not fit the unit.
+    if str(time := np.datetime64(text, unit)) != text.replace(" ", "T"):
+        raise ValueError(text)
+    return pa.scalar(int(time.astype(np.int64)), pa.int32() if unit == "D" else pa.int64()).cast(kind)
+
+
 def _comparable(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    """Arrow compares floats by their bits, but there are two zeros and many NaNs."""
+    """Arrow compares floats and `bool8` by their bits, but there are two zeros, many NaNs and many truths."""
+    if column.type == pa.bool8():
+        return column.cast(pa.int8()).cast(pa.bool_())
+    if column.type == pa.float16():
+        column = column.cast(pa.float32())
     if column.type in (pa.float32(), pa.float64()):
         nan, zero = (pa.scalar(value, column.type) for value in (np.nan, 0.0))
         return pc.if_else(pc.is_nan(column), nan, pc.add(column, zero))

@@ -1,0 +1,11 @@
+# `--where` refused some values as `outliers` lists them
+
+**How it showed.** It exited with 3 for any `float16` or `bool8`, for a year before 0 or after 9999, and for a fraction of a second in a column of milliseconds. `--by` split the zeros of `float16`, and the truths of `bool8`.
+
+**Cause.** The text was left to Arrow, which cannot parse or compare those.
+
+**Fix.** `float16` is compared as `float32`, and `bool8` as a boolean. NumPy parses the far years, and the three zeros after the milliseconds are dropped.
+
+**Test.** `test_where_finds_listed_values_that_arrow_cannot_parse`.
+
+**Cost.** None.
