@@ -10,7 +10,7 @@ COPIES = Copies(("node0", "node1"), leaving=("node2",))
 
 @pytest.mark.parametrize(
     ("record", "field"),
-    [*((RESULT, field) for field in RESULT.encode()), (COPIES, "version"), (COPIES, "nodes")],
+    [*((RESULT, field) for field in RESULT.encode()), *((COPIES, field) for field in COPIES.encode())],
     ids=lambda each: each if isinstance(each, str) else type(each).__name__,
 )
 def test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged(record, field):

@@ -151,6 +151,13 @@ class Copies(_Record):
     #: Nodes that may be unlinking their copy right now. None may be given a new one.
     leaving: tuple[str, ...] = ()
 
+    @classmethod
+    def decode(cls, value: dict) -> Self:
+        """Every release writes `leaving`, so a record without it is damaged."""
+        if "leaving" not in _checked(value):
+            raise Garbled.of(_UNNAMED)
+        return super().decode(value)
+
 
 class Shard(NamedTuple):
     """One file of a job's input, with the batch and the folder that it belongs to."""
