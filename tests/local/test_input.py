@@ -1,12 +1,15 @@
 """Every common way of writing points is read alike, and every mistake gets one clear line."""
 
+import os
+
 import duckdb
+import kestrel
 import numpy as np
 import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from kestrel import cli
+from kestrel import cli, errors
 from kestrel._native import Input
 from kestrel.io import inputs
 from kestrel.io.lake.listing import local_files
@@ -243,18 +246,37 @@ def test_a_large_integer_is_rounded_once(tmp_path):
     assert Input.open([path], "id", "x,y", round_float64=True).validate() == expected.validate()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow opens only names that are UTF-8")
-def test_a_file_whose_name_is_not_utf8_can_be_verified(tmp_path):
-    (tmp_path / "in").mkdir()
-    with open(bytes(tmp_path) + b"/in/caf\xe9.parquet", "wb") as file:
-        pq.write_table(table(), file)
+@pytest.mark.parametrize("name", [b"caf\xe9.parquet", b"town=caf\xe9/a.parquet"])
+@pytest.mark.parametrize("keep", [[], ["--keep=card"]])
+def test_a_file_whose_name_is_not_utf8_can_be_verified(tmp_path, name, keep):
+    (path := tmp_path / "in" / os.fsdecode(name)).parent.mkdir(parents=True)
+    with open(path, "wb") as file:
+        pq.write_table(table().append_column("card", table()["id"]), file)
     given = f"{tmp_path}/in", f"{tmp_path}/out"
-    assert cli.main(["knn", *given]) == cli.main(["verify", *given]) == 0
+    assert cli.main(["knn", *given, *keep]) == cli.main(["verify", *given]) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine sees a duration as an int64")
-def test_ids_that_are_durations_are_refused_or_verified(tmp_path):
+def test_the_pandas_index_of_a_file_whose_name_is_not_utf8_is_not_passed_over(tmp_path):
+    frame = table().drop_columns("id").to_pandas().rename_axis("id")
+    frame.index += 100
+    with open(path := tmp_path / os.fsdecode(b"caf\xe9.parquet"), "wb") as file:
+        pq.write_table(pa.table(frame), file)
+    with pytest.raises(errors.InputError, match="pandas index that was not stored"):
+        kestrel.knn(path, 3)
+
+
+@pytest.mark.parametrize("keep", [[], ["--keep=card"]])
+def test_ids_that_are_durations_are_the_integers_that_parquet_holds(tmp_path, keep):
     ids = pa.array(range(len(VECTORS)), pa.duration("s"))
-    pq.write_table(table().set_column(0, "id", ids), tmp_path / "a.parquet")
+    pq.write_table(table().set_column(0, "id", ids).append_column("card", ids), tmp_path / "a.parquet")
     given = f"{tmp_path}/a.parquet", f"{tmp_path}/out"
-    assert cli.main(["knn", *given]) == 3 or cli.main(["verify", *given]) == 0
+    assert cli.main(["knn", *given, *keep]) == cli.main(["verify", *given]) == 0
+
+
+def test_a_file_added_to_a_folder_that_is_named_like_a_version_is_noticed(tmp_path):
+    (folder := tmp_path / "cards@v2").mkdir()
+    pq.write_table(table(), folder / "a.parquet")
+    with inputs.opened(folder) as source:
+        pq.write_table(table(), folder / "b.parquet")
+        with pytest.raises(errors.InputError, match="was added to the input"):
+            source.points.check_unchanged()

@@ -100,11 +100,11 @@ def knn(
     }
     reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
     with contextlib.ExitStack() as stack:
-        source, kept, _ = stack.enter_context(
+        source, kept, *_ = stack.enter_context(
             inputs.opened(points, ids, metric=metric, keep=keep if queries is None else (), **reading)
         )
         if queries is not None:
-            queries, kept, _ = stack.enter_context(
+            queries, kept, *_ = stack.enter_context(
                 inputs.opened(queries, query_ids, metric=metric, keep=keep, **reading)
             )
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))

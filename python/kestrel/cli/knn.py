@@ -140,10 +140,10 @@ def _in_this_process(arguments) -> dict:
         staging.staged_folder(arguments.out, arguments.fsync) as folder,
         Progress(arguments.quiet) as progress,
     ):
-        points, kept, _ = shared.open_input(arguments, paths, keep)
+        points, kept, *_ = shared.open_input(arguments, paths, keep)
         queries = None
         if query_paths:
-            queries, kept, _ = shared.open_input(arguments, query_paths, arguments.keep)
+            queries, kept, *_ = shared.open_input(arguments, query_paths, arguments.keep)
         return local.run_job(
             points,
             folder,

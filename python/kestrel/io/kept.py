@@ -60,10 +60,15 @@ class KeptColumns:
 
     @classmethod
     def of_files(
-        cls, points: _native.Input, contents: Contents, id_column: str, keep: Sequence[str]
+        cls,
+        points: _native.Input,
+        with_rows: Sequence[tuple[str, int]],
+        contents: Contents,
+        id_column: str,
+        keep: Sequence[str],
     ) -> "KeptColumns":
-        """Of the local files that the engine has opened."""
-        paths, first_ids = zip(*points.files(), strict=True)
+        """Of the local files that the engine has opened. `with_rows` lists them as `Input.files` does."""
+        paths, first_ids = zip(*with_rows, strict=True)
         try:
             found = (store.head(path) or store.Object(path, 0, "") for path in paths)
             files = [PinnedFile(each).checked_by(contents) for each in found]
@@ -107,6 +112,8 @@ class KeptColumns:
                     for batch in live.batches(sources, 0, live.rows, min(PIECE_ROWS, _READ_ROWS)):
                         stop = first_id + len(batch)
                         ids = np.arange(first_id, stop, dtype="u8") if is_numbered else batch.columns[-1]
+                        if not is_numbered and pa.types.is_duration(ids.type):
+                            ids = ids.cast(pa.int64())  # Parquet holds them so, and so the engine reads them.
                         yield _piece(ids, batch.columns[: len(names)], first)
                         first_id = stop
                 except Exception:

@@ -29,6 +29,8 @@ class Source(NamedTuple):
     kept: "KeptColumns | None" = None
     #: Whether it is a table without integer ids, whose rows were numbered from 0 in their place.
     is_numbered: bool = False
+    #: Whether its ids are the index of a pandas series, in whose place earlier releases numbered the rows.
+    was_numbered: bool = False
 
     @property
     def remark(self) -> str | None:
@@ -66,21 +68,31 @@ def open_files(
     points = Input.open(
         files, id_column, vector_column, round_float64, first_id, metric, check_more, contents.blocks
     )
+    with_rows = _files_with_rows(points, files)
     kept, is_numbered = None, points.is_numbered and not first_id
     if points.has_key or keeps_any(keep, id_column):
         from kestrel.io.kept import KeptColumns
 
-        kept = KeptColumns.of_files(points, contents, id_column, keep)
-    if is_numbered and not points.has_key and _numbers_are_ids(points, contents):
+        kept = KeptColumns.of_files(points, with_rows, contents, id_column, keep)
+    if is_numbered and not points.has_key and _numbers_are_ids(with_rows, contents):
         is_numbered = False
     return Source(points, kept, is_numbered)
 
 
-def _numbers_are_ids(points: Input, contents: Contents) -> bool:
+def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
+    """`Input.files` under their true names. The engine words a name that is not UTF-8 with stand-ins."""
+    names = {}
+    for file in files:
+        if (first := names.setdefault(os.fsencode(file).decode(errors="replace"), file)) != file:
+            raise InputError(f"{first!r} and {file!r} differ only in bytes that are not UTF-8; rename one")
+    return [(names[name], first_id) for name, first_id in points.files()]
+
+
+def _numbers_are_ids(with_rows: list[tuple[str, int]], contents: Contents) -> bool:
     """See `ParquetRows.has_index_of_ids`."""
     from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
 
-    files = [(store.head(path), first_id) for path, first_id in points.files()]
+    files = [(store.head(path), first_id) for path, first_id in with_rows]
     tables = [(file, first_id) for file, first_id in files if file and not matrix_suffix(file)]
     indexed = [
         ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(first_id)

@@ -1,5 +1,6 @@
 """Checks a folder of results against input files, in this process."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -32,6 +33,18 @@ _BATCH_VALUES = 1 << 23
 _MAPPING = threading.Lock()
 
 
+@contextlib.contextmanager
+def _open(path: Path) -> Iterator[pq.ParquetFile]:
+    """Arrow takes a name that is not UTF-8 only as bytes."""
+    with pa.OSFile(os.fsencode(path)) as source:
+        yield pq.ParquetFile(source)
+
+
+def _schema(path: Path) -> pa.Schema:
+    with _open(path) as file:
+        return file.schema_arrow
+
+
 @dataclass(frozen=True)
 class _RowGroups:
     path: Path
@@ -44,14 +57,17 @@ class _RowGroups:
     first_id: int | None = None
 
     def batches(self) -> Iterator[pa.RecordBatch]:
-        with pq.ParquetFile(self.path) as file:
+        with _open(self.path) as file:
             group = file.metadata.row_group(self.groups[0])
             values = sum(group.column(leaf).num_values for leaf in range(group.num_columns))
             size = min(1 << 16, 1 + _BATCH_VALUES * (group.num_rows + 1) // (values + 1))
             start = self.first_id
             for batch in file.iter_batches(size, self.groups, self.columns, use_threads=False):
                 if start is None:
-                    yield batch.select(self.columns)
+                    batch = batch.select(self.columns)
+                    if pa.types.is_duration(batch[0].type):
+                        batch = batch.set_column(0, self.columns[0], batch[0].cast(pa.int64()))
+                    yield batch
                 else:
                     yield batch.select(self.columns).add_column(
                         0, "id", pa.array(np.arange(start, start := start + len(batch), dtype="u8"))
@@ -70,7 +86,7 @@ class _KeptValues:
         return self.piece.rows
 
     def batches(self) -> Iterator[pa.RecordBatch]:
-        piece, stored = self.piece, pq.read_schema(self.piece.path).names
+        piece, stored = self.piece, _schema(self.piece.path).names
         # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
         folders = partition_values(str(piece.path))
         if absent := [name for name in self.names if name not in stored and name not in folders]:
@@ -190,7 +206,7 @@ def _other_columns(out: str | os.PathLike) -> list[str]:
     """Those, and any others that its files have beside their own."""
     names = kept_names(out)
     for path in _files(Path(out)):
-        names += pq.read_schema(path).names
+        names += _schema(path).names
     return [name for name in dict.fromkeys(names) if name not in RESERVED_NAMES]
 
 
@@ -205,7 +221,7 @@ def _kept_sources(rows: list[Piece], id_column: str, names: list[str], report: d
         if report.get("kept"):
             raise WrongResultError("the result keeps columns, but the input is not all Parquet, and has none")
         return {}
-    schema, sources = pq.read_schema(rows[0].path), {}
+    schema, sources = _schema(rows[0].path), {}
     if id_column in schema.names and is_key(schema.field(id_column).type):
         sources[KEY_NAME if id_column in RESERVED_NAMES else id_column] = id_column
     known = {*report.get("kept", ()), *schema.names, *sources}
@@ -232,7 +248,7 @@ def _refuse_repeated_keys(pieces: list[Piece], id_column: str) -> None:
     def read() -> Iterator[tuple[str, pa.Array]]:
         for piece in pieces:
             is_numbered = isinstance(piece, _RowGroups) and piece.first_id is not None
-            if is_numbered and piece.rows and id_column in pq.read_schema(piece.path).names:
+            if is_numbered and piece.rows and id_column in _schema(piece.path).names:
                 yield from (
                     (str(piece.path), batch[1]) for batch in _KeptValues(piece, [id_column]).batches()
                 )
@@ -296,7 +312,7 @@ def _matrix_pieces(path: Path, first_id: int) -> Iterator[Piece]:
 def _parquet_pieces(
     path: Path, columns: list[str], optional: Sequence[str], first_id: int
 ) -> Iterator[Piece]:
-    with pq.ParquetFile(path) as file:
+    with _open(path) as file:
         schema = file.schema_arrow
         # Only an input can be without integer ids.
         is_numbered = not optional and (
@@ -311,6 +327,8 @@ def _parquet_pieces(
         id_type = file.schema_arrow.field(columns[0]).type
         if pa.types.is_dictionary(id_type):
             id_type = id_type.value_type
+        if pa.types.is_duration(id_type):  # Parquet has no such type, and holds plain integers.
+            id_type = pa.int64()
         sizes = [file.metadata.row_group(group).num_rows for group in range(file.num_row_groups)]
     groups, rows = [], 0
     for group, size in enumerate(sizes):

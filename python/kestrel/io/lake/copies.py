@@ -93,7 +93,9 @@ def _is_plain(path: str | os.PathLike) -> bool:
     text = os.fspath(path)
     if store.is_url(text) or text.startswith("file:") or text.endswith(".metadata.json"):
         return False
-    if re.search(r"@v\d+/*$", text):
+    if (named := re.fullmatch(r"(.*)@v\d+/*", text, re.DOTALL)) and (
+        not os.path.exists(text) or os.path.exists(f"{named[1]}/_delta_log")
+    ):
         return False
     if not os.path.exists(text):
         return not re.search(r"[*?\[]", text)

@@ -99,7 +99,8 @@ def refuse_repeats(urls: Iterable[str]) -> None:
 
 def partition_values(url: str) -> dict[str, str | None]:
     """The columns that the names of a plain file's folders give, such as `day=2026-03-01`."""
-    pairs = (part.split("=", 1) for part in store.locate(url).split("/")[:-1] if "=" in part)
+    text = store.locate(url).encode(errors="surrogateescape").decode(errors="backslashreplace")
+    pairs = (part.split("=", 1) for part in text.split("/")[:-1] if "=" in part)
     return {name: None if value == "__HIVE_DEFAULT_PARTITION__" else unquote(value) for name, value in pairs}
 
 
