@@ -14,4 +14,4 @@ The same rows were also added twice if `card` was their `--id-column` once, and 
 
 **Cost.** `ingest` reads such a table's vectors once more. The record has no new field.
 
-**Not covered.** Batches of earlier releases lack the digest, two such ingests at once can both pass, and rows that only overlap cannot be told from true repeats. Give rows ids or keys.
+**Not covered.** Batches of earlier releases lack the digest, and rows that only overlap cannot be told from true repeats. Give rows ids or keys.

@@ -224,3 +224,44 @@ def test_rows_without_keys_that_swap_their_kept_values_are_not_the_same_batch(ri
     assert ingest([0, 1, 2]).folder == ingest([0, 1, 2]).folder
     with pytest.raises(errors.ConflictError, match="has other values of amount"):
         ingest([1, 0, 2])
+
+
+@pytest.mark.parametrize("rival", ["reordered", "reordered with keys", "other rows"])
+def test_the_same_rows_in_two_orders_are_not_both_added_by_ingests_at_once(rig, monkeypatch, rival):
+    name, record, landed = rival.replace(" ", "-"), datasets.Vacancy.record, []
+    reading = {"id_column" if "keys" in rival else "keep": "card"}
+    rig.client.ingest(name, cards(rig, 5000), **reading)
+
+    def let_the_rival_land_first(*arguments):
+        monkeypatch.setattr(datasets.Vacancy, "record", record)
+        landed.append(rig.client.ingest(name, cards(rig, 1000 * (rival == "other rows"))[::-1], **reading))
+        return record(*arguments)
+
+    monkeypatch.setattr(datasets.Vacancy, "record", let_the_rival_land_first)
+    if rival == "reordered":
+        with pytest.raises(errors.ConflictError, match="in another order"):
+            rig.client.ingest(name, cards(rig), **reading)
+    else:
+        assert (rig.client.ingest(name, cards(rig), **reading).folder == landed[0].folder) == (
+            "keys" in rival
+        )
+    assert len(rig.client.batches(name)) == 2 + (rival == "other rows")
+
+
+def test_a_batch_of_an_earlier_release_can_be_sent_again_beside_its_rows_in_another_order(rig):
+    table = rig.points(700).drop_columns("id")
+    first = rig.client.ingest("beside", table)
+    as_an_earlier_release_recorded(rig, "beside")
+    rig.client.ingest("beside", table[::-1])
+    assert rig.client.ingest("beside", table).folder == first.folder
+
+
+def test_a_series_that_an_earlier_release_numbered_is_not_added_again_with_its_ids(rig):
+    """That release passed over the index. A nightly script sends again what it is not sure of."""
+    series = rig.points(700, 9000).to_pandas().set_index("id")["vector"]
+    first = rig.client.ingest("series", series.reset_index(drop=True))
+    as_an_earlier_release_recorded(rig, "series")
+    with pytest.raises(errors.ConflictError, match=f"already batch {first.name} .* without their ids"):
+        rig.client.ingest("series", series)
+    rig.client.ingest("series", rig.points(700, 20000).to_pandas().set_index("id")["vector"])
+    assert len(rig.client.batches("series")) == 2

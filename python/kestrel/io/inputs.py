@@ -49,6 +49,7 @@ def opened(
 
     is_numbered = has_key = False
     has_own_ids = ids is None and _is_arrow(points)
+    is_series = has_own_ids and hasattr(points, "iloc") and points.ndim == 1
     if _is_arrow(points):
         table = points = _table(points, vector_column)
         if ids is None:
@@ -71,7 +72,7 @@ def opened(
         if has_key or keeps_any(keep, id_column)
         else None
     )
-    yield Source(points, kept, is_numbered)
+    yield Source(points, kept, is_numbered, is_series and not is_numbered)
 
 
 def _refuse_other_ids(points: Input, column) -> None:

@@ -66,12 +66,23 @@ def keyed_digest(points: "Input", kept: KeptFiles) -> str:
 
 def unnumbered_digest(points: "Input") -> str:
     """A digest of the vectors alone, whatever their order."""
+    return _digest_under_multiples(points, 0)
+
+
+def numbered_digest(points: "Input") -> str:
+    """The digest that they would have if their ids were their rows' numbers."""
+    return _digest_under_multiples(points, 1)
+
+
+def _digest_under_multiples(points: "Input", factor: int) -> str:
     import numpy as np
 
     from kestrel.core.parallel import in_parallel
 
     def of_run(start: int) -> int:
-        return points.digest_under(start, np.zeros(min(step, points.rows - start), np.uint64))
+        return points.digest_under(
+            start, factor * np.arange(start, min(start + step, points.rows), dtype=np.uint64)
+        )
 
     step = points.shard_rows // 4
     return f"{sum(in_parallel(of_run, range(0, points.rows, step), 4)) % 2**128:032x}"

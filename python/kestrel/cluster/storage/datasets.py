@@ -196,10 +196,13 @@ def admit(
     return Vacancy(dataset, existing[0].created if existing else None)
 
 
-def numbered_batches(etcd: Etcd, dataset: str) -> list[Batch]:
-    """The batches that have a `keyed_digest`."""
-    batches = (Batch.decode(entry.value) for entry in etcd.list(keys.batch(dataset)))
-    return [batch for batch in batches if batch.keyed_digest]
+def batches_so_far(etcd: Etcd, dataset: str) -> tuple[list[Batch], Clause]:
+    """The live batches, if there are any, and the condition that none has been added since."""
+    outcome = catalog.read(etcd, [Get(keys.batch(dataset), prefix=True)])
+    (live,) = outcome.reads
+    # A damaged revision may seem to lie in the future, and the condition would then never hold.
+    revision = max([outcome.revision, *(entry.modified for entry in live)])
+    return [Batch.decode(entry.value) for entry in live], Unchanged(keys.batch(dataset), revision)
 
 
 def _check_kept(dataset: str, known: dict[str, str], kept: dict[str, str]) -> None:

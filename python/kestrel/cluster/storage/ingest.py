@@ -3,13 +3,12 @@
 import contextlib
 from collections.abc import Callable
 from datetime import UTC, datetime
-from functools import cache
 from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
-from kestrel.cluster.etcd import Etcd, Session
+from kestrel.cluster.etcd import Clause, Etcd, Session
 from kestrel.cluster.storage import catalog, datasets, gate, keys, labels
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
@@ -32,6 +31,57 @@ class Acknowledgement(NamedTuple):
     is_new: bool
 
 
+class _Repeats:
+    """Finds rows among a dataset's batches under other numbers, where no job would notice that they repeat."""
+
+    def __init__(self, dataset: str, source: Source, kept: kept_files.KeptFiles, digest: str):
+        self._dataset, self._source, self._kept, self._digest = dataset, source, kept, digest
+        self._digests: dict[str, str] = {}
+
+    def digest_under(self, key: str) -> str:
+        """The `keyed_digest` that the rows would have with that key, or with none."""
+        if key not in self._digests:
+            points = self._source.points
+            self._digests[key] = (
+                kept_files.keyed_digest(points, self._kept._replace(key=key))
+                if key
+                else kept_files.unnumbered_digest(points)
+            )
+        return self._digests[key]
+
+    def look(self, etcd: Etcd) -> tuple[str, list[Clause]]:
+        """The digest that the rows go by, and the conditions under which that stays so. Raises if they are a batch's."""
+        batches, none_added = datasets.batches_so_far(etcd, self._dataset)
+        if any(batch.digest == self._digest for batch in batches):
+            return self._digest, [none_added]
+        kept, points = self._kept, self._source.points
+        alike = [batch for batch in batches if batch.kept == kept.types and batch.points == points.rows]
+        if self._source.was_numbered:
+            numbered = alike and kept_files.numbered_digest(points)
+            for batch in (batch for batch in alike if batch.digest == numbered):
+                raise self._conflict(batch, "without their ids")
+            return self._digest, []
+        same = [
+            batch
+            for batch in alike
+            if batch.keyed_digest and batch.keyed_digest == self.digest_under(batch.key)
+        ]
+        # Without a key only its number names a row, so another order cannot pass for the same batch.
+        for batch in (batch for batch in same if kept.key and batch.key == kept.key):
+            return batch.digest, [none_added]
+        for batch in same:
+            raise self._conflict(
+                batch, "in another order" if batch.key == kept.key else "with another --id-column"
+            )
+        return self._digest, [none_added]
+
+    def _conflict(self, batch: Batch, how: str) -> ConflictError:
+        return ConflictError(
+            f"these vectors are already batch {batch.name} of dataset {self._dataset}, {how}; "
+            "to number them anew, drop it first"
+        )
+
+
 class _Offer(NamedTuple):
     dataset: str
     name: str | None
@@ -44,6 +94,8 @@ class _Offer(NamedTuple):
     points_digest: str
     #: See `Batch`.
     keyed_digest: str
+    #: None for rows with ids of their own.
+    repeats: _Repeats | None
 
     def remake(self, file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
         """What this input would have put in one of the `files` of a batch of the same points."""
@@ -95,45 +147,20 @@ def _validated(
     digest = kept_files.with_keys(points_digest := source.points.validate(), source.kept)
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
-    keyed_digest = ""
-    if source.is_numbered or kept.key:
-        keyed_digest, digest = _in_any_order(etcd, dataset, source.points, kept, digest)
+    repeats, keyed_digest = None, ""
+    if source.is_numbered or kept.key or source.was_numbered:
+        repeats = _Repeats(dataset, source, kept, digest)
+        keyed_digest = "" if source.was_numbered else repeats.digest_under(kept.key)
+        digest, _ = repeats.look(etcd)
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest)
-
-
-def _in_any_order(
-    etcd: Etcd, dataset: str, points: _native.Input, kept: kept_files.KeptFiles, digest: str
-) -> tuple[str, str]:
-    """For numbered rows, whose repeats no job would notice: their `keyed_digest`, and the digest that they go by."""
-
-    @cache
-    def under(key: str) -> str:
-        return (
-            kept_files.keyed_digest(points, kept._replace(key=key))
-            if key
-            else kept_files.unnumbered_digest(points)
-        )
-
-    own = under(kept.key)
-    for batch in datasets.numbered_batches(etcd, dataset):
-        if batch.kept != kept.types or batch.points != points.rows or batch.keyed_digest != under(batch.key):
-            continue
-        # Without a key only its number names a row, so another order cannot pass for the same batch.
-        if batch.key == kept.key and (kept.key or batch.digest == digest):
-            return own, batch.digest
-        how = "in another order" if batch.key == kept.key else "with another --id-column"
-        raise ConflictError(
-            f"these vectors are already batch {batch.name} of dataset {dataset}, {how}; to number them anew, drop it first"
-        )
-    return own, digest
+    return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest, repeats)
 
 
 def _add(
     config: Config, etcd: Etcd, offer: _Offer, upload: Upload, progress: Callable[[int], None]
 ) -> Acknowledgement:
-    dataset, points, name = offer.dataset, offer.points, offer.name or datasets.default_name(offer.digest)
+    dataset, points = offer.dataset, offer.points
     is_open, unanswered = True, None
     while not isinstance(
         room := datasets.admit(
@@ -154,6 +181,7 @@ def _add(
         except InputError as error:
             # A refusal says that nothing was added, but an unanswered record may yet land.
             raise unanswered or error from None
+        name = offer.name or datasets.default_name(offer.digest)
         size, now = sum(file.size for file in files), datetime.now(UTC).isoformat(timespec="seconds")
         batch = Batch(
             name,
@@ -178,8 +206,13 @@ def _add(
         if not upload.is_still_stored():
             is_open = etcd.get(keys.writing(upload.folder)) is not None
             continue
+        # Another ingest may have added the same rows, in another order, while these were stored.
+        digest, no_rival = offer.repeats.look(etcd) if offer.repeats else (offer.digest, [])
+        if digest != offer.digest:
+            offer = offer._replace(digest=digest)
+            continue
         try:
-            if room.record(etcd, batch, manifest, upload.holders_stay()):
+            if room.record(etcd, batch, manifest, [*upload.holders_stay(), *no_rival]):
                 labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
                 _native.failpoint("ingest.after_record")
                 return Acknowledgement(batch, is_new=True)
