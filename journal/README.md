@@ -176,7 +176,10 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A corrected batch with null keys was taken for a repeat](bug-null-keys-correction.md)
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
 - [A table whose log was out of reach was read with its deleted rows](bug-log-out-of-reach.md)
+- [A Delta commit that was cut at the end of a line was taken for whole](bug-cut-delta-commit.md)
 - [A table with the logs of two formats was read by the stale one](bug-table-with-two-logs.md)
+- [A file added to a folder named like a version went unnoticed](bug-version-like-folder.md)
+- [A Delta table with UniForm's second log was refused](bug-uniform-refused.md)
 - [An old export answered for the job of its name](bug-old-export-answers.md)
 - [After a restore of the user's own etcd, a job left out an acknowledged batch](bug-own-etcd-restored-unnoticed.md)
 - [A new node could hide a restore of the user's own etcd to before the upgrade](bug-own-etcd-restore-hidden.md)
@@ -184,19 +187,24 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Damaged Parquet pages were read on Ray, in tables and for keys](bug-page-checksums.md)
 - [A pandas index of ids was replaced by row numbers](bug-pandas-index.md)
 - [Ids, masks and repeated features of data in memory were passed over](bug-ids-and-masks-lost-in-memory.md)
+- [Files whose names are not UTF-8, and ids that are durations, could not be verified](bug-odd-names-and-durations.md)
 - [Kept values came from folders' names, not from the table](bug-partition-values.md)
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
+- [A list that was replaced could gain readers, or fail where it had been written](bug-replaced-list-rights.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
+- [Two ingests at once could add the same rows in two orders](bug-reordered-rows-at-once.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
 - [Two runs shared one stage, and committed a part or a mixture](bug-shared-stage.md)
+- [`--fsync` did not sync the folders that were made for `OUT`](bug-parents-not-synced.md)
 - [On Ray, new input got the old result](bug-stale-result-on-ray.md)
 - [Files that Spark had never committed were read as input](bug-uncommitted-spark-files.md)
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
 - [`--where` missed nulls, negative zeros and some NaNs](bug-where-missed-nulls-and-zeros.md)
+- [`--where` refused some values as `outliers` lists them](bug-where-refused-listed-values.md)
 
 ### Lost data
 
@@ -227,6 +235,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Idle strangers could lock everyone out of a store](bug-idle-strangers.md)
 - [A link planted at the stage's name had its target emptied](bug-planted-stage-link.md)
 - [A stranger who took a host's folder in `/tmp` could have any process killed, or get a key](bug-run-folder-taken.md)
+- [Ray's start made a host's folder again, open to all](bug-run-folder-made-open.md)
 - [A stranger could make a Ray worker empty a private folder](bug-ray-scratch-link.md)
 - [A reader could stall etcd](bug-reader-stalls-etcd.md)
 - [A reader's unread downloads stopped every job](bug-unread-downloads.md)
@@ -292,6 +301,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [On Ray, a starved job was given up as hung](bug-starved-job-given-up.md)
 - [A sound Parquet file with empty pages was called damaged](bug-empty-pages.md)
 - [An upgraded host broke the others' supervisors](bug-etcd-report-fields.md)
+- [A damaged name of the field `leaving` was read as an empty list](bug-leaving-field-damaged.md)
 - [A run that failed in its commit left its rows](bug-failed-commit-left-rows.md)
 - [A job ran again and again if no disk could sync](bug-failed-fsync-repeated-the-job.md)
 - [The marker of a folder in a bucket was taken for a Parquet file](bug-folder-markers.md)
