@@ -4,6 +4,7 @@
 //! the resident size, so it is kept only while memory is plentiful. See `journal/memory.md`.
 
 use std::ffi::c_long;
+use std::sync::Mutex;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ const LOCAL_KEPT_MS: c_long = 1_000;
 const PLENTIFUL_SHARE: f64 = 0.65;
 /// A process is looked at often enough that, at this many bytes a second, it cannot fill its limit in between.
 const GROWTH_RATE_MAX: f64 = 100e9;
+/// Under a smaller limit no freed memory is kept. On a busy machine a look can come so late that it would fill the rest.
+const AMPLE_BYTES: u64 = 640 << 20;
 
 /// Keeps freed memory for `kept_ms` from now on, or if memory `is_short` returns it at once.
 pub fn set_retention(kept_ms: c_long, is_short: bool) {
@@ -26,25 +29,40 @@ pub fn release_freed_memory() {
     mimalloc::collect(true);
 }
 
-/// Runs `work`, and keeps no freed memory whenever the process has grown by a good part of `limit_bytes`.
+/// Runs `work`, and keeps no freed memory if `limit_bytes` is small, or whenever the process has grown by a good part of it.
 pub fn within<T>(limit_bytes: u64, work: impl FnOnce() -> T) -> T {
+    let (is_small, mut shortage) = (limit_bytes < AMPLE_BYTES, Shortage(false));
+    if is_small {
+        shortage.set(true);
+    }
     let threshold = resident_bytes() + (PLENTIFUL_SHARE * limit_bytes as f64) as u64;
     let period = Duration::from_secs_f64((limit_bytes as f64 / GROWTH_RATE_MAX).clamp(0.002, 1.0));
     std::thread::scope(|scope| {
         // Dropping the sender ends the watch, however the work ends.
         let (_working, ended) = channel::<()>();
         scope.spawn(move || {
-            let mut was_short = false;
             while ended.recv_timeout(period) == Err(RecvTimeoutError::Timeout) {
-                let is_short = resident_bytes() > threshold;
-                if std::mem::replace(&mut was_short, is_short) != is_short {
-                    set_retention(LOCAL_KEPT_MS, is_short);
+                let is_short = is_small || resident_bytes() > threshold;
+                if shortage.0 != is_short {
+                    shortage.set(is_short);
                 }
             }
-            set_retention(LOCAL_KEPT_MS, false);
+            shortage.set(false);
         });
         work()
     })
+}
+
+/// Whether one job is short of memory. The allocator has one setting for the process, so it keeps none while any job is.
+struct Shortage(bool);
+
+impl Shortage {
+    fn set(&mut self, is_short: bool) {
+        static SHORT_JOBS: Mutex<usize> = Mutex::new(0);
+        let mut jobs = SHORT_JOBS.lock().unwrap();
+        *jobs = *jobs + usize::from(is_short) - usize::from(std::mem::replace(&mut self.0, is_short));
+        set_retention(LOCAL_KEPT_MS, *jobs > 0);
+    }
 }
 
 /// Zero where the system does not tell.
