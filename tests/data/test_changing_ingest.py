@@ -228,7 +228,7 @@ def test_rows_without_keys_that_swap_their_kept_values_are_not_the_same_batch(ri
 
 @pytest.mark.parametrize("rival", ["reordered", "reordered with keys", "other rows"])
 def test_the_same_rows_in_two_orders_are_not_both_added_by_ingests_at_once(rig, monkeypatch, rival):
-    name, record, landed = rival.replace(" ", "-"), datasets.Vacancy.record, []
+    name, record, landed = "raced-" + rival.replace(" ", "-"), datasets.Vacancy.record, []
     reading = {"id_column" if "keys" in rival else "keep": "card"}
     rig.client.ingest(name, cards(rig, 5000), **reading)
 
