@@ -1,12 +1,15 @@
 """Lost copies come back, spare ones go, and no order of events loses a file."""
 
+import contextlib
 import shutil
 
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.storage import health, keys
 from kestrel.cluster.storage.copies import CopyList, Overtaken
+from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.manifest import Manifest
+from kestrel.cluster.storage.repair import Absences, Repair
 
 
 @pytest.fixture
@@ -164,3 +167,37 @@ def test_a_drained_node_holds_nothing_and_is_given_nothing(rig):
     rig.kestrel("drain", "node2", "--undo")
     rig.client.ingest("more", rig.points(8000))
     assert rig.on_disk("node2")
+
+
+def has_two_copies_without(rig, node: str) -> bool:
+    return all(len(set(nodes) - {node}) >= 2 for nodes in rig.listed().values())
+
+
+def test_a_repair_sends_nothing_to_a_node_that_has_just_been_drained(start_rig):
+    """The test is the sender, whose pass began before the drain."""
+    rig = start_rig(3)
+    rig.client.ingest("cards", rig.points(10))
+    ((name, (first, second)),) = rig.listed().items()
+    (third,) = rig.config.nodes.keys() - {first, second}
+    members = {node: member for node, member in membership.members(rig.etcd).items() if node != second}
+    disk = Disk(rig.config.nodes[first].dir)
+    stale = Repair(first, members, set(), Absences(0), disk, rig.config.store_client())
+    rig.kestrel("drain", third)
+    stale.tend(listed := copy_list(rig, name))
+    assert third not in listed.copies.nodes and not rig.path(third, name).exists()
+
+
+def test_a_spare_copy_is_not_given_up_for_one_on_a_node_that_has_just_been_drained(start_rig):
+    """The test is the stand-in, which decided before the drain and acts after it."""
+    rig = start_rig(3, maintenance_seconds=1000)
+    rig.client.ingest("cards", rig.points(10))
+    ((name, (first, second)),) = rig.listed().items()
+    (third,) = rig.config.nodes.keys() - {first, second}
+    plant(rig, name, first, third)
+    (listed := copy_list(rig, name)).add((members := membership.members(rig.etcd))[third])
+    disk = Disk(rig.config.nodes[third].dir)
+    stale = Repair(third, members, set(), Absences(0), disk, rig.config.store_client())
+    rig.kestrel("drain", first)
+    with contextlib.suppress(Overtaken):
+        stale.tend(listed)
+    assert has_two_copies_without(rig, first) and rig.path(third, name).exists()

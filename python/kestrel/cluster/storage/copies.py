@@ -1,8 +1,9 @@
 """The list of one file's copies, changed only by compare-and-swap."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 
-from kestrel.cluster.etcd import Clause, Etcd, Exists, Modified, Put
+from kestrel.cluster.etcd import Absent, Clause, Etcd, Exists, Modified, Put
 from kestrel.cluster.membership import is_unchanged
 from kestrel.cluster.storage import keys
 from kestrel.cluster.storage.manifest import Copies, DurableFile
@@ -44,9 +45,15 @@ class CopyList:
         """The node has no good copy, and is unlinking nothing."""
         self._swap(_without(self.copies.nodes, node), _without(self.copies.leaving, node))
 
-    def fence(self, node: str) -> None:
-        """From now until the node itself says otherwise, nobody counts on it or sends it the file."""
-        self._swap(_without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node))
+    def fence(self, node: str, staying: Iterable[str] = ()) -> None:
+        """From now until the node itself says otherwise, nobody counts on it or sends it the file.
+
+        It relies on the holders in `staying`. A drain of one of them, however recent, may rely on this copy in turn.
+        """
+        undrained = [Absent(keys.draining(other)) for other in staying]
+        self._swap(
+            _without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node), *undrained
+        )
 
     def _swap(self, nodes: tuple[str, ...], leaving: tuple[str, ...], *conditions: Clause) -> None:
         key = keys.copies(self.folder, self.file.name)

@@ -12,6 +12,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from kestrel import _native
+from kestrel.cluster.storage import keys
 from kestrel.cluster.storage.copies import CopyList
 from kestrel.cluster.storage.disk import Disk, State
 from kestrel.cluster.storage.health import hosts_of
@@ -118,6 +119,8 @@ class Repair:
         targets = self._targets(listed.copies)
         for target in random.sample(targets, min(len(targets), _TARGETS_TRIED)):
             _native.failpoint("repair.before_copy")
+            if listed.etcd.get(keys.draining(target), fast=True):
+                continue  # It was drained after this pass began.
             try:
                 self.client.copy(self.members[target].peer, str(listed), listed.file.checksum, sources)
             except _native.StoreError as failure:
@@ -147,7 +150,7 @@ class Repair:
 
     def _remove(self, listed: CopyList) -> None:
         # Fenced anew even if it is already: an earlier, unanswered request may yet lift that fence.
-        listed.fence(self.node)
+        listed.fence(self.node, self._staying(set(listed.copies.nodes) - {self.node}))
         self.disk.delete(str(listed))
         listed.strike(self.node)
         log.info("removed a spare copy of %s", listed)
