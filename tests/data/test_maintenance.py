@@ -201,3 +201,32 @@ def test_a_spare_copy_is_not_given_up_for_one_on_a_node_that_has_just_been_drain
     with contextlib.suppress(Overtaken):
         stale.tend(listed)
     assert has_two_copies_without(rig, first) and rig.path(third, name).exists()
+
+
+def with_a_stand_in(start_rig, **settings):
+    """One file, its first holder, which is down, and its two others. Nothing scrubs them."""
+    rig = start_rig(3, scrub_mib_per_second=0, **settings)
+    rig.client.ingest("cards", rig.points(1000))
+    ((name, (first, _)),) = rig.listed().items()
+    rig.kill(first)
+    rig.until(rig.is_settled)
+    return rig, name, first, sorted(rig.config.nodes.keys() - {first})
+
+
+def test_a_drain_does_not_count_on_a_corrupt_copy(start_rig):
+    rig, name, first, others = with_a_stand_in(start_rig)
+    rig.flip_a_bit(others[0], name)
+    rig.kestrel("drain", first)
+    assert {rig.path(node, name).read_bytes() for node in others} == {rig.path(first, name).read_bytes()}
+
+
+def test_a_drain_says_so_if_the_last_good_copy_is_on_a_node_that_is_down(start_rig):
+    rig, name, first, others = with_a_stand_in(start_rig, stall_seconds=2)
+    for node in others:
+        rig.flip_a_bit(node, name)
+    refused = rig.kestrel("drain", first, check=False)
+    assert refused.returncode == 7 and "of dataset cards" in refused.stderr
+    rig.cluster.up(first)
+    rig.until(lambda: first in membership.members(rig.etcd))
+    rig.kestrel("drain", first)
+    assert has_two_copies_without(rig, first)

@@ -3,11 +3,15 @@
 import time
 from collections.abc import Callable
 
+from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged, write_offs
 from kestrel.cluster.storage import catalog, health, keys, orphans
-from kestrel.cluster.storage.manifest import COPY_COUNT
+from kestrel.cluster.storage.failures import is_loss
+from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
+from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
 
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
@@ -17,11 +21,12 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     """Returns when nothing depends on `node`. It gets no new files until `undrain`.
 
     The nodes do the work, so it goes on if this call is interrupted. `progress` hears how many files,
-    ingests and jobs are still in the way.
+    ingests and jobs are still in the way. Raises `UnavailableError` if some files stay out of their reach.
     """
     config.node(node)
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
+    others, patience = _OtherCopies(config.store_client()), _Patience(config.settings.stall_seconds)
     while True:
         _check_not_undone(etcd, node, mark)
         (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
@@ -32,9 +37,12 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
             if mark.created == mark.modified:  # No other drain of this node has been promised anything.
                 etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
             raise
-        held = [file for _, _, file in health.all_files(etcd) if node in file.nodes]
-        left = len(under_way) + sum(len(health.hosts_of(file.nodes, staying)) < COPY_COUNT for file in held)
-        if not left:
+        held = [(folder, owner, file) for folder, owner, file in health.all_files(etcd) if node in file.nodes]
+        short = [each for each in held if len(health.hosts_of(each[2].nodes, staying)) < COPY_COUNT]
+        spoilt = [] if short or under_way else others.spoilt(held, staying)
+        members = membership.members(etcd)
+        patience.check(node, spoilt + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
+        if not (left := len(under_way) + len(short) + len(spoilt)):
             _check_no_orphans(etcd, node)
             _wait_until_noted(config, etcd, config.node(node).host)
             return _check_not_undone(etcd, node, mark)
@@ -50,6 +58,61 @@ def undrain(config: Config, etcd: Etcd, node: str) -> None:
 
 class _TooFewHosts(UnavailableError):
     """Without the node, two copies would have nowhere to go."""
+
+
+class _OtherCopies:
+    """Has the copies that are to stay read through. They may be older than the drain, and have been damaged since."""
+
+    def __init__(self, client: _native.StoreClient) -> None:
+        self._client = client
+        #: Each a node and a path.
+        self._good: set[tuple[str, str]] = set()
+        #: These are taken at the catalog's word, since one cut link must not stop a drain.
+        self._silent: set[str] = set()
+
+    def spoilt(self, files: health.Files, staying: dict[str, membership.Member]) -> health.Files:
+        """Those that too few hosts can read. The store sets a corrupt copy aside, so its node then has it rebuilt."""
+
+        def is_whole(each: tuple[str, str, DurableFile]) -> bool:
+            folder, _, file = each
+            holders = [staying[node] for node in file.nodes if node in staying]
+            return len({m.host for m in holders if self._may_hold(m, folder, file)}) >= COPY_COUNT
+
+        verdicts = in_parallel(is_whole, files, NODES_ASKED_AT_ONCE)
+        return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
+
+    def _may_hold(self, member: membership.Member, folder: str, file: DurableFile) -> bool:
+        if member.name in self._silent or (member.name, file.path(folder)) in self._good:
+            return True
+        try:
+            if self._client.verify(member.peer, file.path(folder)).checksum != file.checksum:
+                return False
+        except _native.StoreError as error:
+            if is_loss(error) or error.kind == "disk":
+                return False
+            self._silent.add(member.name)
+        else:
+            self._good.add((member.name, file.path(folder)))
+        return True
+
+
+class _Patience:
+    """Ends the wait for files that the nodes may never mend, once their number has not fallen for `seconds`."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds, self._count, self._since = seconds, 0, 0.0
+
+    def check(self, node: str, files: health.Files) -> None:
+        if not self._count or len(files) < self._count:
+            self._since = time.monotonic()
+        self._count = len(files)
+        if files and time.monotonic() - self._since > self._seconds:
+            _, owner, file = files[0]
+            raise UnavailableError(
+                f"{node} is not drained: {file.name} of {owner} is on {' and '.join(file.nodes)}, and too few of "
+                f"them are up and can read it. Keep the disk of {node}, start or mend those nodes, and drain it "
+                "again; if the file is gone for good, first drop its batch or delete its job"
+            )
 
 
 def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:

@@ -1,0 +1,14 @@
+# `drain` counted corrupt copies, and waited for ever for lost ones
+
+**How it showed.** A node was down, and its file had been copied to a stand-in. Both other copies were then damaged. `drain` said that the node
+could be switched off, though its disk had the last good copy. Had the damage been known, `drain` would have waited for ever, in silence.
+
+**Cause.** It counted the catalog's lists of copies. Repair reads a file through when it moves it, but nothing reads one that needs no move.
+
+**Fix.** Before it returns, `drain` has the other holders read through each file that the node is still listed for. A corrupt copy is thereby set aside,
+and rebuilt. If files stay damaged, or have no holder that is up, and their number has not fallen for `stall_seconds`, it exits with 7 and names one.
+A holder that does not answer the client is taken at the catalog's word, as before, so that a cut link stops no drain.
+
+**Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/data/test_maintenance.py`.
+
+**Cost.** The drain of a node that is down has both other copies of its files read once, where they lie. One that is up is listed for few files by then.
