@@ -236,6 +236,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### `verify`
 
 - [`verify` failed once a host was appended](bug-verify-appended-host.md)
+- [`verify` passed neighbours that were no ids, and broke down on other malformed columns](bug-verify-cast-columns.md)
 - [`verify` named whichever fault a worker found first](bug-verify-first-error.md)
 - [One full disk ended `verify` with exit 1](bug-verify-full-disk.md)
 - [`verify` passed kept values of another type](bug-verify-kept-types.md)

@@ -308,3 +308,59 @@ def test_an_id_that_input_and_result_both_repeat_is_caught(tmp_path, monkeypatch
         pq.write_table(rows.slice(start, 104 // files), out / f"{number}.parquet")
     with pytest.raises(WrongResultError, match="id 0 is in the input twice"):
         check_folder([points], out, 1, check.Effort(sample), queries=queries)
+
+
+def rewritten(scored, out, spoil=lambda table: table, **fields) -> list[str]:
+    """The command that verifies a copy of the result, in one file. A field that is None leaves the report."""
+    out.mkdir()
+    pq.write_table(spoil(pq.read_table(scored / "out")), out / "rows.parquet")
+    report = json.loads((scored / "out" / "_report.json").read_text()) | fields
+    report = {name: value for name, value in report.items() if value is not None}
+    (out / "_report.json").write_text(json.dumps(report))
+    return ["verify", str(scored / "in"), str(out), "--rows=1", "--top=0"]
+
+
+def changed(name: str, kind: pa.DataType, change=lambda value: value):
+    """Gives a column another type, and changes its value in one row."""
+
+    def spoil(table: pa.Table) -> pa.Table:
+        values = table[name].cast(kind).to_pylist()
+        values[9000] = change(values[9000])
+        return table.set_column(table.column_names.index(name), name, pa.array(values, kind))
+
+    return spoil
+
+
+MALFORMED = {
+    "half a neighbour": changed("neighbors", pa.list_(pa.float64()), lambda row: [n + 0.5 for n in row]),
+    "narrow neighbours": changed("neighbors", pa.list_(pa.int32())),
+    "neighbours in words": changed("neighbors", pa.list_(pa.string())),
+    "finer distances": changed("distances", pa.list_(pa.float64()), lambda row: [d + 1e-12 for d in row]),
+    "scores in words": changed("score", pa.string()),
+    "a null id": changed("id", pa.int64(), lambda _: None),
+    "a negative id": changed("id", pa.int64(), lambda _: -7),
+    "no lists": lambda table: table.set_column(1, "neighbors", table["id"]),
+    "no distances": lambda table: table.drop_columns("distances"),
+    "two scores": lambda table: table.append_column("score", table["score"]),
+}
+
+
+@pytest.mark.parametrize("fault", MALFORMED)
+def test_a_malformed_column_is_caught(scored, tmp_path, fault):
+    assert cli.main(rewritten(scored, tmp_path / "out", MALFORMED[fault])) == WrongResultError.exit_code
+
+
+@pytest.mark.parametrize("k", [None, "5"])
+def test_a_report_without_its_k_is_caught(scored, tmp_path, k):
+    assert cli.main(rewritten(scored, tmp_path / "out", k=k)) == WrongResultError.exit_code
+
+
+def test_distances_that_were_only_widened_pass(scored, tmp_path):
+    assert cli.main(rewritten(scored, tmp_path / "out", changed("distances", pa.list_(pa.float64())))) == 0
+
+
+def test_a_negative_neighbour_does_not_pass_for_a_high_id(tmp_path):
+    case = Case(tmp_path, cloud(50))
+    case.neighbors = case.neighbors.astype(np.int64)
+    with pytest.raises(WrongResultError, match="lists -"):
+        case.check()

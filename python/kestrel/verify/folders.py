@@ -1,5 +1,6 @@
 """Checks a folder of results against input files, in this process."""
 
+import contextlib
 import dataclasses
 import json
 import os
@@ -22,7 +23,7 @@ from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
 from kestrel.verify.kept import check_kept
 from kestrel.verify.links import check_links, check_neighbors_exist
-from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, vectors_of
+from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
 
 _PIECE_ROWS = 1 << 18
@@ -146,7 +147,9 @@ def check_folder(
     and distances are taken to be Euclidean.
     """
     files = local_files(inputs), local_files(queries)
-    results, report = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS), _report(out)
+    if report := _report(out):
+        _check_layout(out, report)
+    results = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS)
     if report:
         claims = Claims.of(report)
     else:
@@ -162,7 +165,7 @@ def check_folder(
     points, asked = (_pieces(paths, list(columns)) for paths in files)
     if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
         points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
-    _check_id_types(points + asked, results)
+    _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces, columns[0])
     rows = asked or points
@@ -241,10 +244,28 @@ def _refuse_repeated_keys(pieces: list[Piece], id_column: str) -> None:
         raise WrongResultError(f"{repeat}; {keys.REMEDY}")
 
 
-def _check_id_types(points: list[Piece], results: list[Piece]) -> None:
+def _check_layout(out: str | os.PathLike, report: dict) -> None:
+    """A folder that has a report is a result, so what it lacks is damage, and no mistake in the command."""
+    if not isinstance(report.get("k"), int):
+        raise WrongResultError(f"the report of {out} does not say what k is")
+    for path in _files(Path(out)):
+        with contextlib.suppress(pa.ArrowException):  # `_pieces` says why it cannot be read.
+            names = pq.read_schema(path).names
+            for name in (name for name in [*RESULT_COLUMNS, *names] if names.count(name) != 1):
+                raise WrongResultError(f"{path} has {names.count(name) or 'no'} columns called {name!r}")
+
+
+def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool) -> None:
+    """Without a report another program may have written the lists, in any type of integer."""
     given, answered = ({piece.id_type for piece in pieces if piece.rows} for pieces in (points, results))
-    if len(given) == 1 and None not in given and (others := answered - given):
+    if len(given) != 1 or None in given:
+        return
+    if others := answered - given:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the result")
+    paths = {piece.path for piece in results if piece.rows and has_report}
+    listed = {item_type(pq.read_schema(path).field("neighbors").type) for path in paths}
+    if others := listed - given - {pa.null()}:
+        raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the lists")
 
 
 def _pieces(

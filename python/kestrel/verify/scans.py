@@ -173,6 +173,7 @@ class Summary(NamedTuple):
 def result_rows(piece: Piece, k: int, has_scores: bool) -> Iterator[Rows]:
     """The rows of a piece of the result, a batch at a time."""
     for batch in piece.batches():
+        _check_types(batch, has_scores)
         scores, reasons = np.ones(len(batch), np.float32), np.zeros(len(batch), np.int32)
         if has_scores:
             if absent := [name for name in SCORE_COLUMNS if name not in batch.schema.names]:
@@ -183,9 +184,48 @@ def result_rows(piece: Piece, k: int, has_scores: bool) -> Iterator[Rows]:
             reasons = (
                 pc.index_in(batch["reason"].cast(pa.string()), pa.array(REASONS)).fill_null(-1).to_numpy()
             )
-        # A negative neighbour wraps around to an id that a signed input cannot have.
-        neighbors = _matrix(batch, 1, k).astype(np.uint64, copy=False)
-        yield Rows(_ids(batch), neighbors, _matrix(batch, 2, k), scores, reasons)
+        ids, neighbors, given = _ids(batch), _matrix(batch, 1, k), _matrix(batch, 2, k)
+        if neighbors.dtype.kind == "i" and neighbors.min(initial=0) < 0:
+            row, rank = np.argwhere(neighbors < 0)[0]
+            raise WrongResultError(f"id {ids[row]} lists {neighbors[row, rank]}, which is not in the input")
+        with np.errstate(over="ignore"):
+            distances = given.astype(np.float32, copy=False)
+        if given.dtype != np.float32 and (is_finer := (distances != given).any(axis=1)).any():
+            raise WrongResultError(f"the row of id {ids[is_finer][0]} has a distance that is no float32")
+        yield Rows(ids, neighbors.astype(np.uint64, copy=False), distances, scores, reasons)
+
+
+def item_type(kind: pa.DataType) -> pa.DataType:
+    """Of the values in a list, however they are encoded. The null type for what is no list."""
+    is_list = hasattr(kind, "value_field")
+    return _decoded(kind.value_type) if is_list else pa.null()
+
+
+def _decoded(kind: pa.DataType) -> pa.DataType:
+    return kind.value_type if pa.types.is_dictionary(kind) else kind
+
+
+def _check_types(batch: pa.RecordBatch, has_scores: bool) -> None:
+    """A cast to the expected type would mend some wrong values, and break down on others."""
+
+    def is_number(kind: pa.DataType) -> bool:
+        return pa.types.is_floating(kind) or pa.types.is_integer(kind)
+
+    kinds = dict(zip(batch.schema.names, batch.schema.types, strict=True))
+    verdicts = {"id": pa.types.is_integer(_decoded(kinds["id"])) or pa.types.is_decimal(kinds["id"])}
+    for name, is_right in (("neighbors", pa.types.is_integer), ("distances", is_number)):
+        # Lists that are all empty may have no type of item.
+        verdicts[name] = is_right(item_type(kinds[name])) or kinds[name] == pa.list_(pa.null())
+    if has_scores and "score" in kinds:
+        verdicts["score"] = is_number(kinds["score"])
+    if has_scores and "reason" in kinds:
+        verdicts["reason"] = not pa.types.is_nested(kinds["reason"])
+    for name in (name for name, is_right in verdicts.items() if not is_right):
+        raise WrongResultError(f"the column {name!r} of the result holds {kinds[name]}")
+    if batch["id"].null_count:
+        raise WrongResultError("a row of the result has no id")
+    if len(batch) and (least := pc.min(batch["id"].cast(_decoded(kinds["id"]))).as_py()) < 0:
+        raise WrongResultError(f"id {least} is not in the input")
 
 
 def summarize_result(piece: Piece, claims: Claims, draw: Draw) -> Summary:
