@@ -239,6 +239,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`verify` passed neighbours that were no ids, and broke down on other malformed columns](bug-verify-cast-columns.md)
 - [`verify` named whichever fault a worker found first](bug-verify-first-error.md)
 - [One full disk ended `verify` with exit 1](bug-verify-full-disk.md)
+- [`verify` hung on links in a result, and took a matrix beside it for rows](bug-verify-listed-more-than-readers.md)
 - [`verify` passed kept values of another type](bug-verify-kept-types.md)
 - [`verify` killed the workers of small nodes](bug-verify-memory.md)
 - [`verify` crashed while loading arrays on threads](bug-verify-np-load.md)

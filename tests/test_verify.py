@@ -364,3 +364,13 @@ def test_a_negative_neighbour_does_not_pass_for_a_high_id(tmp_path):
     case.neighbors = case.neighbors.astype(np.int64)
     with pytest.raises(WrongResultError, match="lists -"):
         case.check()
+
+
+@pytest.mark.parametrize("stranger", ["link to itself", "broken link", "matrix"])
+def test_what_readers_pass_over_in_a_result_is_passed_over(scored, tmp_path, stranger):
+    command = rewritten(scored, out := tmp_path / "out")
+    if stranger == "matrix":
+        np.save(out / "top.npy", np.arange(5))
+    else:
+        (out / "latest.parquet").symlink_to("." if stranger == "link to itself" else "gone")
+    assert cli.main(command) == 0

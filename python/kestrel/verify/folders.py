@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import kept_files, keys
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
-from kestrel.io.lake.listing import RAW_TYPES, SUFFIXES, local_files, partition_values
+from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
 from kestrel.verify.brute_force import unit_vectors
 from kestrel.verify.check import Effort, Verdict, check, spread_on_threads
@@ -26,6 +26,7 @@ from kestrel.verify.links import check_links, check_neighbors_exist
 from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, item_type, vectors_of
 from kestrel.verify.shuffle import LocalScratch
 
+_PARQUET_SUFFIXES = set(SUFFIXES) - set(MATRIX_SUFFIXES)
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
@@ -287,15 +288,20 @@ def _pieces(
     return pieces
 
 
-def _files(path: Path) -> Iterator[Path]:
+def _files(path: Path, seen: set[Path] | None = None) -> Iterator[Path]:
+    """A file, or the rows in a result's folder. Like its readers, this enters no folder twice, as links would have it."""
     if not path.exists():
         raise NotFoundError(f"{path} does not exist; check the path")
     if not path.is_dir():
         yield path
         return
-    for child in sorted(path.iterdir()):
-        if child.name[0] not in "._" and (child.is_dir() or child.suffix.lower() in SUFFIXES):
-            yield from _files(child)
+    seen = seen or {path.resolve()}
+    for child in sorted(child for child in path.iterdir() if child.name[0] not in "._"):
+        if child.is_dir() and child.resolve() not in seen:
+            seen.add(child.resolve())
+            yield from _files(child, seen)
+        elif child.is_file() and child.suffix.lower() in _PARQUET_SUFFIXES:
+            yield child
 
 
 def _mapped(path: Path) -> np.ndarray:
