@@ -193,6 +193,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
 - [Two runs shared one stage, and committed a part or a mixture](bug-shared-stage.md)
+- [The folders that were made for a durable result were not synced](bug-new-parents-not-synced.md)
 - [On Ray, new input got the old result](bug-stale-result-on-ray.md)
 - [Files that Spark had never committed were read as input](bug-uncommitted-spark-files.md)
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)

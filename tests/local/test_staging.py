@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
+from kestrel.io.lake import store
 
 OPTIONS = ["--keep=card", "--regions=3", "--quiet"]
 
@@ -141,3 +142,15 @@ def test_a_list_that_cannot_be_written_whole_is_not_left_in_part(tmp_path, comma
     assert stat.S_IMODE(path.stat().st_mode) == (
         0o640 if earlier else stat.S_IMODE((tmp_path / "in.parquet").stat().st_mode)
     )
+
+
+@pytest.mark.parametrize("writer", ["knn --fsync", "a worker on Ray"])
+def test_the_folders_that_are_made_for_a_durable_result_are_durable_too(tmp_path, monkeypatch, writer):
+    synced, fsync, out = set(), os.fsync, tmp_path / "new" / "2026" / "03" / "out"
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino) or fsync(file))
+    if writer == "knn --fsync":
+        assert cli.main(["knn", points(tmp_path / "in.parquet"), str(out), "--fsync", *OPTIONS]) == 0
+    else:
+        store.put(f"{out}/rows", b"")
+    holders = [folder for folder in out.parents if folder.is_relative_to(tmp_path)]
+    assert [folder for folder in holders if folder.stat().st_ino not in synced] == []

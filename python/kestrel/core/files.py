@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import secrets
 import stat
@@ -28,6 +29,14 @@ def sync(*paths: str | Path) -> None:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+
+
+def sync_parents(path: Path) -> None:
+    """Makes the way to `path` durable, since any folder on it may be new. One that this user cannot read is left out."""
+    parents = (path.parent.resolve() / path.name).parents
+    for folder in itertools.takewhile(lambda each: each.stat().st_dev == parents[0].stat().st_dev, parents):
+        with contextlib.suppress(PermissionError):
+            sync(folder)
 
 
 def write_durably(path: Path, text: str) -> None:

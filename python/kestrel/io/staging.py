@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from kestrel import _native
-from kestrel.core.files import sync
+from kestrel.core.files import sync, sync_parents
 from kestrel.core.parallel import in_parallel
 from kestrel.core.private_folder import PrivateFolder
 from kestrel.core.result_format import REPORT_NAME
@@ -135,6 +135,7 @@ def _publish(stage: PrivateFolder, out: Path, fsync: bool) -> None:
         raise _disturbed(out)
     if fsync:
         sync(out.parent)
+        sync_parents(out.parent)
 
 
 def _stage_for_bucket(url: str) -> Iterator[Path]:

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.core import extras
-from kestrel.core.files import sync
+from kestrel.core.files import sync, sync_parents
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
@@ -433,7 +433,7 @@ class _Disk:
             try:
                 if not path.parent.exists():
                     path.parent.mkdir(parents=True, exist_ok=True)
-                    sync(path.parent.parent)
+                    sync_parents(path.parent)
                 draft.write_bytes(data.read_bytes() if isinstance(data, Path) else data)
                 sync(draft)
                 (os.replace if may_replace else os.link)(draft, path)
