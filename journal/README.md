@@ -317,6 +317,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)
+- [`orphans copy` left part of a copy, and synced nothing](bug-orphan-copied-in-part.md)
 - [A job began again from round 0 if the plan's receipt was lost](bug-lost-plan-receipt.md)
 - [A job went on beside the files of another plan](bug-second-plan-in-one-folder.md)
 - [A task that hung on every worker gave no reason, and took hours to fail](bug-task-hung-on-every-worker.md)

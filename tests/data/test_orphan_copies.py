@@ -1,15 +1,18 @@
 """An orphan may be acknowledged data, so its copies are scrubbed and rebuilt while it waits for a person."""
 
 import contextlib
+import resource
 import shutil
 from dataclasses import replace
 
 import pyarrow.parquet as pq
 import pytest
+from kestrel import cli
 from kestrel.cluster import membership
 from kestrel.cluster.storage import keys, labels, orphan_copies
 from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.errors import DataLostError
 
 POINTS = 500
 
@@ -129,6 +132,30 @@ def test_the_copy_of_an_orphan_that_has_lost_a_file_does_not_pass_for_whole(star
         rig.path(node, orphan.name).unlink()
     reply = rig.kestrel("orphans", "copy", orphan.folder, rig.folder / "out", check=False)
     assert reply.returncode and "lacks 1 of" in reply.stderr
+
+
+def test_the_copy_of_an_orphan_leaves_no_short_file_and_can_be_repeated(start_rig):
+    orphan = Orphaned(rig := start_rig(2, lease_seconds=4, scrub_mib_per_second=0))
+    command = [
+        "orphans",
+        "copy",
+        orphan.folder,
+        str(out := rig.folder / "out"),
+        f"--cluster={rig.cluster.file}",
+    ]
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (len(orphan.good) // 2, limits[1]))
+    try:
+        code = cli.main(command)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert code and not list(rig.folder.glob("*out*"))
+    assert cli.main(command) == 0 and len(pq.read_table(out)) == POINTS
+
+    shutil.rmtree(out)
+    for node in orphan.holders:
+        rig.flip_a_bit(node, orphan.name)
+    assert cli.main(command) == DataLostError.exit_code
 
 
 def test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good(start_rig):

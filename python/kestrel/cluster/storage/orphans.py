@@ -8,8 +8,11 @@ proof that its files exist: the disks are asked. See journal/backup.md.
 """
 
 import contextlib
+import os
+import secrets
+import shutil
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -22,6 +25,7 @@ from kestrel.cluster.storage.failures import explain, is_loss
 from kestrel.cluster.storage.labels import batch_in, job_in
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, Result
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
+from kestrel.core.files import sync, sync_parents
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
 
@@ -235,20 +239,32 @@ def write_off(config: Config, etcd: Etcd, host: str) -> None:
 def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
     """Writes its Parquet files into the new folder `out`, and returns how many there were.
 
-    It then raises `DataLostError` if the label names more.
+    The folder appears whole and durable, since the orphan may be discarded next. It then raises `DataLostError`
+    if a file is corrupt, or the label names more.
     """
-    if out.exists():
+    if os.path.lexists(out):
         raise ConflictError(f"{out} exists: choose another folder")
-    out.mkdir(parents=True)
     client, members = config.store_client(), membership.members(etcd)
     files = {
         key: nodes
         for key, nodes in _holders(config, members, orphan.folder, orphan.nodes).items()
         if key[0].endswith(".parquet")
     }
-    for (path, checksum), nodes in files.items():
-        peers = [members[node].peer for node in nodes if node in members]
-        (out / Path(path).name).write_bytes(client.get(peers, path, checksum))
+    corrupt = []
+    with _appearing_whole(out) as stage:
+        for (path, checksum), nodes in files.items():
+            try:
+                data = client.get([members[node].peer for node in nodes], path, checksum)
+            except StoreError as error:
+                if not is_loss(error):
+                    raise explain(f"cannot copy {path}", [error]) from None
+                corrupt.append(path)
+            else:
+                (stage / Path(path).name).write_bytes(data)
+    if corrupt:
+        raise DataLostError(
+            f"{out} lacks {corrupt[0]}, of which no node that is up has a good copy: start every host, and copy it again"
+        )
     if label := etcd.get(keys.label(orphan.folder)):
         named = [f for f in Manifest.decode(label.value["manifest"]).files if f.name.endswith(".parquet")]
         if missing := sum((file.path(orphan.folder), file.checksum) not in files for file in named):
@@ -257,6 +273,19 @@ def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
                 "is up and has reported: start every host, and copy it again"
             )
     return len(files)
+
+
+@contextlib.contextmanager
+def _appearing_whole(out: Path) -> Iterator[Path]:
+    """Yields a hidden folder, which becomes `out` if the block succeeds."""
+    (stage := out.with_name(f".{out.name}.partial-{secrets.token_hex(8)}")).mkdir(parents=True)
+    try:
+        yield stage
+        sync(*stage.iterdir(), stage)
+        stage.rename(out)
+        sync_parents(out)
+    finally:
+        shutil.rmtree(stage, ignore_errors=True)
 
 
 def is_second_copy(etcd: Etcd, label: dict) -> bool:
