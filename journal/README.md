@@ -203,6 +203,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 - [`status` counted the copies of a host that had just been lost](bug-status-trusted-a-lease.md)
 - [`status` counted files that had gone from under a running node](bug-status-counted-vanished-files.md)
+- [`status` showed healthy nodes as silent on a crowded machine](bug-crowded-nodes-shown-silent.md)
 - [A job committed copies on a host that had just been lost](bug-commit-counted-a-silent-holder.md)
 - [The copies of orphans were neither counted nor repaired](bug-status-vouched-for-orphans.md)
 - [Orphans were not scrubbed](bug-orphans-not-scrubbed.md)

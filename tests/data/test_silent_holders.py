@@ -6,7 +6,7 @@ import json
 import os
 import signal
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 
 import pytest
@@ -190,8 +190,8 @@ def test_a_flood_of_requests_shares_a_few_inventories(start_rig, monkeypatch):
     """The first is held up until all the others wait, and none of those may have its answer."""
     rig = start_rig(1)
     node, begun, may_end = rig.config.nodes["node0"], [], threading.Event()
-    page = inventory.Inventory(node, DiskProof(rig.config, node)).page
     monkeypatch.setattr(inventory, "_PATIENCE_SECONDS", 600)
+    page = inventory.Inventory(node, DiskProof(rig.config, node)).page
     monkeypatch.setattr(inventory, "pack", lambda _: begun.append(0) or may_end.wait() and str(len(begun)))
     with ThreadPoolExecutor(41) as pool:
         first = pool.submit(page, b"")
@@ -208,3 +208,15 @@ def test_status_knows_at_once_of_a_flipped_bit(start_rig):
     name, holders = min(rig.listed().items())
     rig.flip_a_bit(holders[0], name)
     assert status_of_a_whole_cluster(rig)["short_of_copies"]
+
+
+def test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent(start_rig, monkeypatch):
+    """Its pause is many times the usual patience, as when hundreds of nodes share a machine."""
+    rig = start_rig(1)
+    crowd = {name: replace(node, cores=1000 * os.cpu_count()) for name, node in rig.config.nodes.items()}
+    monkeypatch.setattr(inventory, "_PATIENCE_SECONDS", 0.1)
+    with ThreadPoolExecutor(1) as pool:
+        with frozen(rig, "node0"):
+            asking = pool.submit(inventory.ask, replace(rig.config, nodes=crowd), ["node0"])
+            wait([asking], timeout=1)
+        assert asking.result()["node0"] is not None

@@ -72,7 +72,7 @@ class NodeProcess:
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
             census.SEEN_PATH: lambda body: census.answer(fence, body),
-            inventory.PATH: inventory.Inventory(node, self._proof).page,
+            inventory.PATH: inventory.Inventory(node, self._proof, config.oversubscription).page,
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page, shared=[inventory.PATH])
         keep_running("supervisor", self._watch_supervisor, self._stop)

@@ -19,7 +19,7 @@ from kestrel.errors import KestrelError, UnavailableError
 
 #: Where a node serves its inventory.
 PATH = "/inventory"
-#: A node that takes longer does not vouch for its copies.
+#: A node that takes longer does not vouch for its copies. It is stretched where nodes share a machine's cores.
 _PATIENCE_SECONDS = 5.0
 #: However often it is asked, a node rests for this long between two inventories.
 _REST_SECONDS = 0.1
@@ -30,8 +30,9 @@ Inventories = dict[str, dict[str, set[str]] | None]
 class Inventory:
     """One node's. It is taken after the request for it came, and all requests that waited for it share it."""
 
-    def __init__(self, node: Node, proof: DiskProof) -> None:
+    def __init__(self, node: Node, proof: DiskProof, oversubscription: float = 1.0) -> None:
         self._files, self._proof = node.dir / "files", proof
+        self._patience = _PATIENCE_SECONDS * oversubscription
         self._lock = threading.Lock()
         self._began = self._ended = float("-inf")
         self._answer: str | None = None
@@ -39,7 +40,7 @@ class Inventory:
     def page(self, _: bytes) -> str:
         """The names of the files, by folder and packed. Raises `UnavailableError` if the disk cannot be read."""
         asked = time.monotonic()
-        if not self._lock.acquire(timeout=_PATIENCE_SECONDS):
+        if not self._lock.acquire(timeout=self._patience):
             raise UnavailableError("its disk is stuck")
         try:
             if self._began <= asked:
@@ -67,11 +68,11 @@ class Inventory:
 
 def ask(config: Config, nodes: Collection[str]) -> Inventories:
     """A node of an earlier release is left out, as is one that this configuration does not have."""
-    answers = {}
+    answers, patience = {}, _PATIENCE_SECONDS * config.oversubscription
 
     def ask_one(node: Node) -> None:
         try:
-            text = web.fetch(config, (node.address, node.metrics_port), PATH, timeout=_PATIENCE_SECONDS)
+            text = web.fetch(config, (node.address, node.metrics_port), PATH, timeout=patience)
             answers[node.name] = {folder: set(names) for folder, names in unpack(text).items()}
         except web.NoSuchPage:
             pass
