@@ -1,7 +1,7 @@
 # `verify` passed neighbours that were no ids, and broke down on other malformed columns
 
-**How it showed.** A result that listed the neighbour 41.5 was verified, as were lists in a narrower type than the ids, negative neighbours
-that wrap around to unsigned ids, and distances that differ only beyond float32. A null or negative id, text in place of numbers, a column twice, or a report
+**How it showed.** A result that listed the neighbour 41.5 was verified, as were lists in a narrower type than the ids, and negative neighbours
+that wrap around to unsigned ids. A null or negative id, text in place of numbers, a column twice, or a report
 without `k` gave exit 1, and a missing column exit 3. Right distances that had been widened to float64 were refused, for their scores.
 
 **Cause.** The columns were cast to the expected types before anything looked at them.

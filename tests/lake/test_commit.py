@@ -378,6 +378,27 @@ def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, 
     assert not store.head(url)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts can have no condition")
+def test_a_large_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(s3, monkeypatch):
+    import obstore
+
+    store.put(url := "s3://lake/out/rows", bytes(33 << 20))
+    open_writer = obstore.open_writer
+
+    class Overtaken:
+        def __init__(self, *arguments, **options):
+            self._writer = open_writer(*arguments, **options)
+            self.write = self._writer.write
+
+        def close(self):
+            store.delete(url)
+            self._writer.close()
+
+    monkeypatch.setattr(obstore, "open_writer", Overtaken)
+    store.brand(url)
+    assert not store.head(url)
+
+
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):
     """It has deleted the rival's rows, but not its tombstone, whose name sorts before the result's."""
 
