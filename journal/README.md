@@ -212,6 +212,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)
 - [A deletion by an earlier release looked just like damage](bug-deletions-without-tombstones.md)
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
+- [`drain` waited for ever, in silence, if no node would take a file](bug-drain-waited-for-room.md)
 - [`drain` counted corrupt copies, and waited for ever for lost ones](bug-drain-counted-corrupt-copies.md)
 - [A stand-in gave up its copies for those of a node that had just been drained](bug-spare-removed-after-a-drain.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)

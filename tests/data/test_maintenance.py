@@ -11,6 +11,8 @@ from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.manifest import Manifest
 from kestrel.cluster.storage.repair import Absences, Repair
 
+DRAIN_SECONDS = 120
+
 
 @pytest.fixture
 def rig(start_rig):
@@ -230,3 +232,15 @@ def test_a_drain_says_so_if_the_last_good_copy_is_on_a_node_that_is_down(start_r
     rig.until(lambda: first in membership.members(rig.etcd))
     rig.kestrel("drain", first)
     assert has_two_copies_without(rig, first)
+
+
+def test_a_drain_ends_if_no_node_will_take_a_file(start_rig):
+    rig = start_rig(3, stall_seconds=1)
+    rig.client.ingest("cards", rig.points(10))
+    ((first, _),) = rig.listed().values()
+    rig.arm("repair.before_copy", "always enospc")
+    with rig.cluster.popen("drain", first) as drain:
+        try:
+            assert drain.wait(DRAIN_SECONDS) == 7 and "no other node has taken" in drain.stderr.read()
+        finally:
+            drain.kill()

@@ -15,6 +15,15 @@ from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
 
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
+#: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
+_STALLS_MAX = 10
+_UNREADABLE = (
+    "too few of them are up and can read it. Start or mend those nodes, and drain it again; "
+    "if the file is gone for good, first drop its batch or delete its job"
+)
+_NOT_TAKEN = (
+    "no other node has taken it. They keep trying: see `kestrel status`, free some disks, and drain it again"
+)
 
 
 def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None] = lambda _: None) -> None:
@@ -26,7 +35,9 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
     config.node(node)
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
-    others, patience = _OtherCopies(config.store_client()), _Patience(config.settings.stall_seconds)
+    others, stall_seconds = _OtherCopies(config.store_client()), config.settings.stall_seconds
+    for_holders = _Patience(node, stall_seconds, _UNREADABLE)
+    for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
     while True:
         _check_not_undone(etcd, node, mark)
         (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
@@ -41,7 +52,8 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
         short = [each for each in held if len(health.hosts_of(each[2].nodes, staying)) < COPY_COUNT]
         spoilt = [] if short or under_way else others.spoilt(held, staying)
         members = membership.members(etcd)
-        patience.check(node, spoilt + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
+        for_holders.check(spoilt + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
+        for_takers.check(short)
         if not (left := len(under_way) + len(short) + len(spoilt)):
             _check_no_orphans(etcd, node)
             _wait_until_noted(config, etcd, config.node(node).host)
@@ -99,20 +111,18 @@ class _OtherCopies:
 class _Patience:
     """Ends the wait for files that the nodes may never mend, once their number has not fallen for `seconds`."""
 
-    def __init__(self, seconds: float) -> None:
-        self._seconds, self._count, self._since = seconds, 0, 0.0
+    def __init__(self, node: str, seconds: float, reason: str) -> None:
+        self._node, self._seconds, self._reason = node, seconds, reason
+        self._count, self._since = 0, 0.0
 
-    def check(self, node: str, files: health.Files) -> None:
+    def check(self, files: health.Files) -> None:
         if not self._count or len(files) < self._count:
             self._since = time.monotonic()
         self._count = len(files)
         if files and time.monotonic() - self._since > self._seconds:
             _, owner, file = files[0]
-            raise UnavailableError(
-                f"{node} is not drained: {file.name} of {owner} is on {' and '.join(file.nodes)}, and too few of "
-                f"them are up and can read it. Keep the disk of {node}, start or mend those nodes, and drain it "
-                "again; if the file is gone for good, first drop its batch or delete its job"
-            )
+            where = f"{file.name} of {owner} is on {' and '.join(file.nodes)}"
+            raise UnavailableError(f"{self._node} is not drained: {where}, and {self._reason}")
 
 
 def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
