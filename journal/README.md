@@ -211,6 +211,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 - [`status` counted the copies of a host that had just been lost](bug-status-trusted-a-lease.md)
 - [`status` counted files that had gone from under a running node](bug-status-counted-vanished-files.md)
+- [`status` showed healthy nodes as silent on a crowded machine](bug-crowded-nodes-shown-silent.md)
 - [A job committed copies on a host that had just been lost](bug-commit-counted-a-silent-holder.md)
 - [The copies of orphans were neither counted nor repaired](bug-status-vouched-for-orphans.md)
 - [Orphans were not scrubbed](bug-orphans-not-scrubbed.md)
@@ -219,6 +220,9 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A decision made before a restore was carried out after it](bug-decision-outlives-a-restore.md)
 - [A deletion by an earlier release looked just like damage](bug-deletions-without-tombstones.md)
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
+- [`drain` waited for ever, in silence, if no node would take a file](bug-drain-waited-for-room.md)
+- [`drain` counted corrupt copies, and waited for ever for lost ones](bug-drain-counted-corrupt-copies.md)
+- [A stand-in gave up its copies for those of a node that had just been drained](bug-spare-removed-after-a-drain.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
@@ -244,8 +248,10 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### `verify`
 
 - [`verify` failed once a host was appended](bug-verify-appended-host.md)
+- [`verify` passed neighbours that were no ids, and broke down on other malformed columns](bug-verify-cast-columns.md)
 - [`verify` named whichever fault a worker found first](bug-verify-first-error.md)
 - [One full disk ended `verify` with exit 1](bug-verify-full-disk.md)
+- [`verify` hung on links in a result, and took a matrix beside it for rows](bug-verify-listed-more-than-readers.md)
 - [`verify` passed kept values of another type](bug-verify-kept-types.md)
 - [`verify` killed the workers of small nodes](bug-verify-memory.md)
 - [`verify` crashed while loading arrays on threads](bug-verify-np-load.md)
@@ -323,6 +329,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A job that could not succeed was handed from coordinator to coordinator for ever](bug-job-handed-on-for-ever.md)
 - [Keeping a tensor, or text within a list, failed after the search](bug-kept-tensors-and-views.md)
 - [An orphan that no disk held blocked its job's id for ever](bug-lost-orphan.md)
+- [`orphans copy` left part of a copy, and synced nothing](bug-orphan-copied-in-part.md)
 - [A job began again from round 0 if the plan's receipt was lost](bug-lost-plan-receipt.md)
 - [A job went on beside the files of another plan](bug-second-plan-in-one-folder.md)
 - [A task that hung on every worker gave no reason, and took hours to fail](bug-task-hung-on-every-worker.md)

@@ -7,6 +7,6 @@
 **Fix.** `core.files.sync_folders_above` syncs every folder above `OUT` that is on its file system and that the user can write. A killed run may have made them, so it does not matter which are new.
 A `--ray` result on a disk does the same when it makes its folder.
 
-**Test.** `test_fsync_reaches_every_folder_that_was_made_for_out` traces the calls. No power is cut.
+**Test.** `test_fsync_reaches_every_folder_that_was_made_for_out` traces the calls, and `test_the_folders_that_are_made_for_a_durable_result_are_durable_too` also has the writer of `--ray`. No power is cut.
 
 **Cost.** One `fsync` for each of those folders.

@@ -1,12 +1,17 @@
 """Lost copies come back, spare ones go, and no order of events loses a file."""
 
+import contextlib
 import shutil
 
 import pytest
 from kestrel.cluster import membership
 from kestrel.cluster.storage import health, keys
 from kestrel.cluster.storage.copies import CopyList, Overtaken
+from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.manifest import Manifest
+from kestrel.cluster.storage.repair import Absences, Repair
+
+DRAIN_SECONDS = 120
 
 
 @pytest.fixture
@@ -164,3 +169,78 @@ def test_a_drained_node_holds_nothing_and_is_given_nothing(rig):
     rig.kestrel("drain", "node2", "--undo")
     rig.client.ingest("more", rig.points(8000))
     assert rig.on_disk("node2")
+
+
+def has_two_copies_without(rig, node: str) -> bool:
+    return all(len(set(nodes) - {node}) >= 2 for nodes in rig.listed().values())
+
+
+def test_a_repair_sends_nothing_to_a_node_that_has_just_been_drained(start_rig):
+    """The test is the sender, whose pass began before the drain."""
+    rig = start_rig(3)
+    rig.client.ingest("cards", rig.points(10))
+    ((name, (first, second)),) = rig.listed().items()
+    (third,) = rig.config.nodes.keys() - {first, second}
+    members = {node: member for node, member in membership.members(rig.etcd).items() if node != second}
+    disk = Disk(rig.config.nodes[first].dir)
+    stale = Repair(first, members, set(), Absences(0), disk, rig.config.store_client())
+    rig.kestrel("drain", third)
+    stale.tend(listed := copy_list(rig, name))
+    assert third not in listed.copies.nodes and not rig.path(third, name).exists()
+
+
+def test_a_spare_copy_is_not_given_up_for_one_on_a_node_that_has_just_been_drained(start_rig):
+    """The test is the stand-in, which decided before the drain and acts after it."""
+    rig = start_rig(3, maintenance_seconds=1000)
+    rig.client.ingest("cards", rig.points(10))
+    ((name, (first, second)),) = rig.listed().items()
+    (third,) = rig.config.nodes.keys() - {first, second}
+    plant(rig, name, first, third)
+    (listed := copy_list(rig, name)).add((members := membership.members(rig.etcd))[third])
+    disk = Disk(rig.config.nodes[third].dir)
+    stale = Repair(third, members, set(), Absences(0), disk, rig.config.store_client())
+    rig.kestrel("drain", first)
+    with contextlib.suppress(Overtaken):
+        stale.tend(listed)
+    assert has_two_copies_without(rig, first) and rig.path(third, name).exists()
+
+
+def with_a_stand_in(start_rig, **settings):
+    """One file, its first holder, which is down, and its two others. Nothing scrubs them."""
+    rig = start_rig(3, scrub_mib_per_second=0, **settings)
+    rig.client.ingest("cards", rig.points(1000))
+    ((name, (first, _)),) = rig.listed().items()
+    rig.kill(first)
+    rig.until(rig.is_settled)
+    return rig, name, first, sorted(rig.config.nodes.keys() - {first})
+
+
+def test_a_drain_does_not_count_on_a_corrupt_copy(start_rig):
+    rig, name, first, others = with_a_stand_in(start_rig)
+    rig.flip_a_bit(others[0], name)
+    rig.kestrel("drain", first)
+    assert {rig.path(node, name).read_bytes() for node in others} == {rig.path(first, name).read_bytes()}
+
+
+def test_a_drain_says_so_if_the_last_good_copy_is_on_a_node_that_is_down(start_rig):
+    rig, name, first, others = with_a_stand_in(start_rig, stall_seconds=2)
+    for node in others:
+        rig.flip_a_bit(node, name)
+    refused = rig.kestrel("drain", first, check=False)
+    assert refused.returncode == 7 and "of dataset cards" in refused.stderr
+    rig.cluster.up(first)
+    rig.until(lambda: first in membership.members(rig.etcd))
+    rig.kestrel("drain", first)
+    assert has_two_copies_without(rig, first)
+
+
+def test_a_drain_ends_if_no_node_will_take_a_file(start_rig):
+    rig = start_rig(3, stall_seconds=1)
+    rig.client.ingest("cards", rig.points(10))
+    ((first, _),) = rig.listed().values()
+    rig.arm("repair.before_copy", "always enospc")
+    with rig.cluster.popen("drain", first) as drain:
+        try:
+            assert drain.wait(DRAIN_SECONDS) == 7 and "no other node has taken" in drain.stderr.read()
+        finally:
+            drain.kill()

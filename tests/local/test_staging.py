@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
+from kestrel.io.lake import store
 
 OPTIONS = ["--keep=card", "--regions=3", "--quiet"]
 
@@ -186,3 +187,15 @@ def test_a_list_that_is_replaced_gains_no_reader_and_keeps_its_attributes(tmp_pa
     before = os.listxattr(path)
     assert cli.main(["outliers", f"{tmp_path}/out", f"--output={path}"]) == 0
     assert path.stat().st_size and os.listxattr(path) == before
+
+
+@pytest.mark.parametrize("writer", ["knn --fsync", "a worker on Ray"])
+def test_the_folders_that_are_made_for_a_durable_result_are_durable_too(tmp_path, monkeypatch, writer):
+    synced, fsync, out = set(), os.fsync, tmp_path / "new" / "2026" / "03" / "out"
+    monkeypatch.setattr(os, "fsync", lambda file: synced.add(os.fstat(file).st_ino) or fsync(file))
+    if writer == "knn --fsync":
+        assert cli.main(["knn", points(tmp_path / "in.parquet"), str(out), "--fsync", *OPTIONS]) == 0
+    else:
+        store.put(f"{out}/rows", b"")
+    holders = [folder for folder in out.parents if folder.is_relative_to(tmp_path)]
+    assert [folder for folder in holders if folder.stat().st_ino not in synced] == []
