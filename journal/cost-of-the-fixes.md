@@ -38,7 +38,7 @@ The difference was not split among the fixes; the entries of [mapped writes](bug
 
 These twelve results also had one digest. The later fixes added no cost that this can show.
 
-**Last, at `7c70ddf`,** which also has checksums on etcd's records, asks two members about each job, and has `status` ask every node.
+**At `7c70ddf`,** which also has checksums on etcd's records, asks two members about each job, and has `status` ask every node.
 
 | Seconds: median (range) | `6ea3dbd` | `7c70ddf` |
 |---|---|---|
@@ -49,5 +49,18 @@ These twelve results also had one digest. The later fixes added no cost that thi
 | Replication | 1.64 to 1.71 | 1.58 to 1.59 |
 
 All six results had one digest. `ingest` now takes 2.4 times as long as it did, where it took 1.8 times at `93447ac`. Which fix added that was not found out.
+
+**Last, `e217524` against `370e09d`,** which also confirms writes with etcd's other members, asks the hosts before it reads, and has `status` ask each node for its files.
+
+| Seconds: median (range) | `e217524` | `370e09d` |
+|---|---|---|
+| `ingest` | 5.0 (5.0 to 6.8) | 4.9 (4.8 to 5.2) |
+| `ingest` of rows without ids | 5.2 (5.1 to 5.4) | 5.6 (5.4 to 5.8) |
+| `run` | 32.1 (31.7 to 34.2) | 31.9 (31.7 to 33.0) |
+| `status` | 0.3 | 0.4 |
+| `export` | 4.4 | 4.3 (4.3 to 4.7) |
+| Replication | 1.57 to 1.58 | 1.58 |
+
+All six results had one digest. Only `status`, and rows without ids, take longer.
 
 **What it leaves out.** The later commits also have the faster search of `04d7567`, which may hide a cost in `run`. Nothing was timed with keys, in a bucket, on Ray, or at the full load.
