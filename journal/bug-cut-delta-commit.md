@@ -12,3 +12,4 @@ Spark's own counts are not used, since they may include files that it wrote and 
 **Cost.** The commits since the last checkpoint are read once more.
 
 **Not covered.** Nothing can tell if another writer left no `.crc` for the version that is read, or if a checkpoint was made from the cut commit and has none. `test_a_cut_commit_of_sparks_is_refused_without_a_checksum` shows the first.
+Older releases of delta-rs are such writers too: `deltalake` 1.0 and 1.2 put `commitInfo` last, so a cut takes the counts with it. 1.4 puts it first, but its counts can miss a cut of an overwrite with a predicate.
