@@ -280,3 +280,11 @@ def test_a_file_added_to_a_folder_that_is_named_like_a_version_is_noticed(tmp_pa
         pq.write_table(table(), folder / "b.parquet")
         with pytest.raises(errors.InputError, match="was added to the input"):
             source.points.check_unchanged()
+
+
+@pytest.mark.parametrize("keep", [[], ["--keep=card"]])
+def test_a_result_in_a_folder_whose_name_is_not_utf8_is_not_called_damaged(tmp_path, keep):
+    pq.write_table(table().append_column("card", table()["id"]), given := f"{tmp_path}/a.parquet")
+    out = os.fsdecode(bytes(tmp_path) + b"/caf\xe9/out")
+    assert cli.main(["knn", given, out, "--scores", "--quiet", *keep]) == 0
+    assert cli.main(["verify", given, out]) == cli.main(["outliers", out]) == 0
