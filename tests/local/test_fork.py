@@ -1,5 +1,7 @@
 """A child that is forked while another thread of its parent runs a job."""
 
+import contextlib
+import os
 import signal
 import subprocess
 import sys
@@ -7,7 +9,7 @@ import sys
 import pytest
 
 FORKS = """
-import os, signal, threading, time
+import os, threading, time
 import kestrel, numpy as np
 
 def run():
@@ -23,20 +25,23 @@ for _ in range(2):
 end, status = time.monotonic() + 10, 0
 while not status and time.monotonic() < end:
     if not os.fork():
-        signal.alarm(30)
         run()
         os._exit(0)
     status = os.wait()[1]
-print(os.waitstatus_to_exitcode(status), flush=True)
-os._exit(0)
+os._exit(bool(status))
 """
 
 
 @pytest.mark.xfail(
-    strict=False, raises=TimeoutError, reason="the allocator may wait for a thread that the child lacks"
+    strict=False,
+    raises=subprocess.TimeoutExpired,
+    reason="the allocator may wait for a thread that the child lacks",
 )
 def test_a_child_that_is_forked_beside_a_running_job_can_run_its_own():
-    code = int(subprocess.check_output([sys.executable, "-c", FORKS]))
-    if code == -signal.SIGALRM:
-        raise TimeoutError("the child hung")
-    assert code == 0
+    """The limit is kept from outside, since a child can hang before `fork` has returned to it."""
+    with subprocess.Popen([sys.executable, "-c", FORKS], process_group=0) as parent:
+        try:
+            assert parent.wait(60) == 0
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(parent.pid, signal.SIGKILL)
