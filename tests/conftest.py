@@ -18,6 +18,11 @@ from kestrel.core.system import Process
 PATIENCE_SECONDS = 240
 
 
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """The promise check goes first. One worker runs its seeds in turn, which takes longer than all the other tests."""
+    items.sort(key=lambda item: (item.path.parent.name != "faults", item.path.name != "test_seeds.py"))
+
+
 class Cluster:
     def __init__(self, folder: Path, env: dict[str, str] | None = None):
         self.dir = folder
