@@ -7,8 +7,11 @@ could be switched off, though its disk had the last good copy. Had the damage be
 
 **Fix.** Before it returns, `drain` has the other holders read through each file that the node is still listed for. A corrupt copy is thereby set aside,
 and rebuilt. If files stay damaged, or have no holder that is up, and their number has not fallen for `stall_seconds`, it exits with 7 and names one.
-A holder that does not answer the client is taken at the catalog's word, as before, so that a cut link stops no drain.
+A holder that does not answer the client is taken at the catalog's word, as before, so that a cut link stops no drain, but only beside a copy that was read.
+The first form of this fix lacked that condition, and exited with 0 when both other holders were silent. A silent holder is asked again on each pass.
 
-**Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/data/test_maintenance.py`.
+**Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/data/test_maintenance.py`,
+and `test_a_drain_does_not_count_on_silent_holders_alone`, in `tests/data/test_silent_holders.py`.
 
 **Cost.** The drain of a node that is down has both other copies of its files read once, where they lie. One that is up is listed for few files by then.
+A client that can reach etcd but neither holder of such a file gets exit 7.

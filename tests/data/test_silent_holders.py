@@ -220,3 +220,18 @@ def test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent(start_rig, 
             asking = pool.submit(inventory.ask, replace(rig.config, nodes=crowd), ["node0"])
             wait([asking], timeout=1)
         assert asking.result()["node0"] is not None
+
+
+def test_a_drain_does_not_count_on_silent_holders_alone(start_rig):
+    """The drained node is down, and has the last copy that anyone could read."""
+    rig = start_rig(3, lease_seconds=600, stall_seconds=1)
+    rig.client.ingest("cards", rig.points(1000))
+    ((first, _),) = rig.listed().values()
+    rig.kill(first)
+    rig.until(lambda: first not in membership.members(rig.etcd) and rig.is_settled())
+    second, third = sorted(rig.config.nodes.keys() - {first})
+    with frozen(rig, second):
+        with frozen(rig, third):
+            refused = rig.kestrel("drain", first, check=False)
+        assert refused.returncode == 7 and "of dataset cards" in refused.stderr
+        rig.kestrel("drain", first)

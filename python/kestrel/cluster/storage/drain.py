@@ -18,7 +18,7 @@ _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
 #: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
 _STALLS_MAX = 10
 _UNREADABLE = (
-    "too few of them are up and can read it. Start or mend those nodes, and drain it again; "
+    "too few of them answer and can read it. Start, mend or reach those nodes, and drain it again; "
     "if the file is gone for good, first drop its batch or delete its job"
 )
 _NOT_TAKEN = (
@@ -79,16 +79,19 @@ class _OtherCopies:
         self._client = client
         #: Each a node and a path.
         self._good: set[tuple[str, str]] = set()
-        #: These are taken at the catalog's word, since one cut link must not stop a drain.
+        #: These are taken at the catalog's word, since one cut link must not stop a drain, but never alone.
         self._silent: set[str] = set()
 
     def spoilt(self, files: health.Files, staying: dict[str, membership.Member]) -> health.Files:
         """Those that too few hosts can read. The store sets a corrupt copy aside, so its node then has it rebuilt."""
+        self._silent.clear()
 
         def is_whole(each: tuple[str, str, DurableFile]) -> bool:
             folder, _, file = each
             holders = [staying[node] for node in file.nodes if node in staying]
-            return len({m.host for m in holders if self._may_hold(m, folder, file)}) >= COPY_COUNT
+            hosts = {m.host for m in holders if self._may_hold(m, folder, file)}
+            was_read = any((m.name, file.path(folder)) in self._good for m in holders)
+            return was_read and len(hosts) >= COPY_COUNT
 
         verdicts = in_parallel(is_whole, files, NODES_ASKED_AT_ONCE)
         return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
