@@ -11,3 +11,9 @@ without `k` gave exit 1, and a missing column exit 3. Right distances that had b
 **Test.** `test_a_malformed_column_is_caught` and the three tests after it, in `tests/test_verify.py`.
 
 **Cost.** A pass over each batch's ids and neighbours, and two more reads of each file's footer.
+
+**The report.** One that lacked `scores` had its scores left unchecked, and an unknown `metric` was taken for Euclidean. Both now give 12. The tests are
+`test_a_wrong_score_is_not_hidden_by_a_report_that_lacks_its_scoring` and the one after it. `dim` and `id_type` are still not compared: the rows are judged by the input itself.
+
+**Names that are not UTF-8.** A right result in such a folder was called damaged, since its footers were opened by a name that Arrow cannot encode, both here and by every reader of results.
+They are now opened by the name's bytes. The test is `test_a_result_in_a_folder_whose_name_is_not_utf8_passes`.

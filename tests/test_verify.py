@@ -1,6 +1,7 @@
 """`kestrel verify` passes what is right, and catches each way of being wrong."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -374,3 +375,17 @@ def test_what_readers_pass_over_in_a_result_is_passed_over(scored, tmp_path, str
     else:
         (out / "latest.parquet").symlink_to("." if stranger == "link to itself" else "gone")
     assert cli.main(command) == 0
+
+
+def test_a_result_in_a_folder_whose_name_is_not_utf8_passes(scored, tmp_path):
+    shutil.copytree(scored / "out", out := tmp_path / os.fsdecode(b"caf\xe9"))
+    assert cli.main(["verify", str(scored / "in"), str(out), "--rows=1", "--top=0"]) == 0
+
+
+def test_a_wrong_score_is_not_hidden_by_a_report_that_lacks_its_scoring(scored, tmp_path):
+    spoil = changed("score", pa.float32(), lambda score: score + 5)
+    assert cli.main(rewritten(scored, tmp_path / "out", spoil, scores=None)) == WrongResultError.exit_code
+
+
+def test_a_report_with_an_unknown_metric_is_caught(scored, tmp_path):
+    assert cli.main(rewritten(scored, tmp_path / "out", metric="cosinf")) == WrongResultError.exit_code

@@ -264,9 +264,13 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
     """A folder that has a report is a result, so what it lacks is damage, and no mistake in the command."""
     if not isinstance(report.get("k"), int):
         raise WrongResultError(f"the report of {out} does not say what k is")
+    if "scores" not in report:
+        raise WrongResultError(f"the report of {out} does not say whether there are scores")
+    if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
+        raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
     for path in _files(Path(out)):
         with contextlib.suppress(pa.ArrowException):  # `_pieces` says why it cannot be read.
-            names = pq.read_schema(path).names
+            names = _schema(path).names
             for name in (name for name in [*RESULT_COLUMNS, *names] if names.count(name) != 1):
                 raise WrongResultError(f"{path} has {names.count(name) or 'no'} columns called {name!r}")
 
@@ -279,7 +283,7 @@ def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool)
     if others := answered - given:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the result")
     paths = {piece.path for piece in results if piece.rows and has_report}
-    listed = {item_type(pq.read_schema(path).field("neighbors").type) for path in paths}
+    listed = {item_type(_schema(path).field("neighbors").type) for path in paths}
     if others := listed - given - {pa.null()}:
         raise WrongResultError(f"the ids are {given.pop()} in the input, but {others.pop()} in the lists")
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import contextlib
 import json
+import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
@@ -86,12 +87,15 @@ def reading(file: store.Object) -> Iterator[None]:
 @contextlib.contextmanager
 def opened(file: store.Object, footer: pq.FileMetaData | None = None) -> Iterator[pq.ParquetFile]:
     """Opens that very version of a file of rows."""
+    import pyarrow as pa
     import pyarrow.parquet as pq
 
     is_remote = store.is_url(file.url)
     with (
         reading(file),
-        pq.ParquetFile(store.Reader(file) if is_remote else file.url, metadata=footer) as rows,
+        # Arrow takes a name that is not UTF-8 only as bytes.
+        contextlib.nullcontext() if is_remote else pa.OSFile(os.fsencode(file.url)) as local,
+        pq.ParquetFile(store.Reader(file) if is_remote else local, metadata=footer) as rows,
     ):
         yield rows
         if not is_remote and store.head(file.url) != file:
