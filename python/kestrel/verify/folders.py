@@ -264,6 +264,10 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
     """A folder that has a report is a result, so what it lacks is damage, and no mistake in the command."""
     if not isinstance(report.get("k"), int):
         raise WrongResultError(f"the report of {out} does not say what k is")
+    if "scores" not in report:
+        raise WrongResultError(f"the report of {out} does not say whether there are scores")
+    if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
+        raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
     for path in _files(Path(out)):
         with contextlib.suppress(pa.ArrowException):  # `_pieces` says why it cannot be read.
             names = _schema(path).names

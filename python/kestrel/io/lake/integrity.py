@@ -94,8 +94,8 @@ def opened(file: store.Object, footer: pq.FileMetaData | None = None) -> Iterato
     with (
         reading(file),
         # Arrow takes a name that is not UTF-8 only as bytes.
-        store.Reader(file) if is_remote else pa.OSFile(os.fsencode(file.url)) as source,
-        pq.ParquetFile(source, metadata=footer) as rows,
+        contextlib.nullcontext() if is_remote else pa.OSFile(os.fsencode(file.url)) as local,
+        pq.ParquetFile(store.Reader(file) if is_remote else local, metadata=footer) as rows,
     ):
         yield rows
         if not is_remote and store.head(file.url) != file:
