@@ -107,3 +107,16 @@ For the same reason, the word no longer excuses a disk that has lost a marker wh
 
 **Cost.** A file that is touched before the hosts have started still starts etcd, but catches up nobody, so the dead host needs `etcd write-off` too.
 While there is no quorum and a control host is silent, each supervisor asks the others once more in each round.
+
+## An old word seemed new once the clock caught up
+
+**How it showed.** As above, but the members came back with clocks that were more than ten minutes behind the file, as they may be after a power cut. The same stale listing followed.
+
+**Cause.** A word that is dated so far ahead is not in force, so the members were first seen without one. When it came into force, it passed for a new one.
+
+**Fix.** Each member reports its file's modification time, in force or not. A supervisor takes a word only if that differs from what it first saw there.
+So touching the file again now also speaks for the hosts that have started since the first touch.
+
+**Test.** The `slow` case of the same test.
+
+**Cost.** One more field in a host's report, sent only to those who ask whether it is sure.

@@ -3,12 +3,14 @@
 The tests up to that of the emptied disk share one cluster, and that one changes it.
 """
 
+import os
 import shutil
+import time
 
 import kestrel
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
-from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.disk import _VOUCHED_SECONDS, ask_hosts
 from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, NoteFile
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.jobs import client as jobs
@@ -237,10 +239,11 @@ def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
     assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
 
 
+@pytest.mark.parametrize("clocks", ["right", "slow"])
 def test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgotten_it(
-    start_cluster, tmp_path
+    start_cluster, tmp_path, clocks
 ):
-    """The word was true when it was given, and so was `--without`."""
+    """The word was true when it was given, and so was `--without`. To a slow clock, it comes into force later."""
     cluster = start_cluster(5, lease_seconds=4)
     wait_until_none_is_written_off(cluster)
     ingest(cluster, "saved", 200)
@@ -256,6 +259,10 @@ def test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgo
     cluster.wipe("node3")
     start_hosts(cluster, "host3")
     until(lambda: ask_hosts(cluster.config, ["host3"]))
+    if clocks == "slow":
+        ahead = time.time() + _VOUCHED_SECONDS + 15
+        for host in OLD:
+            os.utime(cluster.dir / host / "etcd/disk-is-current", (ahead, ahead))
     start_hosts(cluster, *OLD)
     wait_for_nodes_on(cluster, [*OLD, "host3"])
     reply = cluster.kestrel("batches", "d", check=False)

@@ -82,6 +82,12 @@ class EtcdDisk:
             return abs(time.time() - self._word.stat().st_mtime) < _VOUCHED_SECONDS
         return False
 
+    def word_stamp(self) -> int:
+        """Changes each time that an operator vouches, and not when the clock is set. 0 if there is no word."""
+        with contextlib.suppress(FileNotFoundError):
+            return self._word.stat().st_mtime_ns
+        return 0
+
     def forget_vouching(self) -> None:
         """An operator's word is good for one start."""
         self._word.unlink(missing_ok=True)

@@ -46,6 +46,8 @@ class Report(NamedTuple):
     is_unsure: bool = False
     #: An operator has just said that no restore has replaced its catalog. Set only on the same request.
     is_vouched_for: bool = False
+    #: Tells one such word from the next, whether or not it is in force. 0 if there is none. Set on the same request.
+    word_stamp: int = 0
 
 
 def latest_generation(reports: dict[str, Report]) -> int:

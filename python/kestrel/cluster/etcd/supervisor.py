@@ -60,8 +60,8 @@ class EtcdSupervisor:
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
-        #: The hosts that this process has seen without such a word. Any that they show now is younger than it.
-        self._seen_unvouched: set[str] = set()
+        #: The stamp of the word that each host first showed to this process. Any other is younger than the process.
+        self._first_words: dict[str, int] = {}
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -84,6 +84,7 @@ class EtcdSupervisor:
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
+            word_stamp=self._disk.word_stamp() if is_asked else 0,
             is_vouched_for=is_asked and self._disk.is_vouched_for(),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
@@ -172,9 +173,10 @@ class EtcdSupervisor:
         if len(reports) < len(self._hosts):
             asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
             answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        vouched = {host for host, report in answers.items() if report.is_vouched_for}
-        self._seen_unvouched |= answers.keys() - vouched
-        if not vouched & allowed & self._seen_unvouched:
+        words = {host: report.word_stamp for host, report in answers.items()}
+        self._first_words = words | self._first_words
+        newer = {host for host in words if words[host] != self._first_words[host]}
+        if not any(answers[host].is_vouched_for for host in allowed & newer):
             self._vouched_since = None
             return False
         self.fence.trust_the_start()
