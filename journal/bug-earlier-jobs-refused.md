@@ -59,3 +59,16 @@ Each member of this etcd that answers gets one vote (`Etcd.with_every_member`). 
 `test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left` failed once, in a cluster whose third member joined after the coordinator was elected. It damages the member that the coordinator's pid prefers,
 but a coordinator that connects before that member has joined stays with another, and the job then commits without the wait that the test looks for.
 It now starts another cluster when that happens. It still fails unless one coordinator was seen to wait, and then to finish the job.
+A cluster counts as such a miss only if the two sound members have the job committed, with all its points. They would have refused a write that rested on the damaged revision.
+
+## Behind etcd's proxy nobody had a vote
+
+**How it showed.** `--etcd` listed two of etcd's gRPC proxies, each in front of its own member. An earlier release's job failed, though nothing was damaged. `vouch` would then have taken one member's word.
+
+**Cause.** An address had a vote only if it led to a member on etcd's list, and a proxy gives itself as the whole list.
+
+**Fix.** Only advertised addresses are checked against that list. Listed ones still get one vote for each member.
+
+**Test.** `test_the_job_runs_by_itself_behind_two_proxies`.
+
+**Cost.** None.

@@ -147,6 +147,23 @@ def two_urls_that_are_not_advertised(tmp_path):
         yield ",".join(urls[:2])
 
 
+@pytest.fixture
+def two_proxies(tmp_path):
+    """Each leads to one member, and gives itself as the whole list of members."""
+    with three_members(tmp_path) as urls, contextlib.ExitStack() as stack:
+        addresses = [f"127.0.0.1:{free_port()}" for _ in range(2)]
+        for url, address in zip(urls, addresses, strict=False):
+            options = [f"--endpoints={url}", f"--listen-addr={address}", f"--data-dir={tmp_path}/proxy"]
+            proxy = subprocess.Popen(["etcd", "grpc-proxy", "start", *options], stderr=subprocess.DEVNULL)
+            stack.enter_context(proxy)
+            stack.callback(proxy.kill)
+        yield ",".join(f"http://{address}" for address in addresses)
+
+
+def test_the_job_runs_by_itself_behind_two_proxies(two_proxies, start_cluster, tmp_path):
+    runs_by_itself(start(SimpleNamespace(url=two_proxies), start_cluster, tmp_path, 2))
+
+
 def test_the_job_runs_by_itself_if_one_url_names_an_etcd_of_three(one_url_of_three, start_cluster, tmp_path):
     runs_by_itself(start(SimpleNamespace(url=one_url_of_three), start_cluster, tmp_path, 2))
 

@@ -409,6 +409,11 @@ def misled_coordinator(start_rig):
     rig.until(lambda: has_logged(b"night waits for etcd") or has_logged(b"job night: committed"))
     if has_logged(b"night waits for etcd"):
         return rig, host, member
+    # A commit that rested on the damaged revision would have failed on the other two, and is no miss.
+    well = connect_to(rig.config, [name for name in rig.config.hosts if name != host], patience=120)
+    job = records.find(well, "night")
+    assert job.state == records.COMMITTED, "the coordinator committed on the damaged member alone"
+    assert job.summary["points"] == 150
     rig.cluster.down()
     return None
 

@@ -46,8 +46,8 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
 def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
     """One connection to each member of the user's own etcd that answers, at a listed address or at one that it gives."""
     listed = config.settings.etcd_endpoints
-    ids, given = None, []
-    # A proxy may not pass these on.
+    ids, given = set(), []
+    # A proxy may not pass these on, or may give itself as the only member.
     with contextlib.suppress(KestrelError):
         ids = {member for member, *_ in etcd.call(etcd.client.members, idempotent=True)}
         given = [url for urls in etcd.call(etcd.client.client_urls, idempotent=True) for url in urls]
@@ -56,10 +56,10 @@ def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
     clients = [_outside_client(config, [url]) for url in urls]
     with ThreadPoolExecutor(len(clients)) as pool:
         statuses = list(pool.map(lambda client: client.status(_FIND_SECONDS), clients))
-    # Two addresses may lead to one member, and one such as localhost may lead to another etcd.
+    # Two addresses may lead to one member, and a given one such as localhost may lead to another etcd.
     found = {}
-    for client, status in zip(clients, statuses, strict=True):
-        if status and (ids is None or status[0] in ids):
+    for url, client, status in zip(urls, clients, statuses, strict=True):
+        if status and (url in listed or status[0] in ids):
             found.setdefault(status[0], client)
     return list(found.values())
 
