@@ -72,3 +72,8 @@ A cluster counts as such a miss only if the two sound members have the job commi
 **Test.** `test_the_job_runs_by_itself_behind_two_proxies`.
 
 **Cost.** None.
+
+## A test read back its own damage
+
+`test_no_job_is_said_to_have_committed_by_one_member_alone` damages one revision on two members in turn. If its own client asked the first of them, it took the damaged revision for the true one,
+and searched the second member's file for it until its time was up. It now reads the revision from the member that it is about to damage.

@@ -285,7 +285,8 @@ def test_a_damaged_k_of_a_job_that_an_earlier_release_queued_is_outvoted(start_r
 
 def raise_revision(rig, host: str, key: str, which: str = "created") -> None:
     """Damages the revision that created a key, or the one that `modified` it. Each must take two bytes."""
-    entry, field = rig.etcd.get(key), key.encode() + b"\x10"
+    # From that very member, since the rig's own may have this revision damaged already.
+    entry, field = connect_to(rig.config, [host], patience=120).get(key), key.encode() + b"\x10"
     if which == "modified":
         field += bytes([entry.created % 128 | 128, entry.created // 128]) + b"\x18"
     high, low = divmod(getattr(entry, which), 128)
