@@ -15,3 +15,6 @@ and `test_a_drain_does_not_count_on_silent_holders_alone`, in `tests/data/test_s
 
 **Cost.** The drain of a node that is down has both other copies of its files read once, where they lie. One that is up is listed for few files by then.
 A client that can reach etcd but neither holder of such a file gets exit 7.
+
+**A bad copy whose holder then fell silent** was taken at the catalog's word again on the next pass, so `drain` could exit with 0 over one good copy. A failing disk may do just that.
+A copy that was found bad now counts only once it has been read and found good. The test is `test_a_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent`.

@@ -389,3 +389,10 @@ def test_a_wrong_score_is_not_hidden_by_a_report_that_lacks_its_scoring(scored, 
 
 def test_a_report_with_an_unknown_metric_is_caught(scored, tmp_path):
     assert cli.main(rewritten(scored, tmp_path / "out", metric="cosinf")) == WrongResultError.exit_code
+
+
+@pytest.mark.parametrize("fields", [{"scores": ""}, {"duplicate_groups": None}], ids=str)
+def test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise(scored, tmp_path, fields):
+    spoil = changed("score", pa.float32(), lambda score: score + 5)
+    fields |= {"limit_out_of_reach_at": 1.0}  # As a null it would be left out of the copy.
+    assert cli.main(rewritten(scored, tmp_path / "out", spoil, **fields)) == WrongResultError.exit_code

@@ -147,17 +147,37 @@ def two_urls_that_are_not_advertised(tmp_path):
         yield ",".join(urls[:2])
 
 
-@pytest.fixture
-def two_proxies(tmp_path):
-    """Each leads to one member, and gives itself as the whole list of members."""
-    with three_members(tmp_path) as urls, contextlib.ExitStack() as stack:
-        addresses = [f"127.0.0.1:{free_port()}" for _ in range(2)]
-        for url, address in zip(urls, addresses, strict=False):
-            options = [f"--endpoints={url}", f"--listen-addr={address}", f"--data-dir={tmp_path}/proxy"]
+@contextlib.contextmanager
+def proxies(tmp_path, targets: list[str]):
+    """One in front of each list of members. Each gives itself as the whole list."""
+    with contextlib.ExitStack() as stack:
+        addresses = [f"127.0.0.1:{free_port()}" for _ in targets]
+        for urls, address in zip(targets, addresses, strict=True):
+            options = [f"--endpoints={urls}", f"--listen-addr={address}", f"--data-dir={tmp_path}/proxy"]
             proxy = subprocess.Popen(["etcd", "grpc-proxy", "start", *options], stderr=subprocess.DEVNULL)
             stack.enter_context(proxy)
             stack.callback(proxy.kill)
         yield ",".join(f"http://{address}" for address in addresses)
+
+
+@pytest.fixture
+def two_proxies(tmp_path):
+    with three_members(tmp_path) as urls, proxies(tmp_path, urls[:2]) as listed:
+        yield listed
+
+
+@pytest.fixture
+def two_proxies_for_all(tmp_path):
+    with three_members(tmp_path) as urls, proxies(tmp_path, [",".join(urls)] * 2) as listed:
+        yield listed
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an address is asked once where it leads")
+def test_an_address_that_leads_to_several_members_has_no_vote(two_proxies_for_all, start_cluster, tmp_path):
+    """It shows whenever a proxy has reached two members by then."""
+    rig = start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2)
+    for voter in connect(rig.config).find_members(rig.etcd):
+        assert len({status[0] for _ in range(30) if (status := voter.status(5))}) <= 1
 
 
 def test_the_job_runs_by_itself_behind_two_proxies(two_proxies, start_cluster, tmp_path):

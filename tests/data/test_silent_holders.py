@@ -12,7 +12,7 @@ from dataclasses import replace
 import pytest
 from kestrel.cluster import membership, web
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import health, inventory, keys, orphan_copies
+from kestrel.cluster.storage import drain, health, inventory, keys, orphan_copies
 from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.cluster.storage.repair import Absences, Repair
@@ -235,3 +235,14 @@ def test_a_drain_does_not_count_on_silent_holders_alone(start_rig):
             refused = rig.kestrel("drain", first, check=False)
         assert refused.returncode == 7 and "of dataset cards" in refused.stderr
         rig.kestrel("drain", first)
+
+
+def test_a_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent(start_rig):
+    rig = with_a_batch(start_rig, maintenance_seconds=1000)
+    name, (holder, _) = next(iter(rig.listed().items()))
+    files = [each for each in health.all_files(rig.etcd) if each[2].path(each[0]) == name]
+    others, members = drain._OtherCopies(rig.config.store_client()), membership.members(rig.etcd)
+    rig.path(holder, name).unlink()
+    assert others.spoilt(files, members) == files != []
+    with frozen(rig, holder):
+        assert others.spoilt(files, members) == files

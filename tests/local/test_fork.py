@@ -38,10 +38,10 @@ os._exit(bool(status))
     reason="the allocator may wait for a thread that the child lacks",
 )
 def test_a_child_that_is_forked_beside_a_running_job_can_run_its_own():
-    """The limit is kept from outside, since a child can hang before `fork` has returned to it."""
+    """The limit is kept from outside, since a child can hang before `fork` has returned to it. A parent that hangs counts too."""
     with subprocess.Popen([sys.executable, "-c", FORKS], process_group=0) as parent:
         try:
-            assert parent.wait(60) == 0
+            assert parent.wait(45) == 0
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(parent.pid, signal.SIGKILL)

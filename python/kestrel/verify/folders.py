@@ -264,8 +264,11 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
     """A folder that has a report is a result, so what it lacks is damage, and no mistake in the command."""
     if not isinstance(report.get("k"), int):
         raise WrongResultError(f"the report of {out} does not say what k is")
-    if "scores" not in report:
+    if report.get("scores", "") == "":
         raise WrongResultError(f"the report of {out} does not say whether there are scores")
+    # Scores are checked only if there are groups, which every release with this other field reports.
+    if "limit_out_of_reach_at" in report and "duplicate_groups" not in report:
+        raise WrongResultError(f"the report of {out} has lost its duplicate_groups")
     if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
         raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
     for path in _files(Path(out)):

@@ -79,6 +79,8 @@ class _OtherCopies:
         self._client = client
         #: Each a node and a path.
         self._good: set[tuple[str, str]] = set()
+        #: The same, for copies that were found bad. Only a good reading clears one, and silence does not.
+        self._bad: set[tuple[str, str]] = set()
         #: These are taken at the catalog's word, since one cut link must not stop a drain, but never alone.
         self._silent: set[str] = set()
 
@@ -97,18 +99,17 @@ class _OtherCopies:
         return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
 
     def _may_hold(self, member: membership.Member, folder: str, file: DurableFile) -> bool:
-        if member.name in self._silent or (member.name, file.path(folder)) in self._good:
-            return True
-        try:
-            if self._client.verify(member.peer, file.path(folder)).checksum != file.checksum:
-                return False
-        except _native.StoreError as error:
-            if is_loss(error) or error.kind == "disk":
-                return False
-            self._silent.add(member.name)
-        else:
-            self._good.add((member.name, file.path(folder)))
-        return True
+        copy = member.name, file.path(folder)
+        if copy not in self._good and member.name not in self._silent:
+            try:
+                is_good = self._client.verify(member.peer, file.path(folder)).checksum == file.checksum
+                (self._good if is_good else self._bad).add(copy)
+            except _native.StoreError as error:
+                if is_loss(error) or error.kind == "disk":
+                    self._bad.add(copy)
+                else:
+                    self._silent.add(member.name)
+        return copy in self._good or copy not in self._bad
 
 
 class _Patience:
