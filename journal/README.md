@@ -222,6 +222,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
 - [`drain` waited for ever, in silence, if no node would take a file](bug-drain-waited-for-room.md)
 - [`drain` counted corrupt copies, and waited for ever for lost ones](bug-drain-counted-corrupt-copies.md)
+- [`drain` passed over a last copy that the catalog no longer listed](bug-drain-passed-over-unlisted-copies.md)
 - [A stand-in gave up its copies for those of a node that had just been drained](bug-spare-removed-after-a-drain.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)

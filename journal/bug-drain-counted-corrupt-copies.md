@@ -5,16 +5,27 @@ could be switched off, though its disk had the last good copy. Had the damage be
 
 **Cause.** It counted the catalog's lists of copies. Repair reads a file through when it moves it, but nothing reads one that needs no move.
 
-**Fix.** Before it returns, `drain` has the other holders read through each file that the node is still listed for. A corrupt copy is thereby set aside,
-and rebuilt. If files stay damaged, or have no holder that is up, and their number has not fallen for `stall_seconds`, it exits with 7 and names one.
-A holder that does not answer the client is taken at the catalog's word, as before, so that a cut link stops no drain, but only beside a copy that was read.
-The first form of this fix lacked that condition, and exited with 0 when both other holders were silent. A silent holder is asked again on each pass.
+**Fix.** There is one rule: `drain` counts a copy only if it was read through, or made, during that very call. Before it returns, each file that the node still holds
+must have such copies on two hosts that stay. A corrupt copy is set aside by the reading, and rebuilt.
+
+Repair counts any holder that has its lease, so it does nothing about one that is merely silent. `drain` therefore has another host fetch the file from a copy that was read,
+and lists the new copy as repair would. That write also compares that the new holder is not being drained itself. If the silent copy turns out to be good, repair reads it and removes the extra one.
+If files stay short of two such copies, and their number has not fallen for `stall_seconds`, `drain` exits with 7 and names one.
+
+**Three forms that failed.** Each took a silent holder at the catalog's word, so that a cut link would stop no drain.
+
+| A silent holder counted | `drain` exited with 0 |
+|---|---|
+| always | when both other holders were silent |
+| beside one copy that was read | when a copy was found bad, and its holder then fell silent, as a failing disk may |
+| the same, unless it had been found bad | when that drain was repeated, since the second call knew nothing of the first |
+
+Keeping the findings in etcd would not have helped: a copy may be bad although nobody has found it so.
 
 **Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/data/test_maintenance.py`,
-and `test_a_drain_does_not_count_on_silent_holders_alone`, in `tests/data/test_silent_holders.py`.
+and `test_a_drain_counts_no_silent_holder` and the two after it, in `tests/data/test_silent_holders.py`.
+The first of those three replaces a test that demanded exit 0 with one holder silent and no other host, which is the bug itself.
 
 **Cost.** The drain of a node that is down has both other copies of its files read once, where they lie. One that is up is listed for few files by then.
-A client that can reach etcd but neither holder of such a file gets exit 7.
-
-**A bad copy whose holder then fell silent** was taken at the catalog's word again on the next pass, so `drain` could exit with 0 over one good copy. A failing disk may do just that.
-A copy that was found bad now counts only once it has been read and found good. The test is `test_a_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent`.
+Each file of a silent holder is copied once more. If the node is down, a holder is silent, and no other host can take the copy, as in a cluster of three, `drain` exits with 7 until that holder answers.
+So it does for a client that can reach etcd but neither holder.

@@ -2,14 +2,16 @@
 
 import contextlib
 import shutil
+from dataclasses import replace
 
 import pytest
 from kestrel.cluster import membership
-from kestrel.cluster.storage import health, keys
+from kestrel.cluster.storage import drain, health, keys
 from kestrel.cluster.storage.copies import CopyList, Overtaken
 from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.manifest import Manifest
 from kestrel.cluster.storage.repair import Absences, Repair
+from kestrel.errors import UnavailableError
 
 DRAIN_SECONDS = 120
 
@@ -234,13 +236,30 @@ def test_a_drain_says_so_if_the_last_good_copy_is_on_a_node_that_is_down(start_r
     assert has_two_copies_without(rig, first)
 
 
+@pytest.mark.parametrize("is_up", [True, False])
+def test_a_drain_does_not_pass_over_a_last_copy_that_the_catalog_no_longer_lists(start_rig, is_up):
+    """The node gave it up, as it does when one read fails, and has yet to take it back. The other copy is corrupt."""
+    rig = start_rig(3, maintenance_seconds=1000, stall_seconds=1)
+    rig.client.ingest("cards", rig.points(1000))
+    ((name, (first, second)),) = rig.listed().items()
+    copy_list(rig, name).strike(first)
+    rig.flip_a_bit(second, name)
+    if not is_up:
+        rig.kill(first)
+    impatient = replace(
+        rig.config, settings=replace(rig.config.settings, maintenance_seconds=0.1, stall_seconds=0.1)
+    )
+    with pytest.raises(UnavailableError, match="of dataset cards"):
+        drain.drain(impatient, rig.etcd, first)
+
+
 def test_a_drain_ends_if_no_node_will_take_a_file(start_rig):
     rig = start_rig(3, stall_seconds=1)
     rig.client.ingest("cards", rig.points(10))
     ((first, _),) = rig.listed().values()
     rig.arm("repair.before_copy", "always enospc")
-    with rig.cluster.popen("drain", first) as drain:
+    with rig.cluster.popen("drain", first) as command:
         try:
-            assert drain.wait(DRAIN_SECONDS) == 7 and "no other node has taken" in drain.stderr.read()
+            assert command.wait(DRAIN_SECONDS) == 7 and "no other node has taken" in command.stderr.read()
         finally:
-            drain.kill()
+            command.kill()

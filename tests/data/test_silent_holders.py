@@ -12,7 +12,7 @@ from dataclasses import replace
 import pytest
 from kestrel.cluster import membership, web
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import drain, health, inventory, keys, orphan_copies
+from kestrel.cluster.storage import health, inventory, keys, orphan_copies
 from kestrel.cluster.storage.disk import Disk
 from kestrel.cluster.storage.proof import DiskProof
 from kestrel.cluster.storage.repair import Absences, Repair
@@ -222,27 +222,49 @@ def test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent(start_rig, 
         assert asking.result()["node0"] is not None
 
 
-def test_a_drain_does_not_count_on_silent_holders_alone(start_rig):
-    """The drained node is down, and has the last copy that anyone could read."""
-    rig = start_rig(3, lease_seconds=600, stall_seconds=1)
+def with_a_stand_in(start_rig, nodes: int, **settings):
+    """One file, its first holder, which is down, and its two others. Nothing scrubs them."""
+    rig = start_rig(nodes, lease_seconds=600, scrub_mib_per_second=0, **settings)
     rig.client.ingest("cards", rig.points(1000))
-    ((first, _),) = rig.listed().values()
+    ((name, (first, _)),) = rig.listed().items()
     rig.kill(first)
-    rig.until(lambda: first not in membership.members(rig.etcd) and rig.is_settled())
-    second, third = sorted(rig.config.nodes.keys() - {first})
+    rig.until(rig.is_settled)
+    return rig, name, first, sorted(set(rig.listed()[name]) - {first})
+
+
+def good_copies(rig, name: str, original: str) -> set[str]:
+    """The other nodes that are listed for the file, and have the same bytes as `original`."""
+    paths = {node: rig.path(node, name) for node in rig.listed()[name] if node != original}
+    good = rig.path(original, name).read_bytes()
+    return {node for node, path in paths.items() if path.exists() and path.read_bytes() == good}
+
+
+def test_a_drain_counts_no_silent_holder(start_rig):
+    """The drained node is down, and there is no other host to take a copy."""
+    rig, _, first, (second, third) = with_a_stand_in(start_rig, 3, stall_seconds=1)
     with frozen(rig, second):
         with frozen(rig, third):
-            refused = rig.kestrel("drain", first, check=False)
-        assert refused.returncode == 7 and "of dataset cards" in refused.stderr
+            refusals = [rig.kestrel("drain", first, check=False)]
+        refusals.append(rig.kestrel("drain", first, check=False))
+    assert all(refused.returncode == 7 and "of dataset cards" in refused.stderr for refused in refusals)
+    rig.until(lambda: rig.kestrel("drain", first, check=False).returncode == 0)
+
+
+def test_a_repeated_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent(start_rig):
+    rig, name, first, others = with_a_stand_in(start_rig, 3, stall_seconds=1)
+    armed = rig.arm("repair.before_copy", "always enospc")
+    rig.flip_a_bit(others[0], name)
+    with frozen(rig, others[0]):
+        assert [rig.kestrel("drain", first, check=False).returncode for _ in range(2)] == [7, 7]
+    armed.unlink()
+    rig.until(lambda: rig.kestrel("drain", first, check=False).returncode == 0)
+    assert good_copies(rig, name, first) == set(others)
+
+
+def test_a_drain_has_a_copy_made_in_place_of_a_silent_one(start_rig):
+    rig, name, first, (silent, _) = with_a_stand_in(start_rig, 4)
+    rig.flip_a_bit(silent, name)
+    with frozen(rig, silent):
         rig.kestrel("drain", first)
-
-
-def test_a_drain_does_not_count_a_copy_that_was_bad_before_its_holder_fell_silent(start_rig):
-    rig = with_a_batch(start_rig, maintenance_seconds=1000)
-    name, (holder, _) = next(iter(rig.listed().items()))
-    files = [each for each in health.all_files(rig.etcd) if each[2].path(each[0]) == name]
-    others, members = drain._OtherCopies(rig.config.store_client()), membership.members(rig.etcd)
-    rig.path(holder, name).unlink()
-    assert others.spoilt(files, members) == files != []
-    with frozen(rig, holder):
-        assert others.spoilt(files, members) == files
+        assert len(good_copies(rig, name, first)) == 2
+    rig.until(lambda: rig.is_settled() and len(good_copies(rig, name, first)) == 2)

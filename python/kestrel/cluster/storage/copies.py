@@ -35,11 +35,11 @@ class CopyList:
     def __str__(self) -> str:
         return self.file.path(self.folder)
 
-    def add(self, holder: Member) -> None:
+    def add(self, holder: Member, *conditions: Clause) -> None:
         """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
         node = holder.name
         nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
-        self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder))
+        self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder), *conditions)
 
     def strike(self, node: str) -> None:
         """The node has no good copy, and is unlinking nothing."""

@@ -1,22 +1,29 @@
 """Emptying a node, so that it can be switched off without leaving any file short."""
 
+import contextlib
+import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from kestrel import _native
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
-from kestrel.cluster.etcd import Delete, Entry, Etcd, Get, Modified, Put, Unchanged, write_offs
-from kestrel.cluster.storage import catalog, health, keys, orphans
+from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put, Unchanged, write_offs
+from kestrel.cluster.storage import catalog, health, inventory, keys, orphans
+from kestrel.cluster.storage.copies import CopyList, Overtaken
 from kestrel.cluster.storage.failures import is_loss
 from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
 from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, UnavailableError
+from kestrel.runtime.member import Member
 
+_Members = dict[str, Member]
 _OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
 #: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
 _STALLS_MAX = 10
+#: In one pass, how many nodes are offered a file, and how often its list may change meanwhile.
+_ATTEMPTS = 3
 _UNREADABLE = (
     "too few of them answer and can read it. Start, mend or reach those nodes, and drain it again; "
     "if the file is gone for good, first drop its batch or delete its job"
@@ -29,13 +36,13 @@ _NOT_TAKEN = (
 def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None] = lambda _: None) -> None:
     """Returns when nothing depends on `node`. It gets no new files until `undrain`.
 
-    The nodes do the work, so it goes on if this call is interrupted. `progress` hears how many files,
+    The nodes move the files, so that goes on if this call is interrupted. `progress` hears how many files,
     ingests and jobs are still in the way. Raises `UnavailableError` if some files stay out of their reach.
     """
     config.node(node)
     _check_no_orphans(etcd, node)
     mark, under_way = _mark(etcd, node)
-    others, stall_seconds = _OtherCopies(config.store_client()), config.settings.stall_seconds
+    others, stall_seconds = _OtherCopies(etcd, config.store_client()), config.settings.stall_seconds
     for_holders = _Patience(node, stall_seconds, _UNREADABLE)
     for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
     while True:
@@ -48,13 +55,13 @@ def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None]
             if mark.created == mark.modified:  # No other drain of this node has been promised anything.
                 etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
             raise
-        held = [(folder, owner, file) for folder, owner, file in health.all_files(etcd) if node in file.nodes]
+        held = _held(config, etcd, node)
         short = [each for each in held if len(health.hosts_of(each[2].nodes, staying)) < COPY_COUNT]
-        spoilt = [] if short or under_way else others.spoilt(held, staying)
+        unproven = [] if short or under_way else others.unproven(held, staying)
         members = membership.members(etcd)
-        for_holders.check(spoilt + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
+        for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
         for_takers.check(short)
-        if not (left := len(under_way) + len(short) + len(spoilt)):
+        if not (left := len(under_way) + len(short) + len(unproven)):
             _check_no_orphans(etcd, node)
             _wait_until_noted(config, etcd, config.node(node).host)
             return _check_not_undone(etcd, node, mark)
@@ -73,43 +80,80 @@ class _TooFewHosts(UnavailableError):
 
 
 class _OtherCopies:
-    """Has the copies that are to stay read through. They may be older than the drain, and have been damaged since."""
+    """Counts a copy only once it has been read through, or made, during this drain. The catalog's word is not enough.
 
-    def __init__(self, client: _native.StoreClient) -> None:
-        self._client = client
-        #: Each a node and a path.
-        self._good: set[tuple[str, str]] = set()
-        #: The same, for copies that were found bad. Only a good reading clears one, and silence does not.
-        self._bad: set[tuple[str, str]] = set()
-        #: These are taken at the catalog's word, since one cut link must not stop a drain, but never alone.
+    It makes those that are lacking itself, since repair still counts a holder that is silent but has its lease.
+    """
+
+    def __init__(self, etcd: Etcd, client: _native.StoreClient) -> None:
+        self._etcd, self._client = etcd, client
+        #: Each a node, its incarnation and a path.
+        self._good: set[tuple[str, int, str]] = set()
+        #: The nodes that are not asked again in this pass: to read a copy, and to take one.
         self._silent: set[str] = set()
+        self._refusing: set[str] = set()
 
-    def spoilt(self, files: health.Files, staying: dict[str, membership.Member]) -> health.Files:
-        """Those that too few hosts can read. The store sets a corrupt copy aside, so its node then has it rebuilt."""
-        self._silent.clear()
+    def unproven(self, files: health.Files, staying: _Members) -> health.Files:
+        """Those that are not shown to be good on two of the hosts that stay."""
+        self._silent, self._refusing = set(), set()
 
-        def is_whole(each: tuple[str, str, DurableFile]) -> bool:
+        def is_proven(each: tuple[str, str, DurableFile]) -> bool:
             folder, _, file = each
-            holders = [staying[node] for node in file.nodes if node in staying]
-            hosts = {m.host for m in holders if self._may_hold(m, folder, file)}
-            was_read = any((m.name, file.path(folder)) in self._good for m in holders)
-            return was_read and len(hosts) >= COPY_COUNT
+            if _is_enough(self._readers(file.nodes, folder, file, staying)):
+                return True
+            for _ in range(_ATTEMPTS):
+                with contextlib.suppress(Overtaken):
+                    return self._add_a_copy(CopyList.read(self._etcd, folder, file), staying)
+            return False
 
-        verdicts = in_parallel(is_whole, files, NODES_ASKED_AT_ONCE)
+        verdicts = in_parallel(is_proven, files, NODES_ASKED_AT_ONCE)
         return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
 
-    def _may_hold(self, member: membership.Member, folder: str, file: DurableFile) -> bool:
-        copy = member.name, file.path(folder)
+    def _readers(
+        self, nodes: Iterable[str], folder: str, file: DurableFile, staying: _Members
+    ) -> list[Member]:
+        """Those of `nodes` that stay and have read the file through. The store sets a corrupt copy aside."""
+        return [
+            staying[node] for node in nodes if node in staying and self._holds(staying[node], folder, file)
+        ]
+
+    def _holds(self, member: Member, folder: str, file: DurableFile) -> bool:
+        copy = member.name, member.incarnation, file.path(folder)
         if copy not in self._good and member.name not in self._silent:
             try:
-                is_good = self._client.verify(member.peer, file.path(folder)).checksum == file.checksum
-                (self._good if is_good else self._bad).add(copy)
+                if self._client.verify(member.peer, file.path(folder)).checksum == file.checksum:
+                    self._good.add(copy)
             except _native.StoreError as error:
-                if is_loss(error) or error.kind == "disk":
-                    self._bad.add(copy)
-                else:
+                if not is_loss(error) and error.kind != "disk":
                     self._silent.add(member.name)
-        return copy in self._good or copy not in self._bad
+        return copy in self._good
+
+    def _add_a_copy(self, listed: CopyList, staying: _Members) -> bool:
+        """Has another host fetch the file from a good copy. Returns whether two hosts then have one."""
+        good = self._readers(listed.copies.nodes, listed.folder, listed.file, staying)
+        if not good or _is_enough(good):
+            return bool(good)
+        barred = {*listed.copies.nodes, *listed.copies.leaving} | self._silent | self._refusing
+        targets = [
+            member for member in staying.values() if member.name not in barred and member.host != good[0].host
+        ]
+        for target in random.sample(targets, min(len(targets), _ATTEMPTS)):
+            if self._etcd.get(mark := keys.draining(target.name), fast=True):
+                continue  # It was drained after this pass began.
+            try:
+                self._client.copy(target.peer, str(listed), listed.file.checksum, [m.peer for m in good])
+            except _native.StoreError:
+                self._refusing.add(target.name)
+                continue
+            # A drain of the target that began before this write might not see the copy.
+            listed.add(target, Absent(mark))
+            self._good.add((target.name, target.incarnation, str(listed)))
+            return _is_enough([*good, target])
+        return False
+
+
+def _is_enough(holders: list[Member]) -> bool:
+    return len({member.host for member in holders}) >= COPY_COUNT
 
 
 class _Patience:
@@ -125,8 +169,22 @@ class _Patience:
         self._count = len(files)
         if files and time.monotonic() - self._since > self._seconds:
             _, owner, file = files[0]
-            where = f"{file.name} of {owner} is on {' and '.join(file.nodes)}"
+            where = f"{file.name} of {owner} is on {' and '.join(file.nodes) or 'no node that is known'}"
             raise UnavailableError(f"{self._node} is not drained: {where}, and {self._reason}")
+
+
+def _held(config: Config, etcd: Etcd, node: str) -> health.Files:
+    """The files that the node may have. A copy that it gave up, as after one failed read, may yet be the last good one.
+
+    So it is asked what its disk has. If it does not say, that may be any file that has lost a holder.
+    """
+    names = inventory.ask(config, {node} & membership.members(etcd).keys()).get(node)
+
+    def may_be_on_disk(folder: str, file: DurableFile) -> bool:
+        return len(file.nodes) < COPY_COUNT if names is None else file.name in names.get(folder, ())
+
+    files = health.all_files(etcd)
+    return [(folder, owner, f) for folder, owner, f in files if node in f.nodes or may_be_on_disk(folder, f)]
 
 
 def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
@@ -172,7 +230,7 @@ def _check_no_orphans(etcd: Etcd, node: str) -> None:
         )
 
 
-def _staying(etcd: Etcd, node: str) -> dict[str, membership.Member]:
+def _staying(etcd: Etcd, node: str) -> _Members:
     leaving = catalog.draining(etcd) | {node}
     staying = {name: member for name, member in membership.members(etcd).items() if name not in leaving}
     if (hosts := len(health.hosts_of(staying, staying))) < COPY_COUNT:
