@@ -18,5 +18,7 @@ without `k` gave exit 1, and a missing column exit 3. Right distances that had b
 **Names that are not UTF-8.** A right result in such a folder was called damaged, since its footers were opened by a name that Arrow cannot encode, both here and by every reader of results.
 They are now opened by the name's bytes. The test is `test_a_result_in_a_folder_whose_name_is_not_utf8_passes`.
 
-**Two more ways to hide a wrong score** were an empty `scores`, and a report without `duplicate_groups`, which passed for one from before the present scores.
-Both give exit 12 now, the second if the report has a field that is newer than the groups. The test is `test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise`.
+**More ways to hide a wrong score,** in a report without checksums, were a `scores` that was empty, null or false, and the loss of `duplicate_groups`, which passed for a report from before the present scores.
+A first guard looked for a newer field beside the groups. Real reports mostly omit that field, so it did next to nothing, and its test passed only by adding the field.
+Now the rows decide: files with `score` and `reason` need a report that names one of the present scorings, and such a report needs its groups. Earlier scorings had other names and another column, and still pass.
+The tests are `test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise` and the two after it.

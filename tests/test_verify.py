@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -391,8 +392,49 @@ def test_a_report_with_an_unknown_metric_is_caught(scored, tmp_path):
     assert cli.main(rewritten(scored, tmp_path / "out", metric="cosinf")) == WrongResultError.exit_code
 
 
-@pytest.mark.parametrize("fields", [{"scores": ""}, {"duplicate_groups": None}], ids=str)
-def test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise(scored, tmp_path, fields):
+def with_report(command: list[str], change) -> list[str]:
+    """Changes the copy's report. It loses its checksums, which would give any other change away."""
+    path = Path(command[2], "_report.json")
+    report = {name: value for name, value in json.loads(path.read_text()).items() if "checksum" not in name}
+    change(report)
+    path.write_text(json.dumps(report))
+    return command
+
+
+def lose_groups(report: dict) -> None:
+    del report["duplicate_groups"]
+
+
+def as_earlier_release(report: dict) -> None:
+    lose_groups(report)
+    report["scores"] = "robust"
+
+
+REPORT_DAMAGE = {
+    "no groups": lose_groups,
+    "an earlier scoring": as_earlier_release,
+    **{
+        f"scores={value!r}": lambda report, value=value: report.update(scores=value)
+        for value in ("", None, False, 0, [], "combinee")
+    },
+}
+
+
+@pytest.mark.parametrize("damage", REPORT_DAMAGE)
+def test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise(scored, tmp_path, damage):
     spoil = changed("score", pa.float32(), lambda score: score + 5)
-    fields |= {"limit_out_of_reach_at": 1.0}  # As a null it would be left out of the copy.
-    assert cli.main(rewritten(scored, tmp_path / "out", spoil, **fields)) == WrongResultError.exit_code
+    command = with_report(rewritten(scored, tmp_path / "out", spoil), REPORT_DAMAGE[damage])
+    assert cli.main(command) == WrongResultError.exit_code
+
+
+def test_right_scores_do_not_pass_without_their_groups(scored, tmp_path):
+    command = with_report(rewritten(scored, tmp_path / "out"), lambda report: None)
+    assert cli.main(command) == 0
+    assert cli.main(with_report(command, lose_groups)) == WrongResultError.exit_code
+
+
+def test_a_result_with_the_scores_of_an_earlier_release_passes(scored, tmp_path):
+    def as_lof(table: pa.Table) -> pa.Table:
+        return table.drop_columns(["score", "reason"]).append_column("lof", table["score"])
+
+    assert cli.main(with_report(rewritten(scored, tmp_path / "out", as_lof), as_earlier_release)) == 0

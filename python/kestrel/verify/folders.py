@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.core.options import SCORINGS
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import kept_files, keys
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
@@ -266,8 +267,8 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
         raise WrongResultError(f"the report of {out} does not say what k is")
     if report.get("scores", "") == "":
         raise WrongResultError(f"the report of {out} does not say whether there are scores")
-    # Scores are checked only if there are groups, which every release with this other field reports.
-    if "limit_out_of_reach_at" in report and "duplicate_groups" not in report:
+    is_scored = report["scores"] in SCORINGS
+    if is_scored and "duplicate_groups" not in report:
         raise WrongResultError(f"the report of {out} has lost its duplicate_groups")
     if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
         raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
@@ -276,6 +277,10 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
             names = _schema(path).names
             for name in (name for name in [*RESULT_COLUMNS, *names] if names.count(name) != 1):
                 raise WrongResultError(f"{path} has {names.count(name) or 'no'} columns called {name!r}")
+            if not is_scored and set(SCORE_COLUMNS) <= set(names):
+                raise WrongResultError(
+                    f"{path} has scores, but the report gives {report['scores']!r} for them"
+                )
 
 
 def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool) -> None:

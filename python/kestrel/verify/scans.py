@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import xxhash
 
+from kestrel.core.options import SCORINGS
 from kestrel.errors import WrongResultError
 from kestrel.verify import nearest
 
@@ -57,7 +58,7 @@ class Claims:
 
     k: int
     digest: str | None = None
-    #: "combined", "k-distance" or "lof", if it has scores.
+    #: One of `SCORINGS`, if it has scores.
     scoring: str | None = None
     metric: str = "euclidean"
     #: Whether the rows are those of queries from another input.
@@ -66,11 +67,13 @@ class Claims:
     @staticmethod
     def of(report: dict) -> "Claims":
         """What a result's report claims."""
+        scoring = report.get("scores")
+        # Earlier versions had scorings of other names, and no groups. Their scores are not checked.
+        is_checked = scoring in SCORINGS or "duplicate_groups" in report
         return Claims(
             report["k"],
             report.get("digest"),
-            # A report without groups has the scores of an earlier version, which are not checked.
-            report.get("scores") if "duplicate_groups" in report else None,
+            scoring if is_checked else None,
             report.get("metric", "euclidean"),
             "queries" in report,
         )
