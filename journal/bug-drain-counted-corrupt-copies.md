@@ -26,6 +26,6 @@ Keeping the findings in etcd would not have helped: a copy may be bad although n
 and `test_a_drain_counts_no_silent_holder` and the two after it, in `tests/data/test_silent_holders.py`.
 The first of those three replaces a test that demanded exit 0 with one holder silent and no other host, which is the bug itself.
 
-**Cost.** The drain of a node that is down has both other copies of its files read once, where they lie. One that is up is listed for few files by then.
+**Cost.** The drain of a node that is down has both other copies of [every file that it may hold](bug-drain-passed-over-unlisted-copies.md) read once, where they lie. One that is up is listed for few files by then.
 Each file of a silent holder is copied once more. If the node is down, a holder is silent, and no other host can take the copy, as in a cluster of three, `drain` exits with 7 until that holder answers.
 So it does for a client that can reach etcd but neither holder.

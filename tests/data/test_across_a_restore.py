@@ -317,3 +317,24 @@ def test_a_restore_leaves_no_dropped_batch_short_of_copies(start_rig):
     assert retry.returncode == errors.DataLostError.exit_code and "`kestrel delete night`" in retry.stderr
     rig.client.delete("night")
     assert len(rig.client.run("cards", "night", k=2)) == live.points
+
+
+def test_a_dropped_batch_that_a_restore_brought_back_without_its_files_stops_no_drain(start_rig):
+    """The node is down, so it might have any file. But `status` misses none, and the batch cannot be dropped again."""
+    rig = start_rig(3)
+    dropped, _ = (rig.client.ingest("cards", rig.points(100, 100 * n), batch=f"b{n}") for n in range(2))
+    held = rig.arm("task.route.start", "always hold")
+    rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--detach")
+    rig.until(lambda: any(job["state"] == "running" for job in rig.client.jobs()))
+    rig.client.drop("cards", "b0")
+    rig.kestrel("backup", rig.folder / "backup")
+    rig.client.cancel("night")
+    held.unlink()
+    rig.client.delete("night")
+    rig.until(lambda: dropped.folder not in rig.folders_on_disks())
+    restore(rig)
+    rig.until(lambda: set(rig.listed(dropped.folder).values()) == {()})
+    rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+
+    rig.kill("node2")
+    rig.kestrel("drain", "node2")

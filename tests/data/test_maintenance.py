@@ -236,6 +236,12 @@ def test_a_drain_says_so_if_the_last_good_copy_is_on_a_node_that_is_down(start_r
     assert has_two_copies_without(rig, first)
 
 
+def impatient(rig, stall_seconds: float = 0.1):
+    """The configuration for a drain that does not keep the pace of its cluster's maintenance."""
+    settings = replace(rig.config.settings, maintenance_seconds=0.1, stall_seconds=stall_seconds)
+    return replace(rig.config, settings=settings)
+
+
 @pytest.mark.parametrize("is_up", [True, False])
 def test_a_drain_does_not_pass_over_a_last_copy_that_the_catalog_no_longer_lists(start_rig, is_up):
     """The node gave it up, as it does when one read fails, and has yet to take it back. The other copy is corrupt."""
@@ -246,11 +252,25 @@ def test_a_drain_does_not_pass_over_a_last_copy_that_the_catalog_no_longer_lists
     rig.flip_a_bit(second, name)
     if not is_up:
         rig.kill(first)
-    impatient = replace(
-        rig.config, settings=replace(rig.config.settings, maintenance_seconds=0.1, stall_seconds=0.1)
-    )
     with pytest.raises(UnavailableError, match="of dataset cards"):
-        drain.drain(impatient, rig.etcd, first)
+        drain.drain(impatient(rig), rig.etcd, first)
+
+
+def test_a_drain_of_a_node_that_is_down_reads_the_copies_that_took_the_place_of_its_own(start_rig):
+    """It gave its copy up and still has it, but cannot say so. The two that are listed are corrupt."""
+    rig = start_rig(3, maintenance_seconds=1000)
+    rig.client.ingest("cards", rig.points(1000))
+    ((name, (first, second)),) = rig.listed().items()
+    (third,) = rig.config.nodes.keys() - {first, second}
+    plant(rig, name, first, third)
+    (listed := copy_list(rig, name)).strike(first)
+    listed.add(membership.members(rig.etcd)[third])
+    rig.kill(first)
+    drain.drain(impatient(rig, stall_seconds=60), rig.etcd, first)
+    for node in (second, third):
+        rig.flip_a_bit(node, name)
+    with pytest.raises(UnavailableError, match="of dataset cards"):
+        drain.drain(impatient(rig), rig.etcd, first)
 
 
 def test_a_drain_ends_if_no_node_will_take_a_file(start_rig):

@@ -176,15 +176,16 @@ class _Patience:
 def _held(config: Config, etcd: Etcd, node: str) -> health.Files:
     """The files that the node may have. A copy that it gave up, as after one failed read, may yet be the last good one.
 
-    So it is asked what its disk has. If it does not say, that may be any file that has lost a holder.
+    So it is asked what its disk has. If it does not say, that may be any file: the catalog forgets who gave one up.
     """
-    names = inventory.ask(config, {node} & membership.members(etcd).keys()).get(node)
-
-    def may_be_on_disk(folder: str, file: DurableFile) -> bool:
-        return len(file.nodes) < COPY_COUNT if names is None else file.name in names.get(folder, ())
-
-    files = health.all_files(etcd)
-    return [(folder, owner, f) for folder, owner, f in files if node in f.nodes or may_be_on_disk(folder, f)]
+    members = membership.members(etcd)
+    names = inventory.ask(config, {node} & members.keys()).get(node)
+    files = list(health.all_files(etcd))
+    if names is None:
+        return health.without_the_spent(etcd, members, files)
+    return [
+        (folder, owner, f) for folder, owner, f in files if node in f.nodes or f.name in names.get(folder, ())
+    ]
 
 
 def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:

@@ -81,13 +81,19 @@ def short_of_copies(
     """
     files = list(all_files(etcd)) if files is None else files
     answering = {name: member for name, member in members.items() if name not in silent}
+    return [
+        ShortFile(folder, file.name, owner, len(hosts_of(file.nodes, members)))
+        for folder, owner, file in without_the_spent(etcd, members, files)
+        if len(hosts_of(file.nodes, answering)) < COPY_COUNT
+    ]
+
+
+def without_the_spent(etcd: Etcd, members: Mapping[str, Member], files: Files) -> Files:
+    """Nobody can miss what no member has of a batch that is dropped, unread and no longer whole."""
     broken = {folder for folder, _, file in files if not file.nodes}
     spent = broken and broken & datasets.dropped_and_unread(etcd)
     return [
-        ShortFile(folder, file.name, owner, live)
-        for folder, owner, file in files
-        if len(hosts_of(file.nodes, answering)) < COPY_COUNT
-        and ((live := len(hosts_of(file.nodes, members))) or folder not in spent)
+        (folder, owner, f) for folder, owner, f in files if folder not in spent or hosts_of(f.nodes, members)
     ]
 
 
