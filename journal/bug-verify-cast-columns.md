@@ -20,5 +20,6 @@ They are now opened by the name's bytes. The test is `test_a_result_in_a_folder_
 
 **More ways to hide a wrong score,** in a report without checksums, were a `scores` that was empty, null or false, and the loss of `duplicate_groups`, which passed for a report from before the present scores.
 A first guard looked for a newer field beside the groups. Real reports mostly omit that field, so it did next to nothing, and its test passed only by adding the field.
-Now the rows decide: files with `score` and `reason` need a report that names one of the present scorings, and such a report needs its groups. Earlier scorings had other names and another column, and still pass.
-The tests are `test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise` and the two after it.
+Now the rows decide: files with a `score`, even without its `reason`, need a report that names one of the present scorings, and such a report needs its groups. Earlier scorings had other names and another column, and still pass.
+A report that is just `{}` passed for none at all, and now gives exit 12. The cost is that a column of the user's own cannot be called `score` in a result without scores.
+The tests are `test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise` and the three after it.

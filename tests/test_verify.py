@@ -413,6 +413,7 @@ def as_earlier_release(report: dict) -> None:
 REPORT_DAMAGE = {
     "no groups": lose_groups,
     "an earlier scoring": as_earlier_release,
+    "nothing left": dict.clear,
     **{
         f"scores={value!r}": lambda report, value=value: report.update(scores=value)
         for value in ("", None, False, 0, [], "combinee")
@@ -431,6 +432,13 @@ def test_right_scores_do_not_pass_without_their_groups(scored, tmp_path):
     command = with_report(rewritten(scored, tmp_path / "out"), lambda report: None)
     assert cli.main(command) == 0
     assert cli.main(with_report(command, lose_groups)) == WrongResultError.exit_code
+
+
+@pytest.mark.parametrize("damage", ["scores=None", "an earlier scoring"])
+def test_a_wrong_score_is_not_hidden_by_the_loss_of_its_reason(scored, tmp_path, damage):
+    spoil = changed("score", pa.float32(), lambda score: score + 5)
+    command = rewritten(scored, tmp_path / "out", lambda table: spoil(table).drop_columns("reason"))
+    assert cli.main(with_report(command, REPORT_DAMAGE[damage])) == WrongResultError.exit_code
 
 
 def test_a_result_with_the_scores_of_an_earlier_release_passes(scored, tmp_path):

@@ -28,6 +28,7 @@ from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, i
 from kestrel.verify.shuffle import LocalScratch
 
 _PARQUET_SUFFIXES = set(SUFFIXES) - set(MATRIX_SUFFIXES)
+_REPORT_NAME = "_report.json"
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
@@ -164,7 +165,8 @@ def check_folder(
     and distances are taken to be Euclidean.
     """
     files = local_files(inputs), local_files(queries)
-    if report := _report(out):
+    report = _report(out)
+    if Path(out, _REPORT_NAME).exists():
         _check_layout(out, report)
     results = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS)
     if report:
@@ -215,7 +217,7 @@ def _other_columns(out: str | os.PathLike) -> list[str]:
 
 
 def _report(out: str | os.PathLike) -> dict:
-    path = Path(out, "_report.json")
+    path = Path(out, _REPORT_NAME)
     return json.loads(path.read_text()) if path.exists() else {}
 
 
@@ -277,7 +279,7 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
             names = _schema(path).names
             for name in (name for name in [*RESULT_COLUMNS, *names] if names.count(name) != 1):
                 raise WrongResultError(f"{path} has {names.count(name) or 'no'} columns called {name!r}")
-            if not is_scored and set(SCORE_COLUMNS) <= set(names):
+            if not is_scored and "score" in names:
                 raise WrongResultError(
                     f"{path} has scores, but the report gives {report['scores']!r} for them"
                 )
