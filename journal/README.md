@@ -228,6 +228,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
 - [Two nodes could be given one folder](bug-shared-node-folder.md)
 - [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
+- [A sweeper's mark brought back a large file, or left its parts in the bucket](bug-brand-in-parts.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
 - [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](bug-out-taken-literally.md)

@@ -40,9 +40,8 @@ The tombstone stays: it can be taken back, earlier releases know it, and it keep
 it costs a download and an upload of one file. If that fails, the rows stay, and the command says so.
 
 At first the copy went through the sweeper's temporary folder. If that was full, the job failed after its commit, as did every repeat, and the rival's rows stayed. And a file over 32 MiB that its own run deleted
-during the upload came back. The copy is now streamed, and is completed only if the file is still there: see `test_a_rivals_rows_are_swept_from_a_bucket_by_a_driver_whose_own_disk_is_full` and the test after it.
-A file that goes during that last request still comes back, until its sweeper, or the next run, deletes it:
-`test_a_large_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away` is expected to fail.
+during the upload came back. The copy now needs no disk, and is written only if the file is still there: see `test_a_rivals_rows_are_swept_from_a_bucket_by_a_driver_whose_own_disk_is_full` and the test after it.
+For a large file that took [a second fix](bug-brand-in-parts.md).
 
 A second write of the report, once its probe was kept, would have closed the gap too. But a report is promised never to change, and whatever waits for one would fire twice.
 

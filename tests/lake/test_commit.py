@@ -4,7 +4,10 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import resource
+import socket
+import socketserver
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -376,27 +379,50 @@ def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, 
     monkeypatch.setattr(store, "read", read_and_delete)
     store.brand(url)
     assert not store.head(url)
+    assert not list(s3.bucket().multipart_uploads.all())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts can have no condition")
-def test_a_large_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(s3, monkeypatch):
-    import obstore
+@contextlib.contextmanager
+def before_last_request(s3, action):
+    """Relays to the store, and has `action` happen before it gets any request that would complete an upload."""
+    host, port = s3.env["AWS_ENDPOINT_URL"].removeprefix("http://").split(":")
 
-    store.put(url := "s3://lake/out/rows", bytes(33 << 20))
-    open_writer = obstore.open_writer
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 20):
+                if re.match(rb"POST \S*uploadId=|PUT [^?\s]* HTTP", data):
+                    action()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
 
-    class Overtaken:
-        def __init__(self, *arguments, **options):
-            self._writer = open_writer(*arguments, **options)
-            self.write = self._writer.write
+    def relay(client, *_):
+        with socket.create_connection((host, int(port))) as server:
+            threading.Thread(target=pump, args=(client, server), daemon=True).start()
+            pump(server, client)
 
-        def close(self):
-            store.delete(url)
-            self._writer.close()
+    with socketserver.ThreadingTCPServer((host, 0), relay) as proxy, pytest.MonkeyPatch.context() as patch:
+        proxy.daemon_threads = True
+        patch.setenv("AWS_ENDPOINT_URL", "http://{}:{}".format(*proxy.server_address))
+        threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+        try:
+            yield
+        finally:
+            proxy.shutdown()
 
-    monkeypatch.setattr(obstore, "open_writer", Overtaken)
-    store.brand(url)
+
+@pytest.mark.parametrize("size", [1000, 33 << 20])
+def test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(s3, size):
+    store.put(url := "s3://lake/out/rows", bytes(size))
+    with before_last_request(s3, s3.bucket().Object("out/rows").delete):
+        store.brand(url)
     assert not store.head(url)
+
+
+def test_a_file_that_is_too_large_to_brand_is_left_in_place_and_named(s3, monkeypatch, caplog):
+    _, left = upload(out := "s3://lake/out")
+    monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
+    assert {*commit(out, "same")["files"], *left} <= names(out)
+    assert min(left) in caplog.text
 
 
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):

@@ -36,6 +36,8 @@ _RETRIES = {
 #: What `brand` leaves: in a bucket a field of metadata, and on a disk a time of modification, in 1982.
 _BRAND_FIELD, _BRAND_SECONDS = "kestrelswept", 400_000_000
 _BRAND_TRIES_MAX = 4
+#: In a bucket, a brand holds its file in memory and sends it in one request, which gets more time at this rate.
+_BRAND_BYTES_MAX, _BRAND_BYTES_PER_SECOND = 2 << 30, 2 << 20
 
 
 class Object(NamedTuple):
@@ -223,14 +225,16 @@ def _bucket(root: str, _settings: frozenset) -> _Bucket:
 
 class _Bucket:
     def __init__(self, root: str):
+        self._root, self._settings = root, _aws_settings(root) if root.startswith("s3") else {}
+        self._store = self._client(_REQUEST_TIME_MAX)
+
+    def _client(self, request_time_max: timedelta):
         from obstore.store import from_url
 
         # Plain HTTP is used only if the user's endpoint asks for it.
-        client = {"allow_http": True, "timeout": _REQUEST_TIME_MAX}
-        settings = _aws_settings(root) if root.startswith("s3") else {}
-        self._root = root
-        with _explained(root):
-            self._store = from_url(root, client_options=client, retry_config=_RETRIES, **settings)
+        options = {"allow_http": True, "timeout": request_time_max}
+        with _explained(self._root):
+            return from_url(self._root, client_options=options, retry_config=_RETRIES, **self._settings)
 
     def _key(self, url: str) -> str:
         return url[len(self._root) + 1 :]
@@ -308,36 +312,29 @@ class _Bucket:
         with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
             if self._object(meta := self._store.head(key)) != found:
                 return False
-            if found.size > _REQUEST_BYTES_MAX:
-                return self._rewrite_in_parts(found, field)
             condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
-            self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
+            # One request, whatever the size. The library can neither put a condition on an upload in parts, which
+            # could then bring back what another has just deleted, nor remove the parts of one that is given up.
+            client = self._client(_REQUEST_TIME_MAX + timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND))
+            client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
             return True
         return False
-
-    def _rewrite_in_parts(self, found: Object, attributes: dict[str, str]) -> bool:
-        """That can have no condition, so its last step may bring back what another has just deleted."""
-        from obstore import open_writer
-
-        step = _REQUEST_BYTES_MAX // 4
-        # Only closing it completes the upload, so no `with`: an error must not leave a file that is cut short.
-        writer = open_writer(
-            self._store, self._key(found.url), attributes=attributes, buffer_size=step, max_concurrency=4
-        )
-        try:
-            for at in range(0, found.size, step):
-                writer.write(read(found, at, at + step))
-            if self.head(found.url) != found:
-                return False
-            writer.close()
-        except OSError as error:  # How the writer reports the store's errors, after its own retries.
-            raise StorageError(f"{found.url}: {error}") from None
-        return True
 
     def is_branded(self, url: str) -> bool:
         with contextlib.suppress(NotFoundError), _explained(url):
             return _BRAND_FIELD in self._store.get(self._key(url), options={"head": True}).attributes
         return False
+
+
+def _held_whole(found: Object) -> bytes:
+    """Like `read`, in half the memory. Raises `StorageError` if that is still too much."""
+    with contextlib.suppress(MemoryError):
+        if found.size <= _BRAND_BYTES_MAX:
+            data = io.BytesIO()
+            for at in range(0, found.size, _REQUEST_BYTES_MAX):
+                data.write(read(found, at, at + _REQUEST_BYTES_MAX))
+            return data.getvalue()
+    raise StorageError(f"{found.url} is too large to hold in memory")
 
 
 def _aws_settings(root: str) -> dict:
