@@ -264,10 +264,19 @@ def test_ids_among_the_columns_beside_a_matrix_are_not_passed_over():
     assert kestrel.knn(matrix, 1, keep=by_card).kept["card"].to_pylist() == [100, 102, 104]
 
 
+@pytest.mark.parametrize("as_table", [False, True])
+def test_a_feature_counts_though_the_frames_index_has_its_name(as_table):
+    frame = pd.DataFrame({"x": [0.0, 9, 1], "y": [0.0, 1, 3]})
+    for points in (frame.rename_axis("x"), frame.rename_axis("row")):
+        assert kestrel.knn(pa.table(points) if as_table else points, 1).neighbors.tolist() == [[2], [2], [0]]
+
+
 def test_a_masked_value_is_refused_as_a_null_is():
     matrix = np.float32([[0], [1], [-999]])
     with pytest.raises(errors.InputError, match="row 2 has a masked value"):
         kestrel.knn(np.ma.masked_equal(matrix, -999), 1)
+    with pytest.raises(errors.InputError, match="row 2 has a masked value"):
+        kestrel.knn(list(np.ma.masked_equal(matrix, -999)), 1)
     with pytest.raises(errors.InputError, match="row 1 has a masked id"):
         kestrel.knn(matrix, 1, ids=np.ma.masked_equal([5, 0, 7], 0))
     assert kestrel.knn(np.ma.masked_equal(matrix, 5), 1).neighbors.tolist() == [[1], [0], [0]]

@@ -11,6 +11,9 @@ from kestrel.errors import InputError
 from kestrel.io.lake import copies
 from kestrel.io.source import Reading, Source, keeps_any, open_files
 
+#: Tells a column that was made of a pandas index from one that only shares the index's name.
+_MADE_INDEX = {b"kestrel": b"index"}
+
 
 @contextlib.contextmanager
 def opened(
@@ -141,6 +144,8 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
 
 def _refuse_masked(values, what: str) -> None:
     """NumPy's masked arrays hold some number in the place of each missing one, and `np.asarray` bares it."""
+    if isinstance(values, list | tuple) and any(isinstance(row, np.ma.MaskedArray) for row in values):
+        values = np.ma.array(values)
     if isinstance(values, np.ma.MaskedArray) and np.ma.is_masked(values):
         raise InputError(
             f"row {np.argwhere(values.mask)[0, 0]} has a masked {what}; drop the row or fill it in"
@@ -185,11 +190,14 @@ def _table(source, vector_column: str):
 
 def _with_indexes(table):
     """Makes a column of each named index that pandas has kept as a range, as it does itself of any other."""
+    import pyarrow as pa
+
     from kestrel.io.lake.pinning import range_indexes
 
     for name, values in range_indexes(table.schema).items():
         if name not in table.column_names:
-            table = table.append_column(name, [np.arange(values.start, values.stop, values.step)])
+            field = pa.field(name, pa.int64(), metadata=_MADE_INDEX)
+            table = table.append_column(field, [np.arange(values.start, values.stop, values.step)])
     return table
 
 
@@ -233,7 +241,7 @@ def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool
     if vector_column == "vector":
         # pandas stores a frame's index as further columns.
         index = (table.schema.pandas_metadata or {}).get("index_columns", [])
-        index = [each["name"] if isinstance(each, dict) else each for each in index]
+        index = [*index, *(field.name for field in table.schema if field.metadata == _MADE_INDEX)]
         names = [name for name in table.column_names if name != id_column and name not in index]
     return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
 
