@@ -45,6 +45,15 @@ For a large file that took [a second fix](bug-brand-in-parts.md).
 
 A second write of the report, once its probe was kept, would have closed the gap too. But a report is promised never to change, and whatever waits for one would fire twice.
 
-**The limit.** A stalled upload of the very file that was branded may land afterwards, and so wipe the brand. An upload in parts cannot be made conditional.
+**The limit.** A stalled upload of the very file that was branded may land afterwards, and so wipe the brand.
 Nor is there a brand in a store that drops metadata, or on another user's file on a disk. The tombstone is then all there is, as before.
 Readers refuse what is left with exit 12, and running the job again mends it. The case `tombstone and brand` of the second test is expected to fail.
+
+**Why it stays.** A sweeper can be paused with a delete on its way, and no condition can stop that delete, since a commit does not change the file. So the run's manifest must not count, and only the store can say so.
+Whatever the sweeper wrote there can be removed by hand, and a stalled upload then restores any listed file. The folder holds a report and its rows, exactly as after a good commit, so no further look by the loser, or by a third run, can tell the two apart.
+Two ways out were tried:
+
+- *Uploads that may not replace a file.* They cannot wipe a brand, but they do land once the branded file has been deleted. The case `tombstone and file` shows that, and is expected to fail too.
+- *A kept probe that stays for good, without which no manifest counts.* That closes both cases, since every removal then errs on the safe side. But every result would hold a file that its report does not list, against the promise that only the result is left,
+  and 54 cases in `test_commit.py` that check that promise fail. A result that was copied by its report, or tidied by an earlier release, would be computed again and replaced under its readers. That was judged worse than a loss which
+  needs two pauses, a stall and several removals, and which readers refuse. It is the fix to make if the result's format is ever changed.

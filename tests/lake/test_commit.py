@@ -224,7 +224,10 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
 NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace of the sweeper is left")
 
 
-@pytest.mark.parametrize("also_lost", ["", "tombstone", pytest.param("tombstone and brand", marks=NO_TRACE)])
+@pytest.mark.parametrize(
+    "also_lost",
+    ["", "tombstone", *(pytest.param(f"tombstone and {mark}", marks=NO_TRACE) for mark in ("brand", "file"))],
+)
 def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(out, monkeypatch, also_lost):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
     winner, its_sizes = upload(out)
@@ -242,6 +245,9 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(o
                 delete(f"{out}/{name}")
         if "brand" in also_lost:  # A stalled upload lands.
             store.put(f"{out}/{min(sizes)}", b"x")
+        if "file" in also_lost:  # It would land even if it were not allowed to replace anything.
+            delete(f"{out}/{min(sizes)}")
+            store.create(f"{out}/{min(sizes)}", b"x")
 
     before_report(monkeypatch, win_and_pause)
     with contextlib.suppress(errors.UnavailableError):

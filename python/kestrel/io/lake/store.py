@@ -315,7 +315,9 @@ class _Bucket:
             condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
             # One request, whatever the size. The library can neither put a condition on an upload in parts, which
             # could then bring back what another has just deleted, nor remove the parts of one that is given up.
-            client = self._client(_REQUEST_TIME_MAX + timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND))
+            client = self._client(
+                _REQUEST_TIME_MAX + timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND)
+            )
             client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
             return True
         return False
