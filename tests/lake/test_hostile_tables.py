@@ -180,6 +180,13 @@ def test_a_kept_struct_of_an_iceberg_table_is_not_read_under_its_old_names(tmp_p
     assert_reads(table.metadata_location, range(9))
 
 
+def test_a_kept_column_that_is_called_key_is_checked_like_any_other(tmp_path):
+    given = rows(0, 9).append_column("key", pa.array([{"payer": "Ann", "payee": "Bob"}] * 9))
+    (table := iceberg_table(tmp_path, given.schema)).append(given)
+    table.update_schema().delete_column(("key", "payer")).commit()
+    assert_not_kept(table.metadata_location, "key")
+
+
 @pytest.mark.parametrize("stored", [("payer", "payee"), ("payee", "payer"), ("col-1", "col-2")])
 def test_a_kept_struct_of_a_delta_table_is_not_read_under_its_physical_names(tmp_path, stored):
     members = [
@@ -247,9 +254,10 @@ def cut(commit: Path, lines: int) -> None:
     commit.write_bytes(b"".join(commit.read_bytes().splitlines(keepends=True)[:lines]))
 
 
-def as_spark_writes(commit: Path) -> None:
+def as_spark_writes(commit: Path, operation: str = "WRITE", counts: dict | None = None) -> None:
     """Its counts have other names, and need not be those of the actions."""
-    about = {"commitInfo": {"engineInfo": "Apache-Spark/3.5.1", "operationMetrics": {"numFiles": "9"}}}
+    engine, counts = "Apache-Spark/3.5.1 Delta-Lake/3.2.0", counts or {"numFiles": "9"}
+    about = {"commitInfo": {"engineInfo": engine, "operation": operation, "operationMetrics": counts}}
     commit.write_text("\n".join([json.dumps(about), *commit.read_text().splitlines()[1:], ""]))
 
 
@@ -294,6 +302,31 @@ def test_a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused(tmp_path, ch
     assert_reads(f"{tmp_path}@v1", range(40))
 
 
+#: What Delta Lake 3.2 and 4.0 for Spark say of such changes. `numFiles` also counts empty files that they leave out.
+SPARK_COUNTS = {
+    "append": ("WRITE", {"numFiles": "3", "numOutputRows": "20"}),
+    "overwrite": ("WRITE", {"numFiles": "3", "numOutputRows": "20", "numRemovedFiles": "2"}),
+    "delete": ("DELETE", {"numRemovedFiles": "2", "numAddedFiles": "2"}),
+}
+
+
+@pytest.mark.parametrize("change", SPARK_COUNTS)
+def test_a_cut_commit_of_sparks_is_refused_where_its_counts_show_it(tmp_path, change):
+    write_deltalake(tmp_path, two_partitions(0, 20), partition_by=["odd"])
+    CHANGES[change](DeltaTable(tmp_path))
+    live = pq.read_table(DeltaTable(tmp_path).file_uris(), partitioning=None)["id"].to_pylist()
+    as_spark_writes(commit := tmp_path / f"_delta_log/{1:020}.json", *SPARK_COUNTS[change])
+    assert_reads(tmp_path, live)
+    # Statistics are optional.
+    whole = commit.read_text()
+    commit.write_text(whole.replace("numRecords", "other", 1))
+    assert_reads(tmp_path, live)
+    commit.write_text(whole)
+    for lines in reversed(range(1, len(whole.splitlines()))):
+        cut(commit, lines)
+        assert_refused(tmp_path, f"{commit.name} is cut short")
+
+
 def test_a_delta_table_is_held_to_the_checksum_of_its_version(tmp_path):
     write_deltalake(tmp_path, rows(0, 100))
     write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
@@ -312,10 +345,13 @@ def test_a_delta_table_is_held_to_the_checksum_of_its_version(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing in the log says what it lacks")
 def test_a_cut_commit_of_sparks_is_refused_without_a_checksum(tmp_path):
+    """Delta Lake 3.2 does not count the files that an overwrite removes, and lists them last."""
     write_deltalake(tmp_path, rows(0, 100))
     write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
-    as_spark_writes(commit := tmp_path / f"_delta_log/{1:020}.json")
-    cut(commit, 1)
+    commit = tmp_path / f"_delta_log/{1:020}.json"
+    as_spark_writes(commit, counts={"numFiles": "1", "numOutputRows": "100"})
+    lines = commit.read_text().splitlines(keepends=True)
+    commit.write_text("".join(line for line in lines if not line.startswith('{"remove"')))
     assert_refused(tmp_path, "cut short")
 
 

@@ -119,7 +119,7 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
         ids = [id_column] if live.has_ids(id_column) else []
         live.require(vector_columns, "vector")
         # `verify` asks for a key by the name that a result gives it.
-        live.require_kept([name for name in keep if name not in ("id", "key")])
+        live.require_kept([name for name in keep if name not in ("id", "key") or name in live.schema.names])
         others = [
             name for name in [*vector_columns, *keep] if name != id_column and name in live.schema.names
         ]

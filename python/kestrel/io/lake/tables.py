@@ -33,10 +33,19 @@ _DELTA_FEATURES = {
     "variantType",
 }
 #: What delta-rs calls its counts of the files that a commit adds, change data included, and of those that it removes.
-#: Spark's counts are of no use, since they may include files that it wrote and did not commit.
 _DELTA_COUNTS = {
     ("add", "cdc"): ("num_added_files", "num_target_files_added", "numFilesAdded", "numRestoredFile"),
     ("remove",): ("num_removed_files", "num_target_files_removed", "numFilesRemoved", "numRemovedFile"),
+}
+#: The releases of Delta Lake for Spark whose counts are known.
+_SPARK_ENGINE = re.compile(r"Apache-Spark/\S+ Delta-Lake/[34]\.")
+#: By operation, those of Spark's counts that it takes from the commit's own files. Its `numFiles` includes empty ones.
+_SPARK_COUNTS = {
+    "WRITE": {("remove",): ("numRemovedFiles",)},
+    "DELETE": {("add",): ("numAddedFiles",), ("remove",): ("numRemovedFiles",)},
+    "UPDATE": {("add",): ("numAddedFiles",), ("remove",): ("numRemovedFiles",)},
+    "OPTIMIZE": {("add",): ("numAddedFiles",), ("remove",): ("numRemovedFiles",)},
+    "MERGE": {("add",): ("numTargetFilesAdded",), ("remove",): ("numTargetFilesRemoved",)},
 }
 
 
@@ -167,17 +176,34 @@ def _refuse_cut_commits(log: list[store.Object], version: int) -> None:
 def _require_whole(commit: store.Object) -> None:
     if not commit.size:
         raise ValueError(f"its commit {commit.url} is empty")
-    found, counts = collections.Counter(), {}
+    found, about, rows = collections.Counter(), {}, []
     for actions in map(json.loads, filter(bytes.strip, store.read(commit).splitlines())):
         found.update(name for name, action in actions.items() if action)
-        if str((about := actions.get("commitInfo") or {}).get("engineInfo")).startswith("delta-rs"):
-            counts = about.get("operationMetrics") or {}
-    for kinds, names in _DELTA_COUNTS.items():
+        about = actions.get("commitInfo") or about
+        if (add := actions.get("add")) and _is_plain_spark_write(about):
+            rows.append(json.loads(add.get("stats") or "{}").get("numRecords"))
+    engine, counts = str(about.get("engineInfo")), about.get("operationMetrics") or {}
+    known = _SPARK_COUNTS.get(about.get("operation"), {}) if _SPARK_ENGINE.match(engine) else {}
+    for kinds, names in (_DELTA_COUNTS if engine.startswith("delta-rs") else known).items():
         owed, held = max(int(counts.get(name) or 0) for name in names), sum(found[kind] for kind in kinds)
         if held < owed:
             raise ValueError(
                 f"its commit {commit.url} is cut short, with {held} of {owed} files to {kinds[0]}"
             )
+    # Statistics are optional, and Spark says what it has done before it lists any file.
+    is_counted = _is_plain_spark_write(about) and len(rows) == found["add"] and None not in rows
+    if is_counted and sum(rows) < (owed := int(counts.get("numOutputRows") or 0)):
+        raise ValueError(f"its commit {commit.url} is cut short, with {sum(rows)} of {owed} rows to add")
+
+
+def _is_plain_spark_write(about: dict) -> bool:
+    """Whether `numOutputRows` is what the commit's new files hold. Elsewhere a task that is repeated may count twice."""
+    return bool(
+        _SPARK_ENGINE.match(str(about.get("engineInfo")))
+        and re.fullmatch(r"WRITE|STREAMING UPDATE|.* TABLE AS SELECT", str(about.get("operation")))
+        and "predicate" not in (about.get("operationParameters") or {})
+        and "numCopiedRows" not in (about.get("operationMetrics") or {})
+    )
 
 
 def _require_totals(log: list[store.Object], version: int, sizes: list[int]) -> None:
