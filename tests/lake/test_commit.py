@@ -10,6 +10,7 @@ import socket
 import socketserver
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import kestrel
 import numpy as np
@@ -389,14 +390,14 @@ def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, 
 
 
 @contextlib.contextmanager
-def before_last_request(s3, action):
+def before_last_request(s3, action, request=rb"POST \S*uploadId=|PUT [^?\s]* HTTP"):
     """Relays to the store, and has `action` happen before it gets any request that would complete an upload."""
     host, port = s3.env["AWS_ENDPOINT_URL"].removeprefix("http://").split(":")
 
     def pump(source, sink):
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 20):
-                if re.match(rb"POST \S*uploadId=|PUT [^?\s]* HTTP", data):
+                if re.match(request, data):
                     action()
                 sink.sendall(data)
             sink.shutdown(socket.SHUT_WR)
@@ -416,19 +417,43 @@ def before_last_request(s3, action):
             proxy.shutdown()
 
 
-@pytest.mark.parametrize("size", [1000, 33 << 20])
-def test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(s3, size):
+IN_PARTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts has no condition")
+
+
+@pytest.mark.parametrize(
+    ("size", "is_too_large"), [(1000, False), (33 << 20, False), pytest.param(33 << 20, True, marks=IN_PARTS)]
+)
+def test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(
+    s3, monkeypatch, size, is_too_large
+):
     store.put(url := "s3://lake/out/rows", bytes(size))
+    if is_too_large:
+        monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
     with before_last_request(s3, s3.bucket().Object("out/rows").delete):
         store.brand(url)
     assert not store.head(url)
 
 
-def test_a_file_that_is_too_large_to_brand_is_left_in_place_and_named(s3, monkeypatch, caplog):
-    _, left = upload(out := "s3://lake/out")
+def test_a_rivals_rows_are_swept_though_they_are_too_large_to_hold(s3, monkeypatch):
+    for name in upload(out := "s3://lake/out")[1]:
+        store.put(f"{out}/{name}", bytes(33 << 20))
     monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
-    assert {*commit(out, "same")["files"], *left} <= names(out)
-    assert min(left) in caplog.text
+    assert {"_report.json", *commit(out, "same")["files"]} == names(out)
+
+
+def test_a_large_file_is_branded_though_its_one_request_stalls(s3, monkeypatch):
+    """Such a request is given so long that, when it times out, the time for repeats has passed."""
+    store.put(url := "s3://lake/out/rows", data := os.urandom(33 << 20))
+    with before_last_request(s3, (is_over := threading.Event()).wait, rb"PUT [^?\s]* HTTP"):
+        store.head(url)  # All other requests keep the limits that their client is made with here.
+        monkeypatch.setattr(store, "_REQUEST_TIME_MAX", timedelta(seconds=1))
+        monkeypatch.setattr(store, "_BRAND_BYTES_PER_SECOND", 1 << 40)
+        monkeypatch.setitem(store._RETRIES, "retry_timeout", timedelta(0))
+        try:
+            store.brand(url)
+            assert store.is_branded(url) and store.read(store.head(url)) == data
+        finally:
+            is_over.set()
 
 
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):

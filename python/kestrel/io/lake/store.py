@@ -21,6 +21,7 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.core import extras
 from kestrel.core.files import sync, sync_folders_above
+from kestrel.core.system import usable_memory
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
@@ -36,8 +37,10 @@ _RETRIES = {
 #: What `brand` leaves: in a bucket a field of metadata, and on a disk a time of modification, in 1982.
 _BRAND_FIELD, _BRAND_SECONDS = "kestrelswept", 400_000_000
 _BRAND_TRIES_MAX = 4
-#: In a bucket, a brand holds its file in memory and sends it in one request, which gets more time at this rate.
-_BRAND_BYTES_MAX, _BRAND_BYTES_PER_SECOND = 2 << 30, 2 << 20
+#: In a bucket, a brand sends its file in one request if it has at most this size, and this share of the memory.
+_BRAND_BYTES_MAX, _BRAND_MEMORY_DIVISOR = 2 << 30, 4
+#: That request gets more time at this rate.
+_BRAND_BYTES_PER_SECOND = 2 << 20
 
 
 class Object(NamedTuple):
@@ -313,14 +316,41 @@ class _Bucket:
             if self._object(meta := self._store.head(key)) != found:
                 return False
             condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
-            # One request, whatever the size. The library can neither put a condition on an upload in parts, which
-            # could then bring back what another has just deleted, nor remove the parts of one that is given up.
-            client = self._client(
-                _REQUEST_TIME_MAX + timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND)
-            )
-            client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
-            return True
+            if found.size <= _REQUEST_BYTES_MAX:
+                self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
+                return True
+            # One request is tried first. The library can neither put a condition on an upload in parts, which
+            # can then bring back what another has just deleted, nor remove the parts of one that is given up.
+            if found.size <= min(_BRAND_BYTES_MAX, usable_memory() // _BRAND_MEMORY_DIVISOR):
+                extra = timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND)
+                client = self._client(_REQUEST_TIME_MAX + extra)
+                with (
+                    contextlib.suppress(MemoryError, UnavailableError),
+                    _explained(found.url, PreconditionError),
+                ):
+                    client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
+                    return True
+            return self._rewrite_in_parts(found, field)
         return False
+
+    def _rewrite_in_parts(self, found: Object, attributes: dict[str, str]) -> bool:
+        """That can have no condition, so its last step may bring back what another has just deleted."""
+        from obstore import open_writer
+
+        step = _REQUEST_BYTES_MAX // 4
+        # Only closing it completes the upload, so no `with`: an error must not leave a file that is cut short.
+        writer = open_writer(
+            self._store, self._key(found.url), attributes=attributes, buffer_size=step, max_concurrency=4
+        )
+        try:
+            for at in range(0, found.size, step):
+                writer.write(read(found, at, at + step))
+            if self.head(found.url) != found:
+                return False
+            writer.close()
+        except OSError as error:  # How the writer reports the store's errors, after its own retries.
+            raise StorageError(f"{found.url}: {error}") from None
+        return True
 
     def is_branded(self, url: str) -> bool:
         with contextlib.suppress(NotFoundError), _explained(url):
@@ -329,14 +359,11 @@ class _Bucket:
 
 
 def _held_whole(found: Object) -> bytes:
-    """Like `read`, in half the memory. Raises `StorageError` if that is still too much."""
-    with contextlib.suppress(MemoryError):
-        if found.size <= _BRAND_BYTES_MAX:
-            data = io.BytesIO()
-            for at in range(0, found.size, _REQUEST_BYTES_MAX):
-                data.write(read(found, at, at + _REQUEST_BYTES_MAX))
-            return data.getvalue()
-    raise StorageError(f"{found.url} is too large to hold in memory")
+    """Like `read`, in half the memory."""
+    data = io.BytesIO()
+    for at in range(0, found.size, _REQUEST_BYTES_MAX):
+        data.write(read(found, at, at + _REQUEST_BYTES_MAX))
+    return data.getvalue()
 
 
 def _aws_settings(root: str) -> dict:
