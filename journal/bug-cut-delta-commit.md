@@ -10,6 +10,8 @@
 the files that a delete, an update, a merge or a compaction adds and removes, those that a write removes, and the rows of a write without a predicate, which the files' statistics must add up to.
 They are used if Delta Lake 3 or 4 for Spark wrote the commit. By hand, releases 3.0, 3.2, 4.0 and 4.4 wrote 390 commits of many kinds, with and without partitions, change data and deletion vectors.
 None was refused. Of the 2,009 cuts that take a file from one of them, 1,471 are refused by the counts alone.
+Of 116 more by releases 3.1 and 3.3, with repeated tasks and writers that raced, one was wrongly refused: a replaced table whose count of rows included its change data. Rows are no longer compared where a commit has change data
+(`test_a_whole_commit_of_sparks_is_read_though_it_counts_its_change_data_as_rows`).
 
 **Test.** `test_a_delta_commit_that_is_cut_at_the_end_of_a_line_is_refused`, `test_a_delta_table_is_held_to_the_checksum_of_its_version`, `test_a_cut_commit_of_sparks_is_refused_where_its_counts_show_it`.
 

@@ -327,6 +327,15 @@ def test_a_cut_commit_of_sparks_is_refused_where_its_counts_show_it(tmp_path, ch
         assert_refused(tmp_path, f"{commit.name} is cut short")
 
 
+def test_a_whole_commit_of_sparks_is_read_though_it_counts_its_change_data_as_rows(tmp_path):
+    """Delta Lake 3.3 does so for a table that is replaced with `replaceWhere`, if that option's own counts are off."""
+    write_deltalake(tmp_path, rows(0, 20), configuration={"delta.enableChangeDataFeed": "true"})
+    DeltaTable(tmp_path).delete("id >= 15")
+    commit = tmp_path / f"_delta_log/{1:020}.json"
+    as_spark_writes(commit, "REPLACE TABLE AS SELECT", {"numOutputRows": "20"})
+    assert_reads(tmp_path, range(15))
+
+
 def test_a_delta_table_is_held_to_the_checksum_of_its_version(tmp_path):
     write_deltalake(tmp_path, rows(0, 100))
     write_deltalake(tmp_path, rows(100, 200), mode="overwrite")

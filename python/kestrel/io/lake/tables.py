@@ -190,9 +190,9 @@ def _require_whole(commit: store.Object) -> None:
             raise ValueError(
                 f"its commit {commit.url} is cut short, with {held} of {owed} files to {kinds[0]}"
             )
-    # Statistics are optional, and Spark says what it has done before it lists any file.
+    # Statistics are optional, and Spark says what it has done before it lists any file. It may count change data as rows.
     is_counted = _is_plain_spark_write(about) and len(rows) == found["add"] and None not in rows
-    if is_counted and sum(rows) < (owed := int(counts.get("numOutputRows") or 0)):
+    if is_counted and not found["cdc"] and sum(rows) < (owed := int(counts.get("numOutputRows") or 0)):
         raise ValueError(f"its commit {commit.url} is cut short, with {sum(rows)} of {owed} rows to add")
 
 
