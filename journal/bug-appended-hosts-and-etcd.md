@@ -11,3 +11,6 @@
 **Cost.** Appending one of the first five hosts now takes a rolling restart before it can be a member. A host of an earlier release cannot be asked, and is not refused.
 Nor can one that is paused or cut off, and a member that hangs must be replaceable. If the manual's restart was skipped, such a host does not know the new member until it is restarted.
 That can keep its own nodes out, but it loses no data and starts no second catalog.
+
+**The first two cases again,** at 69b8d2e. As they were written, both now stop at `etcd replace`, which exits with 7 and names the hosts to restart. With that rolling restart added,
+the cluster came back from its cold start, and the loss of one host took out only its own node.

@@ -50,6 +50,9 @@ the appended hosts and a stuck disk.
   `etcd replace` of a dead host waits for its lease to end.
 - There are new keys under `etcd/written-off/` and `etcd/left-out/`, the key `etcd/hosts-at-restore`, and a file `HOST_DIR/written-off`. Earlier releases pass over them.
 
+**The first case again,** at 69b8d2e. As it was written, it now stops early: the restored catalog [runs no job](bug-jobs-before-the-catalog-is-whole.md) while the three paused hosts are unheard.
+With `orphans write-off` of those three added, the job committed there, and on the old side `ingest` and `run` both exited with 7.
+
 ## They still answered reads, and believed a host that had forgotten
 
 **How it showed.** The same old members listed a dataset without a batch that the restored catalog had acknowledged. And once one of the restore's two hosts came back with an empty disk,

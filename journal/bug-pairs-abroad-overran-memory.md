@@ -15,3 +15,6 @@ none of that group's pairs: 30,000 such points grew by 175 MiB under a limit of 
 **Cost.** With k over 30, a point of many candidates is searched for again in each pass. The second case gets 13 segments where it had one. On a busy machine the two took 75 s and 105 s, where they took 61 s and 96 s.
 The plans of `ledger` and `cards` at 3M points did not change.
 The longer look changes plans only where the sample holds more than one in k / 4 of the points: with k in the hundreds, or in a small job.
+
+**The second case again,** at 69b8d2e, on an overloaded machine. It was stopped in round four, at the 170 s that its script allows, with a peak of 80 MiB.
+A second try, on two cores of its own, ended after 165 s with a peak of 77 MiB.

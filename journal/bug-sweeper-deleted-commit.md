@@ -14,6 +14,9 @@ turn.
 
 **Cost.** A few more requests for each commit. The store must now honour `If-Match` for every commit, and not only to mend a result.
 
+In the first case the late run now exits with 7. The winner still exits with 0, since its report was removed only after its last look. `OUT` is then left with the late run's report,
+which readers refuse with exit 12 once the winner has deleted that run's rows.
+
 **Later.** Removing the `_` files while both runs were paused, and so the probe with the report, still gave exit 0 over rows that were then deleted.
 The run found its own manifest, all its rows and no probe, which is also what it finds when a rival has kept its result and tidied up. So the sweeper now also puts a
 tombstone among the rows, `run-<run>-swept-by-<sweeper>.parquet`, before its last look at the report, and deletes it after them. A manifest without a probe does not count while another
