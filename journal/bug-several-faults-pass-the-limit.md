@@ -11,6 +11,7 @@
 - A run that is cancelled gives up its files, so that its disk space comes back. One that was cancelled late has spent, say, 1.4, and the least that any plan costs is 0.7 or more.
 
 **Fix.** None is possible for the losses. The job could fail instead, but its retry would cost more. A retry could go on from the files of the cancelled run only if `cancel` and a failure freed no disk. That was not tried.
+It would also have a retry trust files from a folder that is already dead, and from a run that may have failed because of them. An overrun costs bytes, and a mistake there could cost a row.
 
 A second loss can cost somewhat more than its share. A redo stores only the outputs that are missed at the time, so the first lost region may read its points once more to make what the second one needs.
 

@@ -12,7 +12,7 @@ use crate::needs::Needs;
 use crate::nodes::Nodes;
 use crate::policy::{
     ABSENCE_PATIENCE_SECONDS, HOPELESS_LATENESS, HUNG_LATENESS, HUNG_SECONDS, SHARD_COPIES_IN_MEMORY,
-    UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
+    UNSEEN_BYTES_PER_NEIGHBOUR, UNSEEN_PART_STATE_SHARE, UNSEEN_STATE_SHARE,
 };
 use crate::protocol::{self, NodeId};
 use crate::stragglers::Stragglers;
@@ -169,11 +169,17 @@ impl Job {
         }
         let spec = self.graph.producer(id.kind).expect("a task writes every state file");
         let is_main = spec.outputs.iter().find(|kind| kind.class() == Class::State) == Some(&id.kind);
-        let share =
-            if is_main && spec.width == Width::Parts { UNSEEN_PART_STATE_SHARE } else { UNSEEN_STATE_SHARE };
+        let job = &self.setup.spec;
+        let input_bytes = job.input_bytes() as f64;
+        let unseen_bytes = if is_main && spec.width == Width::Parts {
+            let lists_bytes = UNSEEN_BYTES_PER_NEIGHBOUR * job.points as f64 * job.k as f64;
+            lists_bytes.max(UNSEEN_PART_STATE_SHARE * input_bytes)
+        } else {
+            UNSEEN_STATE_SHARE * input_bytes
+        };
         match self.lineage.count(spec.stage) {
             _ if self.lineage.has_run(spec.stage, id.index) == Some(true) => 0.0,
-            (0, all) => share * self.setup.spec.input_bytes() as f64 / all as f64,
+            (0, all) => unseen_bytes / all as f64,
             (ran, _) => self.metrics.first_traffic(id.kind).written_bytes as f64 / ran as f64,
         }
     }

@@ -129,6 +129,9 @@ pub const THEFTS_PLANNED_MAX: usize = 64;
 /// of a part, and any other. Measured on `ledger`, and rounded up.
 pub const UNSEEN_PART_STATE_SHARE: f64 = 1.0;
 pub const UNSEEN_STATE_SHARE: f64 = 0.05;
+/// That main output is lists, so it is taken to be at least this much for each neighbour of each point. `search` writes
+/// 4 bytes for each and 4 for the point. Measured for `match`, at up to 4.7, and rounded up.
+pub const UNSEEN_BYTES_PER_NEIGHBOUR: f64 = 5.0;
 /// A thief is ready after this many times the copy's own time, as it must also decode the file. Chosen.
 pub const SETUP_PER_COPY: f64 = 1.5;
 /// A copy that takes this many times its estimate, and [`OPERATION_PATIENCE_SECONDS`] more, is not waited for.

@@ -147,3 +147,21 @@ fn the_allowance_of_a_job_that_must_pass_its_limit_is_not_renewed_for_each_coord
     let report = World::lifelike(&model, 1, 0).run(&Vec::from_iter((1..10).map(takeover))).unwrap();
     assert!(report.replication < PARTED_REPLICATION + 0.4, "{}", report.replication);
 }
+
+/// Two regions on six nodes, so that four are idle from the start.
+fn with_idle_nodes(parts: u32, limit: f64) -> Model {
+    let mut model = Model::with_parts(0, 6, 12, 2, parts);
+    (model.hardness, model.spec.max_replication) = (20.0, Some(limit));
+    model
+}
+
+#[test]
+fn the_long_lists_that_a_helper_will_send_back_count_before_any_is_written() {
+    let steals = |(k, limit): &(usize, f64)| {
+        let report = World::new(&with_idle_nodes(4, *limit).with_k(*k), 1, 0).run(&[]).unwrap();
+        assert!(report.replication < *limit, "{} for k = {k}, under a limit of {limit}", report.replication);
+        moved_bytes(&report) > 0
+    };
+    let cases = Vec::from_iter([100, 400].into_iter().flat_map(|k| [4.5, 6.0, 40.0].map(|limit| (k, limit))));
+    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+}

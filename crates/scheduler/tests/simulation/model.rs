@@ -137,6 +137,13 @@ impl Model {
         model
     }
 
+    /// The same job, with lists of another length. It has the sizes of `k` = 20 until then.
+    pub fn with_k(mut self, k: usize) -> Model {
+        (self.spec.k, self.truth) = (k, BTreeMap::new());
+        self.run();
+        self
+    }
+
     /// The same job, with files of the sizes that so many points give.
     pub fn with_points(mut self, points: u64) -> Model {
         (self.spec.points, self.truth) = (points, BTreeMap::new());
@@ -307,7 +314,7 @@ impl Model {
             (Class::Exchange, ..) => (PARTED_REPLICATION - 0.85) / shuffle as f64,
             (Class::State, 1, Width::Segments) if is_first => 1.0,
             (Class::State, 1, Width::Regions) if is_first && !self.is_divided() => 1.0,
-            (Class::State, 1, Width::Parts) if is_first => 0.77,
+            (Class::State, 1, Width::Parts) if is_first => 0.77 * self.spec.k as f64 / 20.0,
             (Class::Result, _, Width::Segments) if kind.scores().is_some() => 1.2,
             (Class::State, 2.., _) => 0.15,
             _ => 0.01,
