@@ -266,6 +266,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Millions of tiny groups of near-duplicates outgrew `--memory`](bug-cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
 - [On whole numbers and categories, a job copied three times its forecast](bug-forecast-missed-exact-ties.md)
+- [With `--regions`, optional copies had no limit](bug-fixed-regions-had-no-limit.md)
 - [With long lists, a theft took an undisturbed job over its limit](bug-helpers-long-lists-broke-the-limit.md)
 - [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
 - [Long kept text overran `--memory`, and beyond 2 GiB failed the job](bug-long-kept-text.md)

@@ -52,6 +52,13 @@ def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
     assert index["replicated_bytes"] == index["copied_bytes"] > 0
 
 
+def test_thefts_keep_to_the_limit_though_the_regions_are_fixed(run):
+    report = run("limited", layout=("--parts=16", "--max-replication=2"))
+    kinds = "index", "home-lists", "matched"
+    copied = sum(report["kinds"][kind]["copied_bytes"] for kind in kinds) / report["input_bytes"]
+    assert report["forecast_replication"] + copied < report["max_replication"]
+
+
 @pytest.mark.parametrize("stage", ["sketch", "match", "measure", "finish"])
 def test_a_node_that_dies_after_thefts_costs_only_time(run, failpoints, stage):
     failpoints.arm(f"task.{stage}.end", "crash")

@@ -122,7 +122,7 @@ fn mirrors(job: &Job, node: NodeId, stage: Stage) -> Vec<NodeId> {
 /// tasks of a stage start together.
 pub fn spare_bytes_max(job: &Job, need: &Need, budget: &Budget) -> (u64, u64) {
     let (input_bytes, stage) = (job.setup.spec.input_bytes() as f64, job.graph.spec(need.task.stage));
-    // Fixed regions leave no limit to measure the slack by, and must count what one process counts.
+    // Fixed regions must count what one process counts.
     let has_slack = job.setup.spec.regions.is_none() && budget.slack() > SPARE_SLACK * input_bytes;
     // A divided region is rebuilt with helpers, whose copies make better use of the room.
     if job.is_divided()

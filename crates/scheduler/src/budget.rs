@@ -11,7 +11,7 @@ use crate::job::Job;
 use crate::needs::Need;
 use crate::policy::{
     COPIED_SHARE_MAX, FORECAST_MARGIN_MIN, OVERRUN_REPLICATION_MAX, RESERVE_REPLICATION,
-    RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE,
+    RESERVED_COPIES_PER_REGION, UNWRITTEN_MARGIN, UNWRITTEN_MARGIN_LATE, WARNED_BYTES_MIN,
 };
 use crate::protocol::NodeId;
 use crate::regions::state_inputs;
@@ -77,7 +77,10 @@ impl Budget {
         let [least, most] = RESERVED_COPIES_PER_REGION
             .map(|copies| self.loss + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
-        (self.limit, self.ordinary) = (job.metrics.limit().map(|limit| limit * input_bytes), ordinary);
+        // Fixed regions let the plan pass the limit. Optional bytes must still fit under it, unless the job is so small
+        // that it is mostly headers.
+        let limit = spec.max_replication.filter(|_| spec.regions.is_none() || input_bytes > WARNED_BYTES_MIN);
+        (self.limit, self.ordinary) = (limit.map(|limit| limit * input_bytes), ordinary);
         // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.
         let doubt =
             if is_counted { 2.0 * self.margin } else { unwritten.values().sum::<f64>() + self.margin };

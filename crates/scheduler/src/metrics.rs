@@ -395,7 +395,7 @@ impl Metrics {
         self.first_successes.range(tasks).map(|(_, cost)| cost)
     }
 
-    /// The job's limit on replication, if one applies. A fixed number of regions overrides it.
+    /// The limit on replication that the job is warned of. With a fixed number of regions, it bounds only optional bytes.
     pub(crate) fn limit(&self) -> Option<f64> {
         self.spec.max_replication.filter(|_| self.spec.regions.is_none())
     }

@@ -118,8 +118,7 @@ impl Schedule {
             seconds_left: progress::seconds_left(job, &self.regions, &self.budget),
             replication: job.metrics.replication(),
             expected_replication: job.plan().map(|_| expected),
-            is_limit_out_of_reach: self.budget.is_limit_out_of_reach()
-                && self.budget.expected > WARNED_BYTES_MIN,
+            is_limit_out_of_reach: self.must_pass_limit() && self.budget.expected > WARNED_BYTES_MIN,
             waiting_for: progress::bottleneck(job, &self.regions),
             slowest_nodes: progress::slowest_nodes(job),
             stalled: (job.idle_seconds > 1.0).then(|| self.stall_reason()).or_else(|| progress::hang(job)),
@@ -249,9 +248,13 @@ impl Schedule {
         }
     }
 
+    fn must_pass_limit(&self) -> bool {
+        self.budget.is_limit_out_of_reach() && self.job.metrics.limit().is_some()
+    }
+
     fn update_budget(&mut self) {
         self.budget.update(&self.job);
-        if self.budget.is_limit_out_of_reach() {
+        if self.must_pass_limit() {
             self.job.metrics.note_limit_out_of_reach(self.job.now);
         }
     }

@@ -23,7 +23,7 @@ pub struct JobSpec {
     /// With these, the result has a row for each query instead of each point.
     #[serde(default)]
     pub queries: Option<QuerySet>,
-    /// Fixes the number of regions, and overrides the limit on replication.
+    /// Fixes the number of regions, even if the plan then passes the limit on replication.
     pub regions: Option<u32>,
     /// Fixes [`Layout::segments`].
     #[serde(default)]

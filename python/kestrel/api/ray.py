@@ -53,7 +53,7 @@ def knn_on_ray(
     metric, id_column, vector_column, round_float64, keep, scores, regions
         As for `kestrel.knn`.
     max_replication : float or None
-        The limit on the bytes that tasks exchange, over the input's size. `regions` overrides it.
+        The limit on the bytes that tasks exchange, over the input's size. A plan with `regions` may pass it.
     workers, threads, memory : optional
         How many actors to ask for, and the CPUs and bytes (or a size such as "4GiB") that each reserves.
         By default the job takes what is free.

@@ -47,7 +47,7 @@ _OPTIONAL_NUMBERS = {
 class JobOptions:
     """The fields are named as in the engine's job specification.
 
-    `regions` overrides `max_replication`, for which None and infinity both mean no limit.
+    A plan with `regions` may pass `max_replication`, for which None and infinity both mean no limit.
     `segments` fixes how many indexes each region is stored as, and `parts` how many tasks search each.
     `scores` names one of `SCORINGS`, or is true for the first.
     `insist` runs a plan that is forecast not to fit memory or disk, which is otherwise refused.

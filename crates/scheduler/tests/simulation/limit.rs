@@ -165,3 +165,31 @@ fn the_long_lists_that_a_helper_will_send_back_count_before_any_is_written() {
     let cases = Vec::from_iter([100, 400].into_iter().flat_map(|k| [4.5, 6.0, 40.0].map(|limit| (k, limit))));
     assert!(cases.into_par_iter().filter(steals).count() >= 2);
 }
+
+#[test]
+fn a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows() {
+    let steals = |(parts, limit): &(u32, f64)| {
+        let mut model = with_idle_nodes(*parts, *limit);
+        model.spec.regions = Some(2);
+        let report = World::new(&model, 1, 0).run(&[]).unwrap();
+        assert!(report.replication < *limit, "{} under a limit of {limit}", report.replication);
+        moved_bytes(&report) > 0
+    };
+    let cases = Vec::from_iter([2, 8].into_iter().flat_map(|parts| [2.0, 4.5].map(|limit| (parts, limit))));
+    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+}
+
+#[test]
+fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
+    let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
+    let cases = troubles.into_iter().flat_map(|trouble| (0..6).map(move |node| (trouble, node)));
+    let replication = |(trouble, node)| {
+        let mut model = with_idle_nodes(8, 2.0);
+        model.spec.regions = Some(2);
+        let mut world = World::lifelike(&model, 1, 0);
+        world.fault_round = 2;
+        world.run(&[forever(trouble, node)]).unwrap().replication
+    };
+    let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
+    assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
+}
