@@ -11,4 +11,7 @@ A job with fixed regions and at most 1 MB of input is mostly headers, and still 
 **Test.** `test_thefts_keep_to_the_limit_though_the_regions_are_fixed` on a cluster. In the simulation, `a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows`
 and `a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again`.
 
+The other tests in `tests/jobs/test_stealing.py` required thefts under the default limit of 2, and those took their jobs to between 2.3 and 4.6. So they demanded this overrun.
+They now pass `--max-replication=100`. Their plan, workload, faults and assertions are as before. In a review, 16 to 19 stolen parts had ended before each crash in a stage, and before the hang.
+
 **Cost.** Under the default limit, idle nodes no longer help a job of two or three fixed regions, and it may wait up to 20 s for a worker that has died. A higher `--max-replication` buys the time back.

@@ -28,7 +28,9 @@ def run(shared_cluster, failpoints, points, tmp_path):
         failpoints.arm(f"task.{stage}.start", "always sleep 600")
 
     def run(job: str, meanwhile=lambda: None, layout=("--parts=16",)) -> dict:
-        client = shared_cluster.popen("run", "cards", "--job", job, f"--regions={REGIONS}", *layout)
+        # The default limit has no room for these thefts. `inf` would change the plan to the direct exchange.
+        options = f"--regions={REGIONS}", "--max-replication=100", *layout
+        client = shared_cluster.popen("run", "cards", "--job", job, *options)
         meanwhile()
         _, errors = client.communicate(timeout=240)
         assert client.returncode == 0, errors
@@ -56,7 +58,7 @@ def test_thefts_keep_to_the_limit_though_the_regions_are_fixed(run):
     report = run("limited", layout=("--parts=16", "--max-replication=2"))
     kinds = "index", "home-lists", "matched"
     copied = sum(report["kinds"][kind]["copied_bytes"] for kind in kinds) / report["input_bytes"]
-    assert report["forecast_replication"] + copied < report["max_replication"]
+    assert report["forecast_replication"] + copied < report["max_replication"] == 2
 
 
 @pytest.mark.parametrize("stage", ["sketch", "match", "measure", "finish"])
