@@ -35,6 +35,8 @@ pub struct Budget {
     extra_max: Option<f64>,
     /// Whether faults or earlier runs are why it is over its limit, if it is. It then buys no more time.
     is_set_back: bool,
+    /// Whether fixed regions put the plan itself over the limit, so that waiting for a slow node could not keep it.
+    is_overridden: bool,
 }
 
 impl Budget {
@@ -78,9 +80,11 @@ impl Budget {
             .map(|copies| self.loss + lost_share.min(COPIED_SHARE_MAX) * copies * input_bytes);
         self.reserve = (RESERVE_REPLICATION * input_bytes).clamp(least, most);
         // Fixed regions let the plan pass the limit. Optional bytes must still fit under it, unless the job is so small
-        // that it is mostly headers.
-        let limit = spec.max_replication.filter(|_| spec.regions.is_none() || input_bytes > WARNED_BYTES_MIN);
+        // that it is mostly headers, or has queries, whose bytes are not forecast.
+        let applies = spec.regions.is_none() || input_bytes > WARNED_BYTES_MIN && spec.queries.is_none();
+        let limit = spec.max_replication.filter(|_| applies);
         (self.limit, self.ordinary) = (limit.map(|limit| limit * input_bytes), ordinary);
+        self.is_overridden = spec.regions.is_some() && self.limit.is_some_and(|limit| ordinary > limit);
         // Giving up cannot be undone, so it needs a wider margin, and never rests on the forecast alone.
         let doubt =
             if is_counted { 2.0 * self.margin } else { unwritten.values().sum::<f64>() + self.margin };
@@ -107,14 +111,19 @@ impl Budget {
     pub fn room(&self, is_recovering: bool) -> f64 {
         match self.extra_max {
             Some(_) if self.is_set_back => self.slack(),
-            Some(_) => self.room_for_fault(),
-            None => self.room_for_fault() - if is_recovering { self.loss } else { self.reserve },
+            Some(_) => self.unspent(),
+            None => self.unspent() - if is_recovering { self.loss } else { self.reserve },
         }
     }
 
     /// The bytes that it may cost to do without a slow or stuck node in the cheapest way, which is what the reserve is
-    /// for. A limit that is out of reach gives way to a fixed allowance.
+    /// for.
     pub fn room_for_fault(&self) -> f64 {
+        if self.is_overridden { f64::INFINITY } else { self.unspent() }
+    }
+
+    /// What is left under the limit. A limit that is out of reach gives way to a fixed allowance.
+    fn unspent(&self) -> f64 {
         match self.extra_max {
             Some(extra_max) => extra_max - (self.expected - self.ordinary),
             None => self.slack() - self.margin,

@@ -193,3 +193,32 @@ fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
     let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
     assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
 }
+
+#[test]
+fn fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node() {
+    let cases = [(Model::clustered(5, 12), 1.2), (Model::with_parts(0, 5, 10, 12, 8), 1.58)];
+    cases.into_par_iter().for_each(|(mut model, limit)| {
+        (model.hardness, model.spec.regions, model.spec.max_replication) = (20.0, Some(12), Some(limit));
+        let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+        assert!(calm.replication > limit);
+        for node in 0..5 {
+            let mut world = World::lifelike(&model, 1, 0);
+            world.fault_round = 1;
+            let report = world.run(&[forever(Trouble::Slow, node)]).unwrap();
+            assert!(report.seconds < 2.0 * calm.seconds, "{} s, not {} s", report.seconds, calm.seconds);
+            assert!(report.replication < calm.replication + 0.6, "{}", report.replication);
+        }
+    });
+}
+
+#[test]
+fn the_limit_does_not_hold_back_the_queries_of_fixed_regions() {
+    let seconds = |limit| {
+        let mut model = with_idle_nodes(8, 2.0).with_queries(6);
+        (model.spec.regions, model.spec.max_replication) = (Some(2), limit);
+        let report = World::new(&model, 1, 0).run(&[]).unwrap();
+        assert!(moved_bytes(&report) > 0);
+        report.seconds
+    };
+    assert_eq!(seconds(Some(2.0)), seconds(None));
+}

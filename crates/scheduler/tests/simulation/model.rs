@@ -144,6 +144,16 @@ impl Model {
         self
     }
 
+    /// The same job, but that the shards from this one on hold queries.
+    pub fn with_queries(mut self, first_shard: u32) -> Model {
+        let points = self.spec.points / u64::from(self.spec.shards) * u64::from(first_shard);
+        self.spec.queries = Some(kestrel_task::QuerySet { rows: self.spec.points - points, first_shard });
+        self.spec.points = points;
+        (self.graph, self.truth) = (Graph::new(&self.spec, Some(&self.plan())), BTreeMap::new());
+        self.run();
+        self
+    }
+
     /// The same job, with files of the sizes that so many points give.
     pub fn with_points(mut self, points: u64) -> Model {
         (self.spec.points, self.truth) = (points, BTreeMap::new());
