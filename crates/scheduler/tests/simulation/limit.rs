@@ -147,3 +147,78 @@ fn the_allowance_of_a_job_that_must_pass_its_limit_is_not_renewed_for_each_coord
     let report = World::lifelike(&model, 1, 0).run(&Vec::from_iter((1..10).map(takeover))).unwrap();
     assert!(report.replication < PARTED_REPLICATION + 0.4, "{}", report.replication);
 }
+
+/// Two regions on six nodes, so that four are idle from the start.
+fn with_idle_nodes(parts: u32, limit: f64) -> Model {
+    let mut model = Model::with_parts(0, 6, 12, 2, parts);
+    (model.hardness, model.spec.max_replication) = (20.0, Some(limit));
+    model
+}
+
+#[test]
+fn the_long_lists_that_a_helper_will_send_back_count_before_any_is_written() {
+    let steals = |(k, limit): &(usize, f64)| {
+        let report = World::new(&with_idle_nodes(4, *limit).with_k(*k), 1, 0).run(&[]).unwrap();
+        assert!(report.replication < *limit, "{} for k = {k}, under a limit of {limit}", report.replication);
+        moved_bytes(&report) > 0
+    };
+    let cases = Vec::from_iter([100, 400].into_iter().flat_map(|k| [4.5, 6.0, 40.0].map(|limit| (k, limit))));
+    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+}
+
+#[test]
+fn a_job_of_fixed_regions_steals_only_as_far_as_its_limit_allows() {
+    let steals = |(parts, limit): &(u32, f64)| {
+        let mut model = with_idle_nodes(*parts, *limit);
+        model.spec.regions = Some(2);
+        let report = World::new(&model, 1, 0).run(&[]).unwrap();
+        assert!(report.replication < *limit, "{} under a limit of {limit}", report.replication);
+        moved_bytes(&report) > 0
+    };
+    let cases = Vec::from_iter([2, 8].into_iter().flat_map(|parts| [2.0, 4.5].map(|limit| (parts, limit))));
+    assert!(cases.into_par_iter().filter(steals).count() >= 2);
+}
+
+#[test]
+fn a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again() {
+    let troubles = [Trouble::Deaf, Trouble::Mute, Trouble::OneLink];
+    let cases = troubles.into_iter().flat_map(|trouble| (0..6).map(move |node| (trouble, node)));
+    let replication = |(trouble, node)| {
+        let mut model = with_idle_nodes(8, 2.0);
+        model.spec.regions = Some(2);
+        let mut world = World::lifelike(&model, 1, 0);
+        world.fault_round = 2;
+        world.run(&[forever(trouble, node)]).unwrap().replication
+    };
+    let most = Vec::from_iter(cases).into_par_iter().map(replication).reduce(|| 0.0, f64::max);
+    assert!(most < 2.0 * PARTED_REPLICATION, "{most}");
+}
+
+#[test]
+fn fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node() {
+    let cases = [(Model::clustered(5, 12), 1.2), (Model::with_parts(0, 5, 10, 12, 8), 1.58)];
+    cases.into_par_iter().for_each(|(mut model, limit)| {
+        (model.hardness, model.spec.regions, model.spec.max_replication) = (20.0, Some(12), Some(limit));
+        let calm = World::lifelike(&model, 1, 0).run(&[]).unwrap();
+        assert!(calm.replication > limit);
+        for node in 0..5 {
+            let mut world = World::lifelike(&model, 1, 0);
+            world.fault_round = 1;
+            let report = world.run(&[forever(Trouble::Slow, node)]).unwrap();
+            assert!(report.seconds < 2.0 * calm.seconds, "{} s, not {} s", report.seconds, calm.seconds);
+            assert!(report.replication < calm.replication + 0.6, "{}", report.replication);
+        }
+    });
+}
+
+#[test]
+fn the_limit_does_not_hold_back_the_queries_of_fixed_regions() {
+    let seconds = |limit| {
+        let mut model = with_idle_nodes(8, 2.0).with_queries(6);
+        (model.spec.regions, model.spec.max_replication) = (Some(2), limit);
+        let report = World::new(&model, 1, 0).run(&[]).unwrap();
+        assert!(moved_bytes(&report) > 0);
+        report.seconds
+    };
+    assert_eq!(seconds(Some(2.0)), seconds(None));
+}
