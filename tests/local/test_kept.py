@@ -503,3 +503,17 @@ def test_where_finds_listed_values_that_arrow_cannot_parse(tmp_path, capsys, nam
     if name == "half":
         assert len(listed(capsys, out, "--where=half=0.1")) == 1
         assert not listed(capsys, out, "--where=half=1e9")
+
+
+@pytest.mark.parametrize(("unit", "ticks"), [("ms", 10**3), ("us", 10**6), ("ns", 10**9)])
+@pytest.mark.parametrize("zone", ["Asia/Tokyo", "America/New_York"])
+def test_where_finds_a_time_whose_offset_has_seconds(tmp_path, capsys, unit, ticks, zone):
+    """Before the railways, each town kept its own mean time. The values lie as far apart as those offsets' seconds."""
+    early = -3 * 10**9 * ticks
+    times = pa.array(
+        [early, early + 1, *(early + s * ticks for s in (-59, 59, -2, 2))], pa.timestamp(unit, zone)
+    )
+    assert knn(tmp_path, transactions()[:6].append_column("at", times), "--keep=at") == 0
+    for row in listed(capsys, out := tmp_path / "out"):
+        assert row["at"].endswith(("+09:18:59", "-04:56:02"))
+        assert [found["id"] for found in listed(capsys, out, f"--where=at={row['at']}")] == [row["id"]]

@@ -22,6 +22,8 @@ SELECTED_MAX = 16 << 20
 CONTENDERS_MAX = 4 << 20
 #: A date or a time as it is listed if its year is before 0 or after 9999. Arrow cannot parse those.
 _FAR_TIME = re.compile(r"((?:-\d+|\d{5,})-\d\d-\d\d(?:[ T][\d:.]+)?)(?:\+00:00)?")
+#: A time whose offset has seconds, as most zones' had before 1900. Arrow cannot parse that either.
+_MEAN_TIME = re.compile(r"(.+)([+-])(\d\d):([0-5]\d):([0-5]\d)")
 
 
 class RowReader(Protocol):
@@ -201,6 +203,10 @@ def _scalar(value: Any, kind: pa.DataType) -> pa.Scalar:
     is_time = pa.types.is_date(kind) or pa.types.is_timestamp(kind)
     if is_time and isinstance(value, str) and (far := _FAR_TIME.fullmatch(value)):
         return _far_time(far[1], kind)
+    if getattr(kind, "tz", None) and isinstance(value, str) and (mean := _MEAN_TIME.fullmatch(value)):
+        clock, sign, hours, minutes, seconds = mean.groups()
+        offset = pa.scalar(int(sign + seconds), pa.duration("s"))
+        return pc.subtract_checked(_scalar(f"{clock}{sign}{hours}:{minutes}", kind).cast(kind), offset)
     if is_time and isinstance(value, str):
         # Milliseconds are listed with six digits, and Arrow takes no more than the unit has.
         return pa.scalar(re.sub(r"(\.\d{3})000(?!\d)", r"\1", value))
