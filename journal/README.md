@@ -196,6 +196,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [Two ingests at once could add the same rows in two orders](bug-reordered-rows-at-once.md)
+- [A pandas series was refused beside a batch whose own ids ran from 0](bug-series-refused-beside-own-ids.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)

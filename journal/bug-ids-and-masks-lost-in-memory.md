@@ -15,4 +15,5 @@ Features are gathered in a list, and two columns of one name get a message in pl
 
 **Test.** `test_a_series_of_vectors_keeps_the_ids_of_its_index` and the three tests after it; `test_a_pandas_index_from_zero_gives_the_same_ids_in_a_frame_and_in_its_table`.
 
-**Cost.** None.
+**Cost.** A dataset that an earlier release made from `keep=frame` lacks the frame's index, if that was named and evenly spaced. It refuses such a frame with exit 3, and lists both sets of columns.
+Give it `frame.reset_index(drop=True)`. Dropping the index for it would lose a column in silence again.

@@ -265,3 +265,21 @@ def test_a_series_that_an_earlier_release_numbered_is_not_added_again_with_its_i
         rig.client.ingest("series", series)
     rig.client.ingest("series", rig.points(700, 20000).to_pandas().set_index("id")["vector"])
     assert len(rig.client.batches("series")) == 2
+
+
+def test_a_series_may_have_the_vectors_of_a_batch_whose_own_ids_run_from_zero(rig):
+    """Under other ids they are other points, as they are in a frame."""
+    frame = rig.points(700).to_pandas().assign(id=np.arange(700))
+    first, second = (frame.assign(id=frame["id"] + start).set_index("id")["vector"] for start in (0, 700))
+    folders = [rig.client.ingest("series-twins", series).folder for series in (first, second, first, second)]
+    assert folders[:2] == folders[2:] and len(rig.client.batches("series-twins")) == 2
+
+
+def test_a_dataset_that_does_not_keep_a_frames_index_names_it_and_takes_the_frame_without_it(rig):
+    """An earlier release dropped an evenly spaced index of `keep`, and kept any other."""
+    vectors = np.stack(rig.points(700).to_pandas()["vector"])
+    frame = pa.table({"amount": np.ones(700)}).to_pandas().rename_axis("card")
+    first = rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True))
+    with pytest.raises(errors.InputError, match="keeps amount, and this batch amount, card"):
+        rig.client.ingest("kept-index", vectors, keep=frame)
+    assert rig.client.ingest("kept-index", vectors, keep=frame.reset_index(drop=True)).folder == first.folder

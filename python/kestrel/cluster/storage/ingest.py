@@ -14,6 +14,7 @@ from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
+from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.errors import ConflictError, InputError, UnavailableError
 from kestrel.io import kept_files
 from kestrel.io.source import Source
@@ -57,6 +58,8 @@ class _Repeats:
         kept, points = self._kept, self._source.points
         alike = [batch for batch in batches if batch.kept == kept.types and batch.points == points.rows]
         if self._source.was_numbered:
+            # Rows' numbers have always had the engine's type, so a batch of any other came with its own ids.
+            alike = [batch for batch in alike if batch.id_type == ENGINE_ID_TYPE]
             numbered = alike and kept_files.numbered_digest(points)
             for batch in (batch for batch in alike if batch.digest == numbered):
                 raise self._conflict(batch, "without their ids")
