@@ -318,6 +318,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
 - [So did the empty marker that an earlier release left on its spare host](bug-foreign-empty-marker.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
+- [A child that was forked beside a running job could hang or crash](bug-forked-beside-a-job.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [Five fault tests had become less strict](bug-fault-tests-less-strict.md)

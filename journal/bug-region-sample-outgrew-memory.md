@@ -15,7 +15,7 @@
 - A job in one process with a limit under 640 MiB keeps no freed memory, as [a small worker](bug-small-worker-outgrew-memory.md) does not.
   The allocator has one setting for the process, so it keeps none while any job there is short of memory. At first, any job that ended switched keeping back on for the others.
   The count of such jobs has no lock. While it had one, 8 of 184 children that were forked beside two running jobs waited on it for ever.
-  A rarer hang, inside the allocator, is older and remains (`tests/local/test_fork.py`). It keeps that test from being one that must pass.
+  [Rarer hangs](bug-forked-beside-a-job.md) were older. `tests/local/test_fork.py` has the tests of both.
 
 These are the peaks of the first job in MiB, beyond an idle interpreter, in single runs on a loaded machine. The two whole jobs had one digest.
 

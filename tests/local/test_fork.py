@@ -2,46 +2,92 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 import sys
 
-import pytest
-
+#: Prints a dot for each child that got the right answer.
 FORKS = """
-import os, threading, time
+import os, threading
 import kestrel, numpy as np
 
 def run():
-    kestrel.knn(np.eye(30, dtype=np.float32), 2, memory=400 << 20)
+    return kestrel.knn(np.eye(30, dtype=np.float32), 2, memory=400 << 20).neighbors
 
 def run_for_ever():
     while True:
         run()
 
-run()
+expected = run()
 for _ in range(2):
     threading.Thread(target=run_for_ever, daemon=True).start()
-end, status = time.monotonic() + 10, 0
-while not status and time.monotonic() < end:
+for _ in range(300):
     if not os.fork():
-        run()
-        os._exit(0)
-    status = os.wait()[1]
-os._exit(bool(status))
+        os._exit(not np.array_equal(run(), expected))
+    if os.wait()[1]:
+        os._exit(1)
+    os.write(1, b".")
+os._exit(0)
+"""
+#: Forks while a job is held just where it has counted itself as short of memory.
+WHILE_COUNTING = """
+import os, pathlib, threading, time
+import kestrel, numpy as np
+
+def run():
+    kestrel.knn(np.eye(30, dtype=np.float32), 2, memory=400 << 20)
+
+run()
+(point := pathlib.Path(os.environ["KESTREL_FAILPOINTS"], "allocator.after_count")).touch()
+threading.Thread(target=run, daemon=True).start()
+while point.exists():
+    time.sleep(0.01)
+if not os.fork():
+    run()
+    os._exit(0)
+os._exit(bool(os.wait()[1]))
+"""
+#: Each generation uses and drops what the ones before it made, and ends as Python usually does.
+GENERATIONS = """
+import os, sys
+import kestrel, numpy as np
+from kestrel.io import inputs
+
+points = np.random.default_rng(0).random((3000, 8), np.float32)
+expected = kestrel.knn(points, 5).neighbors
+made = []
+for _ in range(3):
+    made.append([inputs.from_memory(points, np.arange(3000)) for _ in range(3)])
+    digest = made[0][0].validate()
+    if os.fork():
+        sys.exit(os.wait()[1] != 0)
+    assert all(each.pop().validate() == digest for each in made)
+    assert np.array_equal(kestrel.knn(points, 5).neighbors, expected)
 """
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=subprocess.TimeoutExpired,
-    reason="the allocator may wait for a thread that the child lacks",
-)
-def test_a_child_that_is_forked_beside_a_running_job_can_run_its_own():
+def run_until_silent(script: str) -> int:
     """The limit is kept from outside, since a child can hang before `fork` has returned to it. A parent that hangs counts too."""
-    with subprocess.Popen([sys.executable, "-c", FORKS], process_group=0) as parent:
+    with subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, process_group=0) as parent:
         try:
-            assert parent.wait(45) == 0
+            while select.select([parent.stdout], [], [], 45)[0]:
+                if not os.read(parent.stdout.fileno(), 4096):
+                    return parent.wait(45)
+            raise AssertionError("it hangs")
         finally:
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(parent.pid, signal.SIGKILL)
+
+
+def test_a_child_that_is_forked_beside_a_running_job_can_run_its_own():
+    assert run_until_silent(FORKS) == 0
+
+
+def test_a_child_can_use_and_drop_what_it_inherited():
+    assert run_until_silent(GENERATIONS) == 0
+
+
+def test_a_child_does_not_wait_for_a_job_that_was_counting_itself(tmp_path, monkeypatch):
+    monkeypatch.setenv("KESTREL_FAILPOINTS", str(tmp_path))
+    assert run_until_silent(WHILE_COUNTING) == 0

@@ -22,6 +22,8 @@ MEASURED = (
     "import sys; from kestrel import cli; assert not cli.main(sys.argv[1:]); "
     "print(open('/proc/self/status').read())"
 )
+#: What follows this runs in a child, which has another allocator.
+FORKED = "import os, kestrel._native\nif os.fork(): os._exit(bool(os.wait()[1]))\n"
 UNTIL_STAGE = """
 import os, pathlib, sys, tempfile
 from kestrel.core.options import JobOptions
@@ -69,10 +71,10 @@ def peak_mib(status: str) -> float:
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
 
 
-def run(points: np.ndarray, out: Path, *options: str) -> tuple[float, dict]:
+def run(points: np.ndarray, out: Path, *options: str, first: str = "") -> tuple[float, dict]:
     """The peak resident MiB of the command, and its report."""
     np.save(source := out.with_suffix(".npy"), points)
-    command = [sys.executable, "-c", MEASURED, "knn", source, out, "--quiet", "--threads=4", *options]
+    command = [sys.executable, "-c", first + MEASURED, "knn", source, out, "--quiet", "--threads=4", *options]
     return peak_mib(subprocess.check_output(command, text=True)), json.loads(
         (out / "_report.json").read_text()
     )
@@ -98,6 +100,13 @@ def test_a_job_stays_within_its_memory_and_gives_the_same_rows(tmp_path, shape, 
     print(interpreter, peak, ample)
     assert peak - interpreter < mib < ample - interpreter
     assert report["digest"] == expected["digest"] and report["plan"]["chosen"]["segments"] > 1
+
+
+def test_a_job_in_a_forked_child_stays_within_its_memory_and_gives_the_same_rows(tmp_path):
+    interpreter, _ = run(cloud(10, 2, 2), tmp_path / "idle", first=FORKED)
+    _, expected = run(points := cloud(10_000, 2048, 8), tmp_path / "ample")
+    peak, report = run(points, tmp_path / "tight", "--memory=256MiB", first=FORKED)
+    assert peak - interpreter < 256 and report["digest"] == expected["digest"]
 
 
 def test_points_that_a_whole_cloud_would_list_are_searched_for_within_memory(tmp_path):

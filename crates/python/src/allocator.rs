@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
+use crate::fork;
+
 /// How long a job in one process keeps freed memory. Large blocks stay four times as long.
 const LOCAL_KEPT_MS: c_long = 1_000;
 /// The share of its limit by which a process may grow before it stops keeping freed memory.
@@ -20,6 +22,13 @@ const AMPLE_BYTES: u64 = 640 << 20;
 
 /// Keeps freed memory for `kept_ms` from now on, or if memory `is_short` returns it at once.
 pub fn set_retention(kept_ms: c_long, is_short: bool) {
+    if fork::is_child() {
+        fork::set_system_retention(is_short);
+        if is_short {
+            fork::trim_system();
+        }
+        return;
+    }
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if is_short { 0 } else { kept_ms });
     mimalloc::collect(is_short);
 }
@@ -27,7 +36,7 @@ pub fn set_retention(kept_ms: c_long, is_short: bool) {
 /// Hands all freed memory back to the system, for work that goes on with another allocator.
 #[pyo3::pyfunction]
 pub fn release_freed_memory() {
-    mimalloc::collect(true);
+    if fork::is_child() { fork::trim_system() } else { mimalloc::collect(true) }
 }
 
 /// Runs `work`, and keeps no freed memory if `limit_bytes` is small, or whenever the process has grown by a good part of it.
@@ -63,6 +72,7 @@ impl Shortage {
         static SHORT_JOBS: AtomicIsize = AtomicIsize::new(0);
         let was_short = std::mem::replace(&mut self.0, is_short);
         SHORT_JOBS.fetch_add(isize::from(is_short) - isize::from(was_short), SeqCst);
+        let _ = kestrel_store::failpoint::hit("allocator.after_count");
         // Another job may change the count meanwhile, and have its setting overwritten by this one.
         loop {
             let is_any_short = SHORT_JOBS.load(SeqCst) > 0;

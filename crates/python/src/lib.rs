@@ -7,6 +7,7 @@ mod buffers;
 mod call;
 mod certificates;
 mod etcd;
+mod fork;
 mod index;
 mod input;
 mod local;
@@ -17,7 +18,7 @@ mod worker;
 
 /// Keeps freed memory for the next task, where the system's allocator would fault it in again.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: fork::Allocator = fork::Allocator;
 
 #[pyo3::pymodule]
 mod _native {
@@ -55,6 +56,7 @@ mod _native {
     fn init(module: &Bound<'_, PyModule>) -> PyResult<()> {
         // By default it hands blocks above 32 MiB straight back, and a region's arrays are all such blocks.
         mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, (16 << 20).into());
+        crate::fork::register(module)?;
         module.add("TASK_FORMAT", kestrel_scheduler::protocol::TASK_FORMAT)?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))
     }

@@ -39,7 +39,7 @@ pub fn run_local(
     let report = interruptible(py, |cancelled| {
         let tell = |event: Event| {
             let event = serde_json::to_string(&event).expect("plain data");
-            if let Err(error) = Python::attach(|py| observe.call1(py, (event,)).map(drop)) {
+            if let Err(error) = crate::fork::attach(|py| observe.call1(py, (event,)).map(drop)) {
                 raised.get_or_init(|| error);
                 cancelled.store(true, Ordering::Relaxed);
             }

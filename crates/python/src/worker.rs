@@ -9,7 +9,7 @@ use kestrel_task::TaskError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
-use crate::allocator::set_retention;
+use crate::allocator::{release_freed_memory, set_retention};
 use crate::schedule::encode;
 use crate::store::{Blob, StoreClient, on_disk};
 
@@ -93,7 +93,7 @@ impl Worker {
     fn release(&self, py: Python<'_>, folder: Option<&str>) {
         py.detach(|| {
             self.0.release(folder);
-            mimalloc::collect(true);
+            release_freed_memory();
         });
     }
 
