@@ -1,6 +1,8 @@
 """Every common way of writing points is read alike, and every mistake gets one clear line."""
 
 import os
+import subprocess
+import sys
 
 import duckdb
 import kestrel
@@ -288,3 +290,11 @@ def test_a_result_in_a_folder_whose_name_is_not_utf8_is_not_called_damaged(tmp_p
     out = os.fsdecode(bytes(tmp_path) + b"/caf\xe9/out")
     assert cli.main(["knn", given, out, "--scores", "--quiet", *keep]) == 0
     assert cli.main(["verify", given, out]) == cli.main(["outliers", out]) == 0
+
+
+def test_a_name_that_is_not_utf8_is_printed_as_its_bytes_whatever_the_locale(tmp_path):
+    """The setting is what Python chooses under a locale such as `en_US.UTF-8`."""
+    pq.write_table(table(), given := tmp_path / "a.parquet")
+    out, strict = bytes(tmp_path) + b"/caf\xe9", os.environ | {"PYTHONIOENCODING": "utf-8:strict"}
+    for command in (["knn", given, out], ["report", out, "--output", out + b".html"]):
+        assert out in subprocess.check_output([sys.executable, "-m", "kestrel", *command], env=strict)

@@ -8,6 +8,7 @@ Every module is imported at each start, so they import anything heavy inside `ru
 import argparse
 import errno
 import importlib
+import io
 import os
 import signal
 import sys
@@ -104,6 +105,9 @@ def _fail(message: object, exit_code: int) -> int:
 def main(argv: list[str] | None = None) -> int:
     """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
     arguments = _parser().parse_args(argv)
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
+        # A path that is not UTF-8 is then printed as its bytes, as it is under the C locale.
+        sys.stdout.reconfigure(errors="surrogateescape")
     if os.environ.get("KESTREL_TRACEBACK"):
         return arguments.run(arguments) or 0
     try:
