@@ -223,12 +223,14 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
 - [`drain` waited for ever, in silence, if no node would take a file](bug-drain-waited-for-room.md)
 - [`drain` counted corrupt copies, and waited for ever for lost ones](bug-drain-counted-corrupt-copies.md)
+- [`drain` passed over a last copy that the catalog no longer listed](bug-drain-passed-over-unlisted-copies.md)
 - [A stand-in gave up its copies for those of a node that had just been drained](bug-spare-removed-after-a-drain.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
 - [Two nodes could be given one folder](bug-shared-node-folder.md)
 - [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
+- [A sweeper's mark brought back a large file, or left its parts in the bucket](bug-brand-in-parts.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
 - [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](bug-out-taken-literally.md)

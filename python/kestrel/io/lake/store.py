@@ -21,6 +21,7 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.core import extras
 from kestrel.core.files import sync, sync_folders_above
+from kestrel.core.system import usable_memory
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
@@ -36,6 +37,10 @@ _RETRIES = {
 #: What `brand` leaves: in a bucket a field of metadata, and on a disk a time of modification, in 1982.
 _BRAND_FIELD, _BRAND_SECONDS = "kestrelswept", 400_000_000
 _BRAND_TRIES_MAX = 4
+#: In a bucket, a brand sends its file in one request if it has at most this size, and this share of the memory.
+_BRAND_BYTES_MAX, _BRAND_MEMORY_DIVISOR = 2 << 30, 4
+#: That request gets more time at this rate.
+_BRAND_BYTES_PER_SECOND = 2 << 20
 
 
 class Object(NamedTuple):
@@ -223,14 +228,16 @@ def _bucket(root: str, _settings: frozenset) -> _Bucket:
 
 class _Bucket:
     def __init__(self, root: str):
+        self._root, self._settings = root, _aws_settings(root) if root.startswith("s3") else {}
+        self._store = self._client(_REQUEST_TIME_MAX)
+
+    def _client(self, request_time_max: timedelta):
         from obstore.store import from_url
 
         # Plain HTTP is used only if the user's endpoint asks for it.
-        client = {"allow_http": True, "timeout": _REQUEST_TIME_MAX}
-        settings = _aws_settings(root) if root.startswith("s3") else {}
-        self._root = root
-        with _explained(root):
-            self._store = from_url(root, client_options=client, retry_config=_RETRIES, **settings)
+        options = {"allow_http": True, "timeout": request_time_max}
+        with _explained(self._root):
+            return from_url(self._root, client_options=options, retry_config=_RETRIES, **self._settings)
 
     def _key(self, url: str) -> str:
         return url[len(self._root) + 1 :]
@@ -308,11 +315,22 @@ class _Bucket:
         with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
             if self._object(meta := self._store.head(key)) != found:
                 return False
-            if found.size > _REQUEST_BYTES_MAX:
-                return self._rewrite_in_parts(found, field)
             condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
-            self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
-            return True
+            if found.size <= _REQUEST_BYTES_MAX:
+                self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
+                return True
+            # One request is tried first. The library can neither put a condition on an upload in parts, which
+            # can then bring back what another has just deleted, nor remove the parts of one that is given up.
+            if found.size <= min(_BRAND_BYTES_MAX, usable_memory() // _BRAND_MEMORY_DIVISOR):
+                extra = timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND)
+                client = self._client(_REQUEST_TIME_MAX + extra)
+                with (
+                    contextlib.suppress(MemoryError, UnavailableError),
+                    _explained(found.url, PreconditionError),
+                ):
+                    client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
+                    return True
+            return self._rewrite_in_parts(found, field)
         return False
 
     def _rewrite_in_parts(self, found: Object, attributes: dict[str, str]) -> bool:
@@ -338,6 +356,14 @@ class _Bucket:
         with contextlib.suppress(NotFoundError), _explained(url):
             return _BRAND_FIELD in self._store.get(self._key(url), options={"head": True}).attributes
         return False
+
+
+def _held_whole(found: Object) -> bytes:
+    """Like `read`, in half the memory."""
+    data = io.BytesIO()
+    for at in range(0, found.size, _REQUEST_BYTES_MAX):
+        data.write(read(found, at, at + _REQUEST_BYTES_MAX))
+    return data.getvalue()
 
 
 def _aws_settings(root: str) -> dict:
