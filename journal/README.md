@@ -277,6 +277,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Planning for wide vectors outgrew `--memory`](bug-probes-outgrew-memory.md)
 - [The planner's sample outgrew a small `--memory`](bug-sample-outgrows-memory.md)
+- [A job in one process failed with "malformed block of Probes"](bug-probe-without-probes.md)
 - [A wide region of sixty segments passed `--memory` by a few percent](bug-region-sample-outgrew-memory.md)
 - [A small worker outgrew its memory while it planned](bug-small-worker-outgrew-memory.md)
 - [Queries that insisted on too little memory were cut into millions of parts](bug-queries-in-millions-of-parts.md)

@@ -109,6 +109,13 @@ def test_a_job_in_a_forked_child_stays_within_its_memory_and_gives_the_same_rows
     assert peak - interpreter < 256 and report["digest"] == expected["digest"]
 
 
+def test_a_job_runs_that_fits_in_its_memory_but_not_in_one_threads_share(tmp_path):
+    """The tasks that draw the sample expect many segments, and so a scan. The one that reads it does not."""
+    _, expected = run(points := cloud(1_000_000, 2, 2), tmp_path / "ample", "--k=10", "--memory=8GiB")
+    _, report = run(points, tmp_path / "shared", "--k=10", "--memory=512MiB", "--threads=16")
+    assert report["digest"] == expected["digest"]
+
+
 def test_points_that_a_whole_cloud_would_list_are_searched_for_within_memory(tmp_path):
     """In 64 dimensions, the centre of a cloud is nearer to each of its points than any other point is."""
     points = np.random.default_rng(0).standard_normal((24_000, 64), np.float32)

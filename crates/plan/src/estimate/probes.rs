@@ -25,8 +25,11 @@ pub fn scanned_k(spec: &JobSpec) -> usize {
 }
 
 /// The `Probe` stage.
+///
+/// Only `Survey` decides whether there is a scan. In one process `Sample` is told just its share of the memory, so it
+/// may keep a probe sample that is then not needed.
 pub fn probe(spec: &JobSpec, files: &dyn Files) -> Result<()> {
-    let probes = PROBES.read_one(files, 0)?.ok_or_else(|| PROBES.malformed())?;
+    let Some(probes) = PROBES.read_one(files, 0)? else { return Ok(()) };
     let Vectors(coords) = PROBE_SAMPLE.read_one(files, 0)?.ok_or_else(|| PROBE_SAMPLE.malformed())?;
     let share = Points { dim: spec.dim, ids: vec![0; coords.len() / spec.dim], coords };
     let rows = Vec::from_iter(0..share.len() as u32);
