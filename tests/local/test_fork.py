@@ -7,9 +7,11 @@ import signal
 import subprocess
 import sys
 
-#: Prints a dot for each child that got the right answer.
+import pytest
+
+#: Prints a dot for each child that got the right answer. It forks for ten seconds, and 300 times at least.
 FORKS = """
-import os, threading
+import os, threading, time
 import kestrel, numpy as np
 
 def run():
@@ -22,7 +24,8 @@ def run_for_ever():
 expected = run()
 for _ in range(2):
     threading.Thread(target=run_for_ever, daemon=True).start()
-for _ in range(300):
+end, forks = time.monotonic() + 10, 0
+while (forks := forks + 1) <= 300 or time.monotonic() < end:
     if not os.fork():
         os._exit(not np.array_equal(run(), expected))
     if os.wait()[1]:
@@ -65,6 +68,53 @@ for _ in range(3):
     assert all(each.pop().validate() == digest for each in made)
     assert np.array_equal(kestrel.knn(points, 5).neighbors, expected)
 """
+#: Keeps forks between jobs with a lock. Hooks run last to first, so this one waits after the engine's has run.
+BETWEEN_JOBS = """
+import os, threading
+
+jobs, forking = threading.Lock(), threading.Event()
+os.register_at_fork(before=jobs.acquire, after_in_parent=jobs.release, after_in_child=jobs.release)
+os.register_at_fork(before=forking.set)
+import kestrel, numpy as np
+
+def run():
+    kestrel.knn(np.eye(30, dtype=np.float32), 2)
+
+def run_and_release():
+    forking.wait()
+    run()
+    jobs.release()
+
+run()
+jobs.acquire()
+threading.Thread(target=run_and_release).start()
+if not os.fork():
+    run()
+    os._exit(0)
+os._exit(bool(os.wait()[1]))
+"""
+#: Forks while the first job is importing the package. The child is ended if it has not got past that in five seconds.
+WHILE_IMPORTING = """
+import os, signal, sys, threading
+import kestrel, numpy as np
+
+importing, forked = threading.Event(), threading.Event()
+
+def hold(event, arguments):
+    if event == "import" and arguments[0] == "kestrel._native" and not importing.is_set():
+        importing.set()
+        forked.wait()
+
+sys.addaudithook(hold)
+threading.Thread(target=lambda: kestrel.knn).start()
+importing.wait()
+if not os.fork():
+    signal.alarm(5)
+    kestrel.knn
+    os._exit(0)
+forked.set()
+os._exit(abs(os.waitstatus_to_exitcode(os.wait()[1])))
+"""
 
 
 def run_until_silent(script: str) -> int:
@@ -91,3 +141,14 @@ def test_a_child_can_use_and_drop_what_it_inherited():
 def test_a_child_does_not_wait_for_a_job_that_was_counting_itself(tmp_path, monkeypatch):
     monkeypatch.setenv("KESTREL_FAILPOINTS", str(tmp_path))
     assert run_until_silent(WHILE_COUNTING) == 0
+
+
+def test_a_fork_may_wait_for_a_job_in_a_hook_of_the_callers_own():
+    assert run_until_silent(BETWEEN_JOBS) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Python's lock on a module outlives its thread")
+def test_a_child_that_is_forked_while_a_job_imports_can_run_its_own():
+    if (status := run_until_silent(WHILE_IMPORTING)) == signal.SIGALRM:
+        raise TimeoutError
+    assert status == 0

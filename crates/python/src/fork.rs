@@ -21,6 +21,8 @@ static ATTACHING: Gate = Gate::new();
 static STARTING: Gate = Gate::new();
 
 /// Keeps a short step and a fork apart. Unlike a lock, it can be reset in the child.
+///
+/// Neither side waits for ever. Other hooks run while it is closed, and one of them may wait for a whole job.
 struct Gate {
     /// How many threads may be in the step.
     inside: AtomicUsize,
@@ -30,18 +32,25 @@ struct Gate {
 
 impl Gate {
     const POLL_INTERVAL: Duration = Duration::from_micros(100);
+    /// Two seconds at least. They are counted, so that a process that was paused does not give up at once.
+    const POLLS_MAX: u32 = 20_000;
 
     const fn new() -> Self {
         Self { inside: AtomicUsize::new(0), forking: AtomicUsize::new(0) }
     }
 
+    /// Returns once no fork is under way, or has opened the gate to one that takes too long.
     fn enter(&self) {
-        self.inside.fetch_add(1, SeqCst);
-        while self.forking.load(SeqCst) > 0 {
+        for _ in 0..Self::POLLS_MAX {
+            self.inside.fetch_add(1, SeqCst);
+            if self.forking.load(SeqCst) == 0 {
+                return;
+            }
             self.leave();
             std::thread::sleep(Self::POLL_INTERVAL);
-            self.inside.fetch_add(1, SeqCst);
         }
+        self.forking.store(0, SeqCst);
+        self.inside.fetch_add(1, SeqCst);
     }
 
     fn leave(&self) {
@@ -51,13 +60,13 @@ impl Gate {
     /// Returns once no thread is in the step. None enters it until `open`.
     fn close(&self) {
         self.forking.fetch_add(1, SeqCst);
-        while self.inside.load(SeqCst) > 0 {
+        for _ in (0..Self::POLLS_MAX).take_while(|_| self.inside.load(SeqCst) > 0) {
             std::thread::sleep(Self::POLL_INTERVAL);
         }
     }
 
     fn open(&self) {
-        // A fork that began before the hooks were registered has not closed it.
+        // A fork that began before the hooks were registered has not closed it, and `enter` may have opened it.
         let _ = self.forking.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
     }
 
