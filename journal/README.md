@@ -196,6 +196,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [Two ingests at once could add the same rows in two orders](bug-reordered-rows-at-once.md)
+- [A pandas series was refused beside a batch whose own ids ran from 0](bug-series-refused-beside-own-ids.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
@@ -278,6 +279,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Planning for wide vectors outgrew `--memory`](bug-probes-outgrew-memory.md)
 - [The planner's sample outgrew a small `--memory`](bug-sample-outgrows-memory.md)
+- [A job in one process failed with "malformed block of Probes"](bug-probe-without-probes.md)
 - [A wide region of sixty segments passed `--memory` by a few percent](bug-region-sample-outgrew-memory.md)
 - [A small worker outgrew its memory while it planned](bug-small-worker-outgrew-memory.md)
 - [Queries that insisted on too little memory were cut into millions of parts](bug-queries-in-millions-of-parts.md)
@@ -321,6 +323,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
 - [So did the empty marker that an earlier release left on its spare host](bug-foreign-empty-marker.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
+- [A child that was forked beside a running job could hang or crash](bug-forked-beside-a-job.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [Five fault tests had become less strict](bug-fault-tests-less-strict.md)
