@@ -160,6 +160,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Damage that no member could outvote changed a job's answer](bug-lone-member-decided-a-job.md)
 - [An earlier release's job could not be finished, and ingests starved a submission](bug-earlier-jobs-refused.md)
 - [A damaged member of etcd could acknowledge what no other recorded](bug-member-acted-alone.md)
+- [A damaged member of etcd was believed by whoever reached no other](bug-lone-member-believed.md)
 - [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)

@@ -78,6 +78,4 @@ A cluster counts as such a miss only if the two sound members have the job commi
 `test_no_job_is_said_to_have_committed_by_one_member_alone` damages one revision on two members in turn. If its own client asked the first of them, it took the damaged revision for the true one,
 and searched the second member's file for it until its time was up. It now reads the revision from the member that it is about to damage.
 
-**What is left.** A proxy in front of several members sends each request to another, so two such votes can come from one member. No wrong answer was staged.
-To give proxies no vote would be no safer, since `vouch` then takes a single reading. The remedy is to take the member from the header of each reply, which has not been tried.
-`test_an_address_that_leads_to_several_members_has_no_vote` shows it.
+A proxy in front of several members could still give one of them two votes. That is [mended](bug-lone-member-believed.md).

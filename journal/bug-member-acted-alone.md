@@ -23,9 +23,8 @@ Once, by hand, a job was submitted after the coordinator's member had missed a b
 
 **Cost.** One more read on each member for each of those commands. A member that is down or frozen costs no time while the other two answer. If only one answers, the command ends 2 to 5 s later, and if none does, up to 15 s.
 
-**What is left.** Two tests are expected to fail.
+**What is left.** Since then, [a second member is needed](bug-lone-member-believed.md). One test is expected to fail.
 
 | Test | Why it stays |
 |---|---|
-| `test_a_batch_is_not_acknowledged_by_a_damaged_member_that_alone_answers` | To wait for a second member would let one cut stop a client. The files stay, as an orphan, and the other members refuse the dataset's jobs until it is adopted. |
 | `test_an_ingest_succeeds_although_its_member_has_damaged_a_revision_that_it_compares` | The command fails with 7. It could be sent again to another member, but the two would then hold different batches until one is replaced. |

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 from kestrel import errors
-from kestrel.cluster.etcd import Delete, Put, connect
+from kestrel.cluster.etcd import Delete, Put, connect, majority
 from kestrel.cluster.jobs import client, question, records
 from kestrel.cluster.storage import catalog, keys
 from kestrel.core.options import JobOptions
@@ -172,12 +172,54 @@ def two_proxies_for_all(tmp_path):
         yield listed
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="an address is asked once where it leads")
-def test_an_address_that_leads_to_several_members_has_no_vote(two_proxies_for_all, start_cluster, tmp_path):
-    """It shows whenever a proxy has reached two members by then."""
+def test_one_member_behind_two_proxies_is_not_two_votes(two_proxies_for_all, start_cluster, tmp_path):
     rig = start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2)
-    for voter in connect(rig.config).find_members(rig.etcd):
-        assert len({status[0] for _ in range(30) if (status := voter.status(5))}) <= 1
+    rig.etcd.put("word", "the true one")
+    database = tmp_path / "m0/member/snap/db"
+    rig.until(
+        lambda: (
+            overwrite_file(database, b"the true one", b"the fake one") or "fake" in rig.etcd.get("word").value
+        )
+    )
+
+    def read(member) -> tuple[str, ...]:
+        """Two reads, which must come from one member."""
+        return tuple(member.get("word").value for _ in range(2))
+
+    def vote(_) -> tuple[str, ...] | None:
+        return majority.answer(connect(rig.config, patience=120).with_every_member(), read, None)
+
+    with ThreadPoolExecutor(3) as pool:  # So that the proxies do not take their turns in step.
+        assert set(pool.map(vote, range(150))) - {None} == {("the true one",) * 2}
+
+
+def test_the_job_runs_by_itself_behind_two_proxies_for_all(two_proxies_for_all, start_cluster, tmp_path):
+    runs_by_itself(start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2))
+
+
+@pytest.mark.parametrize(("dead", "is_advertised"), [(1, False), (2, True), (2, False)])
+def test_one_member_of_the_users_etcd_is_believed_only_if_at_most_one_address_is_silent(
+    start_cluster, tmp_path, dead, is_advertised
+):
+    with three_members(tmp_path, advertise_truly=is_advertised) as urls:
+        listed = [urls[0], urls[0].replace("127.0.0.1", "localhost")][: 3 - dead]
+        listed += [f"http://127.0.0.1:{free_port()}" for _ in range(dead)]
+        rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
+        refusal = pytest.raises(errors.UnavailableError, match="no second member")
+        with contextlib.nullcontext() if dead == 1 or is_advertised else refusal:
+            rig.client.ingest("cards", rig.points(100))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="there may be no way to another member")
+def test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone(start_cluster, tmp_path):
+    with three_members(tmp_path, advertise_truly=False) as urls:
+        rig = start(SimpleNamespace(url=urls[0]), start_cluster, tmp_path, 2)
+        while rig.etcd.put("filler", 0) < 128:
+            pass
+        rig.client.ingest("cards", rig.points(100), batch="monday")
+        raise_created(rig, SimpleNamespace(database=tmp_path / "m0/member/snap/db"), keys.dataset("cards"))
+        with pytest.raises(errors.UnavailableError):
+            rig.client.ingest("cards", rig.points(50, 100), batch="tuesday")
 
 
 def test_the_job_runs_by_itself_behind_two_proxies(two_proxies, start_cluster, tmp_path):

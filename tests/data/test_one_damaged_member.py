@@ -1,5 +1,6 @@
 """One member of etcd has a flipped bit, and the other two are well."""
 
+import contextlib
 import json
 import mmap
 import os
@@ -339,13 +340,46 @@ def test_a_batch_is_not_acknowledged_by_one_damaged_member_of_two(start_rig):
         ingest_tuesday(rig, asking_first(rig, "host1"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="to wait for a second member would let a cut stop it"
-)
 def test_a_batch_is_not_acknowledged_by_a_damaged_member_that_alone_answers(start_rig):
     rig = three_members_and_a_batch(start_rig)
     raise_revision(rig, "host1", keys.dataset("cards"))
     assert is_refused_or_recorded(rig, connect_to(rig.config, ["host1"], patience=120))
+
+
+@contextlib.contextmanager
+def silent_supervisors(rig, *hosts: str):
+    """Their members go on, but they pass on no request."""
+    frozen = [Process.of(host["pid"]) for host in rig.cluster.status()["hosts"] if host["name"] in hosts]
+    try:
+        for supervisor in frozen:
+            supervisor.signal(signal.SIGSTOP)
+        yield
+    finally:
+        for supervisor in frozen:
+            supervisor.signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("hosts", [2, 3])
+def test_a_client_that_reaches_one_member_and_one_host_is_held_up_by_nothing(start_rig, hosts):
+    rig = start_rig(hosts)
+    wait_until_compared(rig, "host1")
+    etcd = connect_to(rig.config, ["host1"], patience=120)
+    with silent_supervisors(rig, "host0", "host2"):
+        ingest_tuesday(rig, etcd)
+    job = client.submit(etcd, "night", "cards", JobOptions(k=2))
+    client.confirm_submitted(etcd, job)
+    assert client.follow(etcd, job, 120, print, print).summary["points"] == 50
+
+
+def test_a_client_that_can_hear_of_no_second_member_says_so(start_rig):
+    rig = three_members_and_a_batch(start_rig)
+    wait_until_compared(rig, "host1")
+    raise_revision(rig, "host1", keys.dataset("cards"))
+    with (
+        silent_supervisors(rig, *rig.config.hosts),
+        pytest.raises(errors.UnavailableError, match="no second member"),
+    ):
+        ingest_tuesday(rig, connect_to(rig.config, ["host1"], patience=120))
 
 
 @pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="a revision has no checksum")
@@ -436,14 +470,15 @@ def test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left(star
     assert records.find(well, "night").summary["points"] == 150
 
 
-def test_no_job_begins_on_a_member_that_has_missed_a_batch(start_rig):
+@pytest.mark.parametrize("reached", ["all", "one"])
+def test_no_job_begins_on_a_member_that_has_missed_a_batch(start_rig, reached):
     """Its comparison failed there alone. All that it holds adds up, but from then on its revisions are its own."""
     rig, _, _ = waiting_job(start_rig)
     rig.client.ingest("cards-2", rig.points(100), batch="monday")
     raise_revision(rig, "host1", keys.dataset("cards-2"))
     with inputs.opened(rig.points(50, 100), None) as source:
         ingest.ingest(rig.config, asking_first(rig, "host0"), "cards-2", source, "tuesday")
-    etcd = asking_first(rig, "host1")
+    etcd = asking_first(rig, "host1") if reached == "all" else connect_to(rig.config, ["host1"], patience=120)
     job = client.submit(etcd, "short", "cards-2", JobOptions(k=2))
     with pytest.raises(errors.KestrelError, match="etcd is damaged"):
         question.borne_out(etcd, job, catalog.snapshot(etcd, "cards-2", "short"))

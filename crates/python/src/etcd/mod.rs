@@ -150,7 +150,7 @@ impl EtcdClient {
         Self { template: Members::new(urls, options), members: PerProcess::empty() }
     }
 
-    /// Whether the comparisons held, the revision, and what each read found.
+    /// Whether the comparisons held, the revision, the id of the member that answered, and what each read found.
     ///
     /// With more than 128 comparisons, a failure may run neither branch and give 0 for the revision,
     /// and a put under an expired lease is reported as such a failure.
@@ -160,7 +160,7 @@ impl EtcdClient {
         mut when: Vec<Clause>,
         then: Vec<Clause>,
         otherwise: Vec<Clause>,
-    ) -> PyResult<(bool, i64, Vec<Vec<Entry>>)> {
+    ) -> PyResult<(bool, i64, u64, Vec<Vec<Entry>>)> {
         let mut operations = vetoes(&mut when)?;
         let has_vetoes = !operations.is_empty();
         operations.extend(all(then, operation)?);
@@ -172,12 +172,13 @@ impl EtcdClient {
                 reply => reply.map(Some),
             }
         })?;
-        let Some(reply) = reply else { return Ok((false, 0, Vec::new())) };
+        let Some(reply) = reply else { return Ok((false, 0, 0, Vec::new())) };
         let reads = reply.op_responses().into_iter().filter_map(|response| match response {
             TxnOpResponse::Get(found) => Some(found.kvs().iter().map(entry).collect()),
             _ => None,
         });
-        Ok((reply.succeeded(), reply.header().map_or(0, |header| header.revision()), reads.collect()))
+        let (revision, member) = reply.header().map_or((0, 0), |h| (h.revision(), h.member_id()));
+        Ok((reply.succeeded(), revision, member, reads.collect()))
     }
 
     /// Grants a lease, and renews it every `period` seconds until it is lost or dropped.

@@ -150,6 +150,10 @@ class Etcd:
         self.member_clients: Callable[[], Sequence[Any]] = tuple
         #: For the user's own etcd, whose listed servers need not be its members. See `with_every_member`.
         self.find_members: Callable[[Etcd], Sequence[Any]] | None = None
+        #: None if one member's word must do, for want of another. See `majority.seconded`.
+        self.seconders: majority.Seconders | None = None
+        #: Set while it reads for a vote.
+        self.ballot: majority.Ballot | None = None
 
     def anew(self) -> Self:
         """A client on the same connection, for an operation that begins now."""
@@ -174,7 +178,7 @@ class Etcd:
             yield other
 
     def with_every_member(self) -> Self:
-        """The same client, whose votes go once to each member of the user's own etcd, whatever `--etcd` lists.
+        """The same client, whose votes go to each member of the user's own etcd, whatever `--etcd` lists.
 
         Each vote waits for addresses that are out of reach, so this suits only what no checksum covers.
         """
@@ -266,17 +270,23 @@ class Etcd:
         return self._ask(parts, idempotent=False)
 
     def _ask(self, parts: Sequence[Sequence[tuple]], idempotent: bool) -> Outcome:
-        succeeded, revision, reads = self.call(self.client.txn, *parts, idempotent=idempotent)
+        succeeded, revision, reads = self._reply(*parts, idempotent=idempotent)
         if self.member_clients is not tuple:
             reads = unchecked.mended(reads, partial(self._vote, parts[1 if succeeded else 2]))
         return Outcome(succeeded, revision, [[self._entry(*raw) for raw in found] for found in reads])
+
+    def _reply(self, *parts: Sequence[tuple], idempotent: bool) -> tuple[bool, int, list]:
+        while True:
+            succeeded, revision, member, reads = self.call(self.client.txn, *parts, idempotent=idempotent)
+            if not self.ballot or self.ballot.takes(member):
+                return succeeded, revision, reads
 
     def _vote(self, branch: Sequence[tuple], doubtful: list[unchecked.Raw]) -> list[str]:
         """Their texts as two members have them, or else as they are. Only the same write of a key is compared."""
         gets, own = [raw for raw in branch if raw[0] == "get"], [text for _, text, *_ in doubtful]
 
         def read(member: Self) -> list[str]:
-            *_, reads = member.call(member.client.txn, [], gets, [], idempotent=True)
+            *_, reads = member._reply([], gets, [], idempotent=True)
             texts = {(key, modified): text for found in reads for key, text, _, modified, _ in found}
             return [texts.get((key, modified), text) for key, text, _, modified, _ in doubtful]
 

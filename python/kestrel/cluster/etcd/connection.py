@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
+from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.config import Config
@@ -37,6 +38,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
         etcd = Etcd(_outside_client(config, urls), config.settings.id, patience)
         etcd.member_clients = cache(lambda: [_outside_client(config, [url]) for url in urls])
         etcd.find_members = partial(_find_members, config)
+        etcd.seconders = _Advertised(len(urls)) if len(urls) > 2 else None
         return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
@@ -44,7 +46,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
 
 
 def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
-    """One connection to each member of the user's own etcd that answers, at a listed address or at one that it gives."""
+    """A connection to each listed address of the user's own etcd that answers, and to the other members that it gives."""
     listed = config.settings.etcd_endpoints
     ids, given = set(), []
     # A proxy may not pass these on, or may give itself as the only member.
@@ -56,12 +58,41 @@ def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
     clients = [_outside_client(config, [url]) for url in urls]
     with ThreadPoolExecutor(len(clients)) as pool:
         statuses = list(pool.map(lambda client: client.status(_FIND_SECONDS), clients))
-    # Two addresses may lead to one member, and a given one such as localhost may lead to another etcd.
-    found = {}
+    found = []
     for url, client, status in zip(urls, clients, statuses, strict=True):
+        # A given address such as localhost may lead to another etcd.
         if status and (url in listed or status[0] in ids):
-            found.setdefault(status[0], client)
-    return list(found.values())
+            found.append(client)
+            ids.discard(status[0])
+    return found
+
+
+class _Advertised(NamedTuple):
+    """The seconders of the user's own etcd, of whose addresses so many are `listed`."""
+
+    listed: int
+
+    def are_needless(self, etcd: Etcd, addresses: int) -> bool:
+        """One fault may silence one address. If all the rest lead to one member, there may be no way to another."""
+        return addresses >= self.listed - 1
+
+    def find(self, etcd: Etcd) -> Iterable[Etcd]:
+        return etcd.with_every_member().each_member()
+
+
+class _Relayed(NamedTuple):
+    """The seconders of the cluster's own etcd: its members as the hosts reach them, so that one cut stops nothing."""
+
+    config: Config
+
+    def are_needless(self, etcd: Etcd, addresses: int) -> bool:
+        members = etcd.call(etcd.client.members, idempotent=True)
+        return sum(not is_learner for *_, is_learner in members) == 1
+
+    def find(self, etcd: Etcd) -> Iterable[Etcd]:
+        from kestrel.cluster.etcd.gateway import relays
+
+        return relays(self.config, etcd)
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
@@ -77,6 +108,8 @@ def request_bytes_max(config: Config) -> int:
 def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fence | None = None) -> Etcd:
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
     etcd = connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
+    if len(config.control_hosts) > 1:
+        etcd.seconders = _Relayed(config)
     if len(hosts) > 1:
         each = [name for name in config.hosts if name in hosts]
         etcd.member_clients = cache(lambda: [connect_to(config, [name], 0).client for name in each])

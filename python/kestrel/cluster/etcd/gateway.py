@@ -1,7 +1,7 @@
 """How the read-only credential reads the catalog: through a host, never from etcd itself.
 
 etcd's own roles cannot hold a reader. In Debian's release any user may compact and, inside a nested
-transaction, write.
+transaction, write. Any client also reads that way from a member that it cannot reach: see `relays`.
 """
 
 from __future__ import annotations
@@ -13,15 +13,21 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
+from kestrel.cluster.etcd.connection import connect_to
+from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED, Fence
+from kestrel.cluster.etcd.majority import Ballot
 from kestrel.cluster.etcd.unchecked import Fields
 from kestrel.errors import AccessDeniedError, UnavailableError
 
 PATH = "/catalog"
 ALARMS_PATH = "/alarms"
+MEMBER_PATH = "/catalog-of-member"
 _REFUSAL = "this credential can only read: use the cluster's full secrets"
 #: A reader compares only its fence, and perhaps a key or two.
 _COMPARISONS_MAX = 4
+#: How long a host has to ask a member, which takes two requests.
+_RELAY_SECONDS = 10
 
 
 def answer(etcd: Etcd, body: bytes) -> str:
@@ -36,6 +42,22 @@ def answer(etcd: Etcd, body: bytes) -> str:
     # transaction goes that way. The member that answers it is then current, and alone runs the reader's.
     etcd.txn()
     return json.dumps(etcd.txn(when, then, otherwise, fast=True))
+
+
+def answer_from_member(config: Config, body: bytes) -> str:
+    """The id of the member on the host that the first line names, and on a second line its `answer` to the rest."""
+    host, _, request = body.partition(b"\n")
+    if (name := host.decode()) not in (each.name for each in config.control_hosts):
+        raise ValueError("no such control host")
+    member = connect_to(config, [name], 0)
+    member.ballot = Ballot({})
+    found = answer(member, request)
+    return f"{member.ballot.member}\n{found}"
+
+
+def _outcome(text: str) -> Outcome:
+    succeeded, revision, reads = json.loads(text, object_hook=Fields)
+    return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
 
 
 def _overlap(reads: list[Clause]) -> bool:
@@ -56,9 +78,7 @@ class Gateway(Etcd):
         self._hosts = config.control_hosts
 
     def _send(self, when, then, otherwise, idempotent, fast):
-        body = json.dumps([when, then, otherwise])
-        succeeded, revision, reads = json.loads(self._post(PATH, body), object_hook=Fields)
-        return Outcome(succeeded, revision, [[Entry(*entry) for entry in found] for found in reads])
+        return _outcome(self._post(PATH, json.dumps([when, then, otherwise])))
 
     def alarms(self) -> list[str]:
         """The alarms that are on, as a control host reports them."""
@@ -88,6 +108,32 @@ class Gateway(Etcd):
         """Sleeps briefly and yields nothing, so that the caller reads again."""
         time.sleep(0.5)
         return iter(())
+
+
+def relays(config: Config, etcd: Etcd) -> list[Etcd]:
+    """For a vote, a client of each member by way of its own host, or if that is silent, by way of another."""
+    reports = ask_hosts(config)
+    return [
+        _Relay(config, etcd, host.name, via=host.name if host.name in reports else next(iter(reports)))
+        for host in config.control_hosts
+        if reports and (host.name not in reports or reports[host.name].is_running)
+    ]
+
+
+class _Relay(Etcd):
+    """Reads from the member on `host`, with the fence and the generation of `etcd`."""
+
+    def __init__(self, config: Config, etcd: Etcd, host: str, via: str) -> None:
+        super().__init__(_NoClient(), config.settings.id, 0, etcd._fence)
+        self._generation = etcd._generation
+        self._config, self._host, self._via = config, host, config.hosts[via]
+
+    def _send(self, when, then, otherwise, idempotent, fast):
+        body = f"{self._host}\n{json.dumps([when, then, otherwise])}"
+        reply = web.fetch(self._config, (self._via.ip, self._via.port), MEMBER_PATH, body, _RELAY_SECONDS)
+        member, _, found = reply.partition("\n")
+        self.ballot.member = int(member)
+        return _outcome(found)
 
 
 class _NoClient:

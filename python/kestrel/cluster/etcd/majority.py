@@ -1,27 +1,68 @@
-"""What two members of etcd say, where one member's word would decide an answer and no checksum covers it."""
+"""What two members of etcd say, where one member's word would decide an answer and no checksum covers it.
+
+A member is known by the id in each of its replies, since two addresses may lead to one member, and one to several.
+"""
 
 import contextlib
 import queue
 import threading
 import time
-from collections.abc import Callable, Iterator
-from typing import Protocol, Self, TypeVar
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Generic, Protocol, Self, TypeVar
 
-from kestrel.errors import KestrelError
-
-
-class _HasMembers(Protocol):
-    def each_member(self) -> Iterator[Self]: ...
-
-
-Answer = TypeVar("Answer")
-#: The client of etcd, which imports this module.
-Etcd = TypeVar("Etcd", bound=_HasMembers)
+from kestrel.cluster.errors import Garbled, Unknown
+from kestrel.errors import KestrelError, UnavailableError
 
 #: Two members cannot outvote each other, but they can agree, or show that one of them is wrong.
 _SERVERS_MIN = 2
 #: How long to wait for two members to agree, and how often to ask while none answers, or those that do differ.
 _ROUND_SECONDS, _ROUNDS_MAX = 5.0, 3
+#: How long the last round waits for members that are slow, if one alone will not do.
+_SLOW_SECONDS = 60.0
+#: How often a read is sent to one address, in the hope that it reaches the right member.
+_TRIES_MAX = 16
+
+
+class Ballot:
+    """Keeps all the reads of one answer to one member, and if possible to one that no other ballot has `claimed`."""
+
+    def __init__(self, claimed: dict[int, "Ballot"]) -> None:
+        self._claimed, self._misses = claimed, 0
+        self.member: int | None = None
+
+    def takes(self, member: int) -> bool:
+        """Whether a reply of that member counts. If not, the read is to be sent again."""
+        is_last = self._misses >= _TRIES_MAX
+        if self.member is None and (self._claimed.setdefault(member, self) is self or is_last):
+            self.member = member
+        if member != self.member and is_last:
+            raise UnavailableError("an address of etcd no longer leads to the member that it did")
+        self._misses = 0 if member == self.member else self._misses + 1
+        return member == self.member
+
+
+class Seconders(Protocol):
+    """Where to turn if just one member has answered."""
+
+    def are_needless(self, etcd: Any, addresses: int) -> bool:
+        """Whether no second member is to be expected, given that so many addresses have led to the first."""
+
+    def find(self, etcd: Any) -> Iterable[Any]:
+        """Clients like those of `each_member`, which go by other ways."""
+
+
+class _HasMembers(Protocol):
+    ballot: Ballot | None
+    seconders: Seconders | None
+
+    def each_member(self) -> Iterator[Self]: ...
+
+    def txn(self) -> object: ...
+
+
+Answer = TypeVar("Answer")
+#: The client of etcd, which imports this module.
+Etcd = TypeVar("Etcd", bound=_HasMembers)
 
 
 def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> Answer | None:
@@ -30,37 +71,91 @@ def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> An
     A member has no say if it is silent, or if `read` raises. `read` must go through the log.
     Without an `own`, only two members can decide.
     """
-    members, is_disputed = list(etcd.each_member()), False
-    if len(members) < _SERVERS_MIN:
+    voters, poll = list(etcd.each_member()), _Poll(read, own)
+    if len(voters) < _SERVERS_MIN:
         return own
     for _ in range(_ROUNDS_MAX):
-        heard = []
-        for each in _answers(members, read):
-            if each in heard:
-                return each
-            heard.append(each)
-        is_disputed |= any(each != own for each in heard)
-        if heard and not is_disputed:
+        if (agreed := poll.round(voters, _ROUND_SECONDS)) is not None:
+            return agreed
+        if poll.heard and not poll.is_disputed:
             break
-    return None if is_disputed else own
+    return None if poll.is_disputed else own
 
 
-def _answers(members: list[Etcd], read: Callable[[Etcd], Answer]) -> Iterator[Answer]:
-    """All are asked at once, so a silent member holds nothing up while two others answer."""
-    arrived = queue.SimpleQueue()
+def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, subject: str) -> Answer | None:
+    """Like `answer`, but it raises `Unknown` rather than take one member's word where a second is to be expected.
 
-    def ask(member: Etcd) -> None:
+    All that a damaged member holds may add up, so nothing but another member can show that it has gone its own way.
+    """
+    if not (seconders := etcd.seconders):
+        return answer(etcd, read, own)
+    listed, poll = list(etcd.each_member()), _Poll(read, own)
+    voters = listed
+    for number in range(1, _ROUNDS_MAX + 1):
+        if (
+            agreed := poll.round(voters, _SLOW_SECONDS if number == _ROUNDS_MAX else _ROUND_SECONDS)
+        ) is not None:
+            return agreed
+        # If the other has a record that it cannot read, then it is the damaged one.
+        if len(poll.heard.keys() | poll.garbled) >= _SERVERS_MIN and not poll.is_disputed:
+            return own
+        etcd.txn()  # If etcd is away, this waits for it, or raises.
+        addresses = len(poll.answered.intersection(listed))
+        if poll.heard and not poll.is_disputed and seconders.are_needless(etcd, addresses):
+            return own
+        if number == 1:
+            voters = [*listed, *seconders.find(etcd)]
+    if poll.is_disputed:
+        return None
+    raise Unknown(
+        f"no second member of etcd answers, and one alone is not believed about {subject}: "
+        "let this machine reach the others (see `kestrel status`), and repeat the command"
+    )
+
+
+class _Poll(Generic[Etcd, Answer]):
+    """The latest answer of each member. One that comes too late for its round counts in the next."""
+
+    def __init__(self, read: Callable[[Etcd], Answer], own: Answer | None) -> None:
+        self._read, self._own = read, own
+        self._arrived, self._asking = queue.SimpleQueue(), set()
+        self.heard: dict[object, Answer] = {}
+        #: The members that could not read a record, and the voters that have given an answer.
+        self.garbled: set[object] = set()
+        self.answered: set[Etcd] = set()
+        self.is_disputed = False
+
+    def round(self, voters: list[Etcd], seconds: float) -> Answer | None:
+        """What two members agree on. All are asked at once, so a silent one holds nothing up while two answer."""
+        claimed = {}
+        for voter in voters:
+            if voter not in self._asking:
+                self._asking.add(voter)
+                voter.ballot = Ballot(claimed)
+                threading.Thread(target=self._ask, args=[voter], name="majority", daemon=True).start()
+        deadline = time.monotonic() + seconds
+        with contextlib.suppress(queue.Empty):
+            while self._asking:
+                voter, found = self._arrived.get(timeout=max(0.0, deadline - time.monotonic()))
+                self._asking.remove(voter)
+                member = voter if voter.ballot.member is None else voter.ballot.member
+                if isinstance(found, Garbled):
+                    self.garbled.add(member)
+                elif found is not None:
+                    if any(other != member and said == found for other, said in self.heard.items()):
+                        return found
+                    self.heard[member] = found
+                    self.answered.add(voter)
+                    self.is_disputed |= found != self._own
+        return None
+
+    def _ask(self, voter: Etcd) -> None:
         found = None
         try:
-            with contextlib.suppress(KestrelError):
-                found = read(member)
+            found = self._read(voter)
+        except Garbled as error:
+            found = error
+        except KestrelError:
+            pass
         finally:
-            arrived.put(found)
-
-    for member in members:
-        threading.Thread(target=ask, args=[member], name="majority", daemon=True).start()
-    deadline = time.monotonic() + _ROUND_SECONDS
-    with contextlib.suppress(queue.Empty):
-        for _ in members:
-            if (found := arrived.get(timeout=max(0.0, deadline - time.monotonic()))) is not None:
-                yield found
+            self._arrived.put((voter, found))

@@ -128,6 +128,7 @@ class HostSupervisor:
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
             if member:
                 routes[etcd_disk.PATH] = member.answer
+                routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(self._config, body)
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
             if member and write_offs.are_kept(self._config):

@@ -1,13 +1,13 @@
 """What a job is to compute, as two members of etcd have it.
 
 A job that this release submitted has its k and its batches under checksums, so one member's word will do if no other
-is to be had. One of an earlier release has not, and runs only on the word of two, or once a client has asked for it again.
+is to be expected. One of an earlier release has not, and runs only on the word of two, or once a client has asked for it again.
 """
 
 import contextlib
 from dataclasses import dataclass, field, replace
 
-from kestrel.cluster.errors import Garbled, Inconsistent
+from kestrel.cluster.errors import Inconsistent, Unknown
 from kestrel.cluster.etcd import Entry, Etcd, Modified, Put, majority
 from kestrel.cluster.jobs.records import JOBS, Job
 from kestrel.cluster.storage import catalog
@@ -34,6 +34,7 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
     """The same two, unless other members outvote them. Raises `JobFailedError` if nothing decides between members.
 
     Raises `Inconsistent` if the others do not have this record of the job, which must then wait for a sound member.
+    It waits too, for `Unknown`, while no second member answers.
     """
     own = _Reading.of(job, snapshot)
 
@@ -51,8 +52,8 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
         return _Reading.of(Job.decode(entry), found)
 
     if snapshot.is_vouched_for:
-        agreed = majority.answer(etcd, read, own)
-    elif not (agreed := majority.answer(etcd.with_every_member(), read, None)):
+        agreed = majority.seconded(etcd, read, own, f"job {job.id}")
+    elif not (agreed := majority.seconded(etcd.with_every_member(), read, None, f"job {job.id}")):
         etcd.txn()  # If etcd has been away, that is no reason to fail: this waits for it, or raises.
         agreed = majority.answer(etcd.with_every_member(), read, None)
     if agreed and not agreed.job:
@@ -82,10 +83,10 @@ def vouch(etcd: Etcd, job: Job, pin: Entry) -> None:
             return ""
         return catalog.fingerprint(batch.folder for batch in batches)
 
-    with contextlib.suppress(Garbled, AccessDeniedError):
+    with contextlib.suppress(Unknown, AccessDeniedError):
         now = etcd.get(pin.key)
         if not now or {"batches", "folders"} & now.value.keys():
             return
-        if batches := majority.answer(etcd.with_every_member(), read, read(etcd)):
+        if batches := majority.seconded(etcd.with_every_member(), read, read(etcd), f"job {job.id}"):
             notes = {"k": job.options["k"]} | now.value | {"batches": batches, "created": pin.created}
             etcd.txn([Modified(pin.key, pin.modified)], [Put(pin.key, notes)], idempotent=True)

@@ -248,12 +248,12 @@ def explain_damage(subject: str, remedy: str = "restore etcd from a backup") -> 
 
 
 def confirm(etcd: Etcd, subject: str, gets: list[Clause], is_done: Callable[..., bool]) -> None:
-    """Raises if other members say that a change was not made. `is_done` is given what each of `gets` finds.
+    """Raises unless a second member has made the change too. `is_done` is given what each of `gets` finds.
 
     Each member judges a transaction's comparisons by its own database. So one with a damaged revision can make a
     change that no other makes, and say that it succeeded. `is_done` must hold whatever has been done since.
     """
-    if not majority.answer(etcd, lambda member: is_done(*read(member, gets).reads), own=True):
+    if not majority.seconded(etcd, lambda member: is_done(*read(member, gets).reads), True, subject):
         raise Inconsistent(explain_damage(subject))
 
 
