@@ -31,8 +31,8 @@ and in `test_one_damaged_member.py`, the two that end in `of_two` and `queued_by
 On two members, damage that no checksum shows fails a job whichever member has it. If `--etcd` lists two URLs and one is down, each confirmation takes 2 to 5 s.
 
 **What is left.** On an etcd of one member, such a job still fails once, unless `run` is repeated before its turn.
-And if an old job's batch has lost its record and its manifest, nothing tells that it was there: `test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch` is expected to fail.
-The same goes for damage to several revisions that leaves them in a possible order. To refuse instead is to refuse every undamaged job too.
+For a batch that has lost its record and its manifest, see [below](#a-batch-that-had-vanished-was-not-missed).
+Nothing shows damage to several revisions that leaves them in a possible order. To refuse instead is to refuse every undamaged job too.
 
 ## The addresses of your own etcd were taken for its members
 
@@ -79,3 +79,19 @@ A cluster counts as such a miss only if the two sound members have the job commi
 and searched the second member's file for it until its time was up. It now reads the revision from the member that it is about to damage.
 
 A proxy in front of several members could still give one of them two votes. That is [mended](bug-lone-member-believed.md).
+
+## A batch that had vanished was not missed
+
+**How it showed.** On an etcd of one member, a batch of an earlier release's job lost its record and its manifest, as it would to a purge that damage had misled. `run` was repeated, and the job committed 100 points of 150.
+
+**Cause.** `vouch` took its fingerprint of the batches that were left. But `known/FOLDER` is kept for ever, and tells when the batch was recorded, and this release's tombstone tells when it was purged.
+
+**Fix.** `vouch` writes no fingerprint if a batch that was recorded before the job has a tombstone from after it, or has lost its manifest and kept its tripwire (`catalog.gone_since`).
+Unless two members agree on the job, it then fails, and says to delete it and run it again.
+
+**Test.** `test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch`, which was expected to fail. The next has what must go on.
+
+**Cost.** On an etcd of one member, an earlier release's job is also refused if a batch was dropped before it and purged after it by this release, though nothing is damaged. The purge has removed the time of the drop.
+
+**What is left.** An earlier release's purge writes nothing, and removes the files. What remains is the same whether the batch was dropped before the job or after it,
+so the only safe course would be to refuse every such job of a dataset that has ever had a drop. `test_repeating_the_run_does_not_vouch_for_a_batch_that_an_earlier_release_lost` is expected to fail.

@@ -15,6 +15,7 @@ from kestrel.core.options import JobOptions
 from kestrel.core.system import Process
 
 from tests.cluster.test_machines import free_port
+from tests.data.test_collection import drop_as_an_earlier_release, unsealing
 from tests.data.test_damaged_records import cancelled_job, queue_behind_another
 from tests.data.test_one_damaged_member import (
     as_an_earlier_release_wrote_it,
@@ -105,15 +106,44 @@ def test_repeating_the_run_does_not_vouch_for_two_damaged_revisions(lone, member
         lone.client.run(name, name, k=2)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing else tells what it was given")
 def test_repeating_the_run_does_not_vouch_for_the_loss_of_every_record_of_a_batch(lone):
     two_batches(lone, "traceless")
     cancelled_job(lone, "traceless")
     make_earlier(lone, "traceless")
     batch = lone.etcd.get(keys.batch("traceless", "tuesday"))
     lone.etcd.txn(then=[Delete(batch.key), *catalog.discard_folder(batch.value["folder"])])
-    with pytest.raises(errors.JobFailedError):
+    with pytest.raises(errors.JobFailedError, match="which is gone"):
         lone.client.run("traceless", "traceless", k=2)
+
+
+def purge_as_an_earlier_release(rig, name: str) -> None:
+    """It writes no tombstone."""
+    batch = next(batch for batch in rig.client.batches(name) if batch.name == "tuesday")
+    drop_as_an_earlier_release(rig, name, batch, unsealing(batch.folder))
+    rig.until(lambda: batch.folder not in rig.folders_on_disks())
+
+
+@pytest.mark.parametrize("release", ["this", "earlier"])
+def test_a_batch_that_was_purged_before_the_job_does_not_stop_it(lone, release):
+    two_batches(lone, name := f"purged-by-{release}")
+    if release == "this":
+        lone.client.drop(name, "tuesday")
+        lone.until(lambda: not lone.etcd.list(keys.dropped(name)))
+    else:
+        purge_as_an_earlier_release(lone, name)
+    cancelled_job(lone, name)
+    make_earlier(lone, name)
+    assert len(lone.client.run(name, name, k=2)) == 100
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing tells when it was purged")
+def test_repeating_the_run_does_not_vouch_for_a_batch_that_an_earlier_release_lost(lone):
+    two_batches(lone, "lost")
+    cancelled_job(lone, "lost")
+    make_earlier(lone, "lost")
+    purge_as_an_earlier_release(lone, "lost")
+    with pytest.raises(errors.JobFailedError):
+        lone.client.run("lost", "lost", k=2)
 
 
 @contextlib.contextmanager

@@ -59,6 +59,11 @@ def borne_out(etcd: Etcd, job: Job, snapshot: Snapshot) -> tuple[Job, Snapshot]:
     if agreed and not agreed.job:
         raise Inconsistent(catalog.explain_damage(f"job {job.id}"))
     if not agreed and not snapshot.is_vouched_for:
+        if gone := catalog.gone_since(etcd, job.dataset, snapshot.revision):
+            raise JobFailedError(
+                f"no checksum covers the batches of job {job.id}, and it may have been given {gone[0]}, which is gone: "
+                f"`kestrel delete {job.id}`, and run it again on the batches that there are now"
+            )
         raise JobFailedError(
             f"no checksum covers the k and the batches of job {job.id}, as when an earlier release has submitted it, "
             f"and no two members of etcd agree on them: repeat its `kestrel run` with this release, "
@@ -80,6 +85,8 @@ def vouch(etcd: Etcd, job: Job, pin: Entry) -> None:
         try:
             batches = catalog.snapshot(member, job.dataset, job.id).batches
         except (JobFailedError, NotFoundError):
+            return ""
+        if catalog.gone_since(member, job.dataset, pin.created):
             return ""
         return catalog.fingerprint(batch.folder for batch in batches)
 

@@ -193,6 +193,28 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     return Snapshot(dataset, revision, batches, shards, notes.get("k"), is_vouched_for=bool(seen))
 
 
+def gone_since(etcd: Etcd, dataset: str, pinned: int) -> list[str]:
+    """The folders of batches that were recorded before that revision, and have lost their manifests since.
+
+    Nothing says whether one had been dropped by then. An earlier release's purge leaves no trace of when it was.
+    """
+    start = batch_purpose(dataset) + "-"
+    traces = (keys.MANIFESTS, keys.DISCARDED, keys.COPIES)
+    gets = [Get(keys.known(start), True), *(Get(kind + start, True, keys_only=True) for kind in traces)]
+    known, *found = read(etcd, gets).reads
+    created = {entry.key: entry.created for entries in found for entry in entries}
+    sealed = (
+        entry.key.removeprefix(keys.KNOWN) for entry in known if entry.value and entry.modified <= pinned
+    )
+    return [
+        folder
+        for folder in sealed
+        if dataset_of(folder) == dataset
+        and keys.manifest(folder) not in created
+        and (created.get(keys.discarded(folder), 0) > pinned or keys.tripwire(folder) in created)
+    ]
+
+
 def is_pin_of(pin: Entry, job: Entry) -> bool:
     """Whether a second revision bears out the pin's, which decides what the job reads."""
     if pin.modified < pin.created:
