@@ -120,3 +120,17 @@ So touching the file again now also speaks for the hosts that have started since
 **Test.** The `slow` case of the same test.
 
 **Cost.** One more field in a host's report, sent only to those who ask whether it is sure.
+
+## An old word seemed new when its file was put back
+
+**How it showed.** As above, but the members were first seen without a word, or with a later one. Then the file from before the restore came back with its old date, as it may with a disk. The same stale listing followed.
+
+**Cause.** Any date that differed from the first one counted as a new word. To ask for a later one is not enough, since any date is later than none.
+
+**Fix.** Each member also reports its clock. A word counts only if it is dated after that member's first answer too.
+
+**Test.** `test_an_old_word_that_is_put_back_is_not_a_new_one`. The next is for the fix two sections up, that a word does not excuse a marker which was lost while the process ran. It fails if that is undone.
+
+**Cost.** One more field in the same report. A member of an earlier release lacks it, and is judged as before.
+If a member's clock is set back while the hosts wait, a true word catches up nobody until the clock has made that up, and the dead host needs `etcd write-off`.
+A file that is put back while the member's clock is behind its date still passes for a new word: it is just what a `touch` at that date leaves.

@@ -270,6 +270,69 @@ def test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgo
     assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
 
 
+def restore_after_a_word(start_cluster, tmp_path):
+    """Returns the cluster, with only host3 still on, and a time at which a word for the old members was true."""
+    cluster = start_cluster(5, lease_seconds=4)
+    wait_until_none_is_written_off(cluster)
+    ingest(cluster, "saved", 200)
+    cluster.kestrel("backup", tmp_path / "backup")
+    crash(cluster, *OLD)
+    given = time.time()
+    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
+    wait_for_nodes_on(cluster, NEW)
+    ingest(cluster, "after", 100)
+    take_away(cluster, "host4")
+    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
+    return cluster, given
+
+
+def date_the_words(cluster, when: float) -> None:
+    for host in OLD:
+        (draft := cluster.dir / host / "etcd/draft").touch()
+        os.utime(draft, (when, when))
+        draft.rename(draft.with_name("disk-is-current"))
+
+
+def start_the_old_members_beside_host3(cluster) -> None:
+    start_hosts(cluster, *OLD)
+    wait_until_waiting(cluster, [*OLD, "host3"], "disk-is-current")
+
+
+def assert_that_the_old_catalog_does_not_answer(cluster) -> None:
+    wait_for_nodes_on(cluster, [*OLD, "host3"])
+    reply = cluster.kestrel("batches", "d", check=False)
+    assert reply.returncode == 7 and OUT_OF_REACH in reply.stderr, reply.stdout
+
+
+@pytest.mark.parametrize("first_seen", ["none", "a later one"])
+def test_an_old_word_that_is_put_back_is_not_a_new_one(start_cluster, tmp_path, first_seen):
+    cluster, given = restore_after_a_word(start_cluster, tmp_path)
+    take_away(cluster, "host3")
+    cluster.wipe("node3")
+    start_hosts(cluster, "host3")
+    if first_seen != "none":
+        date_the_words(cluster, given + 10 * _VOUCHED_SECONDS)
+    start_the_old_members_beside_host3(cluster)
+    date_the_words(cluster, given)
+    assert_that_the_old_catalog_does_not_answer(cluster)
+
+
+def test_a_new_word_does_not_speak_for_a_host_that_lost_the_restores_marker_while_it_ran(
+    start_cluster, tmp_path
+):
+    """The word is false, and the supervisor of host3 has seen that for itself."""
+    cluster, _ = restore_after_a_word(start_cluster, tmp_path)
+    folders = [cluster.dir / "host3", cluster.config.nodes_on("host3")[0].dir]
+    with paused(cluster, ["host3"]):
+        ProcessRegistry(cluster.config, "host3").kill("etcd")
+        shutil.rmtree(folders[0] / "etcd")
+        for marker in [marker for folder in folders for marker in folder.glob("restored-*")]:
+            marker.unlink()
+    start_the_old_members_beside_host3(cluster)
+    date_the_words(cluster, time.time())
+    assert_that_the_old_catalog_does_not_answer(cluster)
+
+
 def test_no_catalog_begins_on_a_host_that_has_gone_since_it_brought_its_note(start_cluster, tmp_path):
     """It may be back with the old catalog, on an empty disk. Of the others, host2 has restarted and is in no pair."""
     cluster, away, restorers = start_cluster(5, lease_seconds=4), ["host0", "host1"], ["host2", *NEW]

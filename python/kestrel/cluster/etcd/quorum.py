@@ -48,6 +48,8 @@ class Report(NamedTuple):
     is_vouched_for: bool = False
     #: Tells one such word from the next, whether or not it is in force. 0 if there is none. Set on the same request.
     word_stamp: int = 0
+    #: The host's time, in the unit of that stamp. Set on the same request.
+    clock: int = 0
 
 
 def latest_generation(reports: dict[str, Report]) -> int:

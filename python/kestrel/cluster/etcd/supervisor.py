@@ -30,6 +30,13 @@ _JOIN_SECONDS_MAX = 60
 _FAILURES_MAX = 2
 #: How long a member that is vouched for gives the other hosts to hear of that.
 _HEARING_SECONDS = 15
+#: Files are dated by a coarser clock. No restore fits into this.
+_STAMP_LAG_NS = 50_000_000
+
+
+def _has_new_word(now: Report, first: Report) -> bool:
+    """Whether a host's word was given after its `first` answer. An old file may come back, as with a disk."""
+    return now.word_stamp != first.word_stamp and now.word_stamp >= first.clock - _STAMP_LAG_NS
 
 
 class EtcdSupervisor:
@@ -60,8 +67,8 @@ class EtcdSupervisor:
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
-        #: The stamp of the word that each host first showed to this process. Any other is younger than the process.
-        self._first_words: dict[str, int] = {}
+        #: What each host first said of its word to this process.
+        self._first_answers: dict[str, Report] = {}
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -85,6 +92,7 @@ class EtcdSupervisor:
             waiting=self._waiting,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
             word_stamp=self._disk.word_stamp() if is_asked else 0,
+            clock=time.time_ns() if is_asked else 0,
             is_vouched_for=is_asked and self._disk.is_vouched_for(),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
@@ -173,9 +181,8 @@ class EtcdSupervisor:
         if len(reports) < len(self._hosts):
             asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
             answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        words = {host: report.word_stamp for host, report in answers.items()}
-        self._first_words = words | self._first_words
-        newer = {host for host in words if words[host] != self._first_words[host]}
+        self._first_answers = answers | self._first_answers
+        newer = {host for host in answers if _has_new_word(answers[host], self._first_answers[host])}
         if not any(answers[host].is_vouched_for for host in allowed & newer):
             self._vouched_since = None
             return False
