@@ -132,5 +132,17 @@ So touching the file again now also speaks for the hosts that have started since
 **Test.** `test_an_old_word_that_is_put_back_is_not_a_new_one`. The next is for the fix two sections up, that a word does not excuse a marker which was lost while the process ran. It fails if that is undone.
 
 **Cost.** One more field in the same report. A member of an earlier release lacks it, and is judged as before.
-If a member's clock is set back while the hosts wait, a true word catches up nobody until the clock has made that up, and the dead host needs `etcd write-off`.
-A file that is put back while the member's clock is behind its date still passes for a new word: it is just what a `touch` at that date leaves.
+
+## An old word that was put back seemed new to a slow clock
+
+**How it showed.** As above, but the members' clocks were five minutes behind the file when it came back. The same stale listing followed.
+
+**Cause.** Any date after the member's first answer counted, even one that its clock had yet to reach. And once a clock had been set back, no true word counted.
+
+**Fix.** A word counts only if it appears at its date: between the member's last answer without it and its first with it, give or take 5 s. A clock that is set back takes the time of the first answer with it.
+
+**Test.** `test_an_old_word_that_is_put_back_is_not_new_to_a_slow_clock`, and the next.
+
+**Cost.** Where files are dated by another machine's clock that is more than 5 s off, a true word catches up nobody, and the dead host needs `etcd write-off`.
+
+**What is left.** A file that comes back just as a slow clock passes its date, or while the member is away and its clock does, is just what a `touch` at that time leaves. That test's second case is expected to fail.

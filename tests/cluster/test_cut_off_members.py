@@ -11,6 +11,8 @@ import kestrel
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
 from kestrel.cluster.etcd.disk import _VOUCHED_SECONDS, ask_hosts
+from kestrel.cluster.etcd.quorum import Report
+from kestrel.cluster.etcd.supervisor import _Words
 from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, NoteFile
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.jobs import client as jobs
@@ -315,6 +317,42 @@ def test_an_old_word_that_is_put_back_is_not_a_new_one(start_cluster, tmp_path, 
     start_the_old_members_beside_host3(cluster)
     date_the_words(cluster, given)
     assert_that_the_old_catalog_does_not_answer(cluster)
+
+
+_AT_ITS_DATE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="a new word looks the same")
+
+
+@pytest.mark.parametrize("ahead", [_VOUCHED_SECONDS // 2, pytest.param(0, marks=_AT_ITS_DATE)])
+def test_an_old_word_that_is_put_back_is_not_new_to_a_slow_clock(start_cluster, tmp_path, ahead):
+    """The file's date is so far `ahead` of that clock. The failure shows if host3 has heard the members in time."""
+    cluster, _ = restore_after_a_word(start_cluster, tmp_path)
+    take_away(cluster, "host3")
+    cluster.wipe("node3")
+    start_hosts(cluster, "host3")
+    start_the_old_members_beside_host3(cluster)
+    date_the_words(cluster, time.time() + ahead)
+    assert_that_the_old_catalog_does_not_answer(cluster)
+
+
+@pytest.mark.parametrize(
+    ("answers", "is_new"),
+    [
+        ([(1000, 0), (1001, 1001), (1100, 1001)], True),
+        ([(5000, 0), (1000, 0), (1002, 1001)], True),
+        ([(0, 0), (0, 1001)], True),
+        ([(0, 1001), (0, 0), (0, 1001)], False),
+        ([(1000, 0), (1001, 1060), (1060, 1060)], False),
+        ([(1000, 0), (1100, 0), (1101, 1060)], False),
+    ],
+    ids=["given", "clock set back", "no clock", "no clock, put back", "before its date", "after its date"],
+)
+def test_a_word_is_new_only_if_it_appears_at_its_date(answers, is_new):
+    """Each answer has the host's time and the word's, in seconds."""
+    first, *later = (Report(clock=clock * 10**9, word_stamp=stamp * 10**9) for clock, stamp in answers)
+    words = _Words(first)
+    for answer in later:
+        words.hear(answer)
+    assert words.is_new == is_new
 
 
 def test_a_new_word_does_not_speak_for_a_host_that_lost_the_restores_marker_while_it_ran(

@@ -32,11 +32,25 @@ _FAILURES_MAX = 2
 _HEARING_SECONDS = 15
 #: Files are dated by a coarser clock. No restore fits into this.
 _STAMP_LAG_NS = 50_000_000
+#: How far a file's date may be from a host's clock, which is read at another moment.
+_STAMP_SLACK_NS = 5_000_000_000
 
 
-def _has_new_word(now: Report, first: Report) -> bool:
-    """Whether a host's word was given after its `first` answer. An old file may come back, as with a disk."""
-    return now.word_stamp != first.word_stamp and now.word_stamp >= first.clock - _STAMP_LAG_NS
+class _Words:
+    """Tells whether one host's word was given after its first answer. An old file may come back, as with a disk."""
+
+    def __init__(self, first: Report) -> None:
+        self._since, self._first_stamp, self._last = first.clock, first.word_stamp, first
+        self.is_new = False
+
+    def hear(self, now: Report) -> None:
+        """A word that has just been given is dated between two answers. An earlier release tells no time."""
+        last, self._last = self._last, now
+        if now.word_stamp != last.word_stamp:
+            earliest = max(self._since - _STAMP_LAG_NS, last.clock - _STAMP_SLACK_NS)
+            is_timely = not now.clock or earliest <= now.word_stamp <= now.clock + _STAMP_SLACK_NS
+            self.is_new = is_timely and now.word_stamp != self._first_stamp
+        self._since = min(self._since, now.clock)  # The clock may have been set back.
 
 
 class EtcdSupervisor:
@@ -67,8 +81,8 @@ class EtcdSupervisor:
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
-        #: What each host first said of its word to this process.
-        self._first_answers: dict[str, Report] = {}
+        #: What each host has said of its word to this process.
+        self._words: dict[str, _Words] = {}
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -181,8 +195,9 @@ class EtcdSupervisor:
         if len(reports) < len(self._hosts):
             asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
             answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        self._first_answers = answers | self._first_answers
-        newer = {host for host in answers if _has_new_word(answers[host], self._first_answers[host])}
+        for host, answer in answers.items():
+            self._words.setdefault(host, _Words(answer)).hear(answer)
+        newer = {host for host in answers if self._words[host].is_new}
         if not any(answers[host].is_vouched_for for host in allowed & newer):
             self._vouched_since = None
             return False
