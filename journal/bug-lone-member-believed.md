@@ -34,3 +34,17 @@ Control hosts serve one more page, `/catalog-of-member`. One of an earlier relea
 **What is left.** The user's own etcd, if `--etcd` lists fewer than three members: one address, two of which one is silent, or several that lead to one member.
 Kestrel cannot tell that from an etcd that is well and offers no other way in, and the member's replies are the same as those of a sound one with another history.
 To refuse would stop every such cluster, at once or on one fault. `test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone` is expected to fail.
+
+## A second member was needed where there was none, and was sought only once
+
+**How it showed.** The user's own etcd was down to one member, as after a restore from a snapshot, and `--etcd` still listed three. Every command that writes exited with 7, and no job began.
+And a client that could reach only one member exited with 7 if the hosts were silent for the two seconds in which it asked them.
+
+**Cause.** Only the cluster's own etcd was asked how many members it has. The hosts were sought once, after the first round.
+
+**Fix.** On either kind of etcd, no second member is needed if the one that answered is the only voter, by its id. A proxy that gives itself as the only member has no such id. The hosts are sought before each later round.
+
+**Test.** `test_an_etcd_that_is_down_to_one_member_needs_no_second` and `test_hosts_that_were_silent_at_first_are_asked_again_for_a_second_member` failed before.
+`test_a_proxy_that_gives_itself_as_the_only_member_is_not_believed` has what must still be refused.
+
+**Cost.** Where no second member can be heard, the refusal comes a few seconds later.

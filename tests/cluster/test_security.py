@@ -29,7 +29,7 @@ from kestrel.cluster.host.layout import reserve_ports
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.secrets import Secrets
 from kestrel.core.system import allow_many_connections
-from kestrel.errors import AccessDeniedError, ConflictError
+from kestrel.errors import AccessDeniedError, ConflictError, UnavailableError
 
 
 @pytest.fixture(scope="module")
@@ -147,6 +147,21 @@ def test_a_reader_cannot_have_etcd_go_through_the_catalog_many_times(cluster, re
         web.fetch(config, (host.address, host.port), gateway.PATH, json.dumps(request_), timeout=60)
 
 
+@pytest.mark.parametrize(
+    ("member", "then", "refusal"),
+    [
+        ("host0", [etcd.Put("test", 2)], "can only read"),
+        ("host0", [etcd.Get("", prefix=True)] * 2, "more than once"),
+        ("127.0.0.1:2379", [], "no such control host"),
+    ],
+)
+def test_a_reader_gains_nothing_by_naming_a_member(cluster, member, then, refusal):
+    config = Config.load(cluster.dir / "read-only")
+    host, body = config.hosts["host0"], f"{member}\n{json.dumps([[], then, []])}"
+    with pytest.raises((AccessDeniedError, UnavailableError), match=refusal):
+        web.fetch(config, (host.address, host.port), gateway.MEMBER_PATH, body, timeout=60)
+
+
 def test_readers_that_take_every_turn_do_not_keep_the_hosts_from_each_other(cluster):
     config = cluster.config
     host, context = config.hosts["host0"], tls_context(config.secrets.authority)
@@ -220,7 +235,8 @@ def test_https_ports_want_a_token_and_nodes_serve_metrics(cluster, stranger):
         reply = connection.getresponse()
         return reply.status, reply.read().decode()
 
-    for port, path in [(host.port, "/catalog"), (host.port, "/etcd-mark"), (node.metrics_port, "/metrics")]:
+    pages = [(host.port, path) for path in ("/catalog", "/catalog-of-member", "/etcd-mark")]
+    for port, path in [*pages, (node.metrics_port, "/metrics")]:
         assert [get(port, path, token)[0] for token in (None, stranger.token)] == [401, 401]
     page = get(node.metrics_port, "/metrics", config.secrets.read_token)[1]
     assert 'kestrel_worker_up{host="host0",node="host0-0"} 1.0\n' in page

@@ -240,6 +240,22 @@ def test_one_member_of_the_users_etcd_is_believed_only_if_at_most_one_address_is
             rig.client.ingest("cards", rig.points(100))
 
 
+def test_an_etcd_that_is_down_to_one_member_needs_no_second(own, start_cluster, tmp_path):
+    """As when one member of three has been restored from a snapshot, and `--etcd` still lists the others."""
+    listed = [own.url, *(f"http://127.0.0.1:{free_port()}" for _ in range(2))]
+    rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
+    rig.client.ingest("cards", rig.points(100))
+    assert len(rig.client.run("cards", "night", k=2)) == 100
+
+
+def test_a_proxy_that_gives_itself_as_the_only_member_is_not_believed(start_cluster, tmp_path):
+    with three_members(tmp_path) as urls, proxies(tmp_path, urls[:1]) as proxy:
+        listed = [proxy, *(f"http://127.0.0.1:{free_port()}" for _ in range(2))]
+        rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
+        with pytest.raises(errors.UnavailableError, match="no second member"):
+            rig.client.ingest("cards", rig.points(100))
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="there may be no way to another member")
 def test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone(start_cluster, tmp_path):
     with three_members(tmp_path, advertise_truly=False) as urls:

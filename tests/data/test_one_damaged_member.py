@@ -7,6 +7,7 @@ import os
 import re
 import signal
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import pytest
 from kestrel import cli, errors
@@ -369,6 +370,22 @@ def test_a_client_that_reaches_one_member_and_one_host_is_held_up_by_nothing(sta
     job = client.submit(etcd, "night", "cards", JobOptions(k=2))
     client.confirm_submitted(etcd, job)
     assert client.follow(etcd, job, 120, print, print).summary["points"] == 50
+
+
+def test_hosts_that_were_silent_at_first_are_asked_again_for_a_second_member(start_rig):
+    rig = start_rig(2)
+    wait_until_compared(rig, "host1")
+    etcd = connect_to(rig.config, ["host1"], patience=120)
+    seconders = etcd.seconders
+    with contextlib.ExitStack() as silence:
+
+        def find(etcd: Etcd):
+            with silence:  # Which ends with the first search.
+                return seconders.find(etcd)
+
+        etcd.seconders = SimpleNamespace(find=find, are_needless=seconders.are_needless)
+        silence.enter_context(silent_supervisors(rig, *rig.config.hosts))
+        ingest_tuesday(rig, etcd)
 
 
 def test_a_client_that_can_hear_of_no_second_member_says_so(start_rig):

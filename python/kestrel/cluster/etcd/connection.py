@@ -67,14 +67,22 @@ def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
     return found
 
 
+def _is_only_voter(etcd: Etcd, member: object) -> bool:
+    """A proxy may give itself as the only member, but not under the id of one."""
+    members = etcd.call(etcd.client.members, idempotent=True)
+    return [voter for voter, _, is_learner in members if not is_learner] == [member]
+
+
 class _Advertised(NamedTuple):
     """The seconders of the user's own etcd, of whose addresses so many are `listed`."""
 
     listed: int
 
-    def are_needless(self, etcd: Etcd, addresses: int) -> bool:
+    def are_needless(self, etcd: Etcd, member: object, addresses: int) -> bool:
         """One fault may silence one address. If all the rest lead to one member, there may be no way to another."""
-        return addresses >= self.listed - 1
+        with contextlib.suppress(KestrelError):  # A proxy may not pass the question on.
+            return addresses >= self.listed - 1 or _is_only_voter(etcd, member)
+        return False
 
     def find(self, etcd: Etcd) -> Iterable[Etcd]:
         return etcd.with_every_member().each_member()
@@ -85,9 +93,8 @@ class _Relayed(NamedTuple):
 
     config: Config
 
-    def are_needless(self, etcd: Etcd, addresses: int) -> bool:
-        members = etcd.call(etcd.client.members, idempotent=True)
-        return sum(not is_learner for *_, is_learner in members) == 1
+    def are_needless(self, etcd: Etcd, member: object, addresses: int) -> bool:
+        return _is_only_voter(etcd, member)
 
     def find(self, etcd: Etcd) -> Iterable[Etcd]:
         from kestrel.cluster.etcd.gateway import relays

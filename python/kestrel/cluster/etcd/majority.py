@@ -44,8 +44,8 @@ class Ballot:
 class Seconders(Protocol):
     """Where to turn if just one member has answered."""
 
-    def are_needless(self, etcd: Any, addresses: int) -> bool:
-        """Whether no second member is to be expected, given that so many addresses have led to the first."""
+    def are_needless(self, etcd: Any, member: object, addresses: int) -> bool:
+        """Whether no second member is to be expected, given that so many addresses have led to this one."""
 
     def find(self, etcd: Any) -> Iterable[Any]:
         """Clients like those of `each_member`, which go by other ways."""
@@ -101,9 +101,9 @@ def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, sub
             return own
         etcd.txn()  # If etcd is away, this waits for it, or raises.
         addresses = len(poll.answered.intersection(listed))
-        if poll.heard and not poll.is_disputed and seconders.are_needless(etcd, addresses):
+        if not poll.is_disputed and any(seconders.are_needless(etcd, one, addresses) for one in poll.heard):
             return own
-        if number == 1:
+        if number < _ROUNDS_MAX:
             voters = [*listed, *seconders.find(etcd)]
     if poll.is_disputed:
         return None
