@@ -30,6 +30,27 @@ _JOIN_SECONDS_MAX = 60
 _FAILURES_MAX = 2
 #: How long a member that is vouched for gives the other hosts to hear of that.
 _HEARING_SECONDS = 15
+#: Files are dated by a coarser clock. No restore fits into this.
+_STAMP_LAG_NS = 50_000_000
+#: How far a file's date may be from a host's clock, which is read at another moment.
+_STAMP_SLACK_NS = 5_000_000_000
+
+
+class _Words:
+    """Tells whether one host's word was given after its first answer. An old file may come back, as with a disk."""
+
+    def __init__(self, first: Report) -> None:
+        self._since, self._first_stamp, self._last = first.clock, first.word_stamp, first
+        self.is_new = False
+
+    def hear(self, now: Report) -> None:
+        """A word that has just been given is dated between two answers. An earlier release tells no time."""
+        last, self._last = self._last, now
+        if now.word_stamp != last.word_stamp:
+            earliest = max(self._since - _STAMP_LAG_NS, last.clock - _STAMP_SLACK_NS)
+            is_timely = not now.clock or earliest <= now.word_stamp <= now.clock + _STAMP_SLACK_NS
+            self.is_new = is_timely and now.word_stamp != self._first_stamp
+        self._since = min(self._since, now.clock)  # The clock may have been set back.
 
 
 class EtcdSupervisor:
@@ -60,8 +81,8 @@ class EtcdSupervisor:
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
-        #: The stamp of the word that each host first showed to this process. Any other is younger than the process.
-        self._first_words: dict[str, int] = {}
+        #: What each host has said of its word to this process.
+        self._words: dict[str, _Words] = {}
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -85,6 +106,7 @@ class EtcdSupervisor:
             waiting=self._waiting,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
             word_stamp=self._disk.word_stamp() if is_asked else 0,
+            clock=time.time_ns() if is_asked else 0,
             is_vouched_for=is_asked and self._disk.is_vouched_for(),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
@@ -173,9 +195,9 @@ class EtcdSupervisor:
         if len(reports) < len(self._hosts):
             asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
             answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        words = {host: report.word_stamp for host, report in answers.items()}
-        self._first_words = words | self._first_words
-        newer = {host for host in words if words[host] != self._first_words[host]}
+        for host, answer in answers.items():
+            self._words.setdefault(host, _Words(answer)).hear(answer)
+        newer = {host for host in answers if self._words[host].is_new}
         if not any(answers[host].is_vouched_for for host in allowed & newer):
             self._vouched_since = None
             return False

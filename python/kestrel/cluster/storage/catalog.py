@@ -193,6 +193,28 @@ def snapshot(etcd: Etcd, dataset: str, job: str | None = None) -> Snapshot:
     return Snapshot(dataset, revision, batches, shards, notes.get("k"), is_vouched_for=bool(seen))
 
 
+def gone_since(etcd: Etcd, dataset: str, pinned: int) -> list[str]:
+    """The folders of batches that were recorded before that revision, and have lost their manifests since.
+
+    Nothing says whether one had been dropped by then. An earlier release's purge leaves no trace of when it was.
+    """
+    start = batch_purpose(dataset) + "-"
+    traces = (keys.MANIFESTS, keys.DISCARDED, keys.COPIES)
+    gets = [Get(keys.known(start), True), *(Get(kind + start, True, keys_only=True) for kind in traces)]
+    known, *found = read(etcd, gets).reads
+    created = {entry.key: entry.created for entries in found for entry in entries}
+    sealed = (
+        entry.key.removeprefix(keys.KNOWN) for entry in known if entry.value and entry.modified <= pinned
+    )
+    return [
+        folder
+        for folder in sealed
+        if dataset_of(folder) == dataset
+        and keys.manifest(folder) not in created
+        and (created.get(keys.discarded(folder), 0) > pinned or keys.tripwire(folder) in created)
+    ]
+
+
 def is_pin_of(pin: Entry, job: Entry) -> bool:
     """Whether a second revision bears out the pin's, which decides what the job reads."""
     if pin.modified < pin.created:
@@ -248,12 +270,12 @@ def explain_damage(subject: str, remedy: str = "restore etcd from a backup") -> 
 
 
 def confirm(etcd: Etcd, subject: str, gets: list[Clause], is_done: Callable[..., bool]) -> None:
-    """Raises if other members say that a change was not made. `is_done` is given what each of `gets` finds.
+    """Raises unless a second member has made the change too. `is_done` is given what each of `gets` finds.
 
     Each member judges a transaction's comparisons by its own database. So one with a damaged revision can make a
     change that no other makes, and say that it succeeded. `is_done` must hold whatever has been done since.
     """
-    if not majority.answer(etcd, lambda member: is_done(*read(member, gets).reads), own=True):
+    if not majority.seconded(etcd, lambda member: is_done(*read(member, gets).reads), True, subject):
         raise Inconsistent(explain_damage(subject))
 
 
