@@ -9,11 +9,11 @@ from __future__ import annotations
 import itertools
 import json
 import time
+from collections.abc import Callable
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd.client import READ_VERBS, Clause, Entry, Etcd, Outcome
-from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED, Fence
 from kestrel.cluster.etcd.majority import Ballot
@@ -44,12 +44,12 @@ def answer(etcd: Etcd, body: bytes) -> str:
     return json.dumps(etcd.txn(when, then, otherwise, fast=True))
 
 
-def answer_from_member(config: Config, body: bytes) -> str:
+def answer_from_member(config: Config, connect_to_host: Callable[[str], Etcd], body: bytes) -> str:
     """The id of the member on the host that the first line names, and on a second line its `answer` to the rest."""
     host, _, request = body.partition(b"\n")
     if (name := host.decode()) not in (each.name for each in config.control_hosts):
         raise ValueError("no such control host")
-    member = connect_to(config, [name], 0)
+    member = connect_to_host(name)
     member.ballot = Ballot({})
     found = answer(member, request)
     return f"{member.ballot.member}\n{found}"

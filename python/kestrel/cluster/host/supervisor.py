@@ -23,6 +23,7 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect, corruption, gateway, write_offs
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
+from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials, markers
@@ -128,7 +129,9 @@ class HostSupervisor:
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
             if member:
                 routes[etcd_disk.PATH] = member.answer
-                routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(self._config, body)
+                routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(
+                    self._config, lambda host: connect_to(self._config, [host], 0), body
+                )
                 routes[corruption.FILL_PATH] = lambda body: corruption.answer(registry, body)
                 routes[etcd_members.KNOWN_HOSTS_PATH] = lambda _: etcd_members.known_hosts(registry)
             if member and write_offs.are_kept(self._config):
