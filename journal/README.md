@@ -193,6 +193,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
 - [A list that was replaced could gain readers, or fail where it had been written](bug-replaced-list-rights.md)
+- [The nightly script left out the late part of a feed](bug-feed-grew-after-ingest.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [Two ingests at once could add the same rows in two orders](bug-reordered-rows-at-once.md)

@@ -2,10 +2,13 @@
 
 import os
 import re
+import shutil
 import subprocess
 import sys
 from datetime import date, timedelta
 from pathlib import Path
+
+from kestrel.errors import ConflictError
 
 OPERATIONS = Path(__file__).parents[2] / "docs/operations.md"
 
@@ -49,3 +52,25 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
         assert [batch.name for batch in rig.client.batches("cards")] == kept
         assert [job["id"] for job in rig.client.jobs()] == [days_ago(6), "1-trial", days_ago(0)]
     assert rig.client.result(days_ago(0)).report["batches"] == kept
+
+
+def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dropped(start_rig):
+    """Its writer was late. A feed that was only touched, or was emptied to save room, is no fault."""
+    rig = start_rig(3)
+    for folder in ("reports", "backups"):
+        (rig.folder / folder).mkdir()
+    feeds = {age: rig.folder / "feeds" / days_ago(age) for age in (0, 3, 4, 5)}
+    for age, feed in feeds.items():
+        (feed / "hour=0").mkdir(parents=True)
+        rig.parquet(50, 10_000 * age).rename(feed / "hour=0/part.parquet")
+        rig.client.ingest("cards", feed, batch=feed.name)
+    rig.parquet(50, 60_000).rename(feeds[3] / "hour=0/late.parquet")
+    (feeds[4] / "_SUCCESS").touch()
+    shutil.rmtree(feeds[5] / "hour=0")
+
+    assert night(rig) == ConflictError.exit_code
+    assert (rig.folder / f"reports/{days_ago(0)}.csv").exists()
+    rig.client.drop("cards", days_ago(3))
+    rig.client.delete(days_ago(0))
+    assert night(rig) == 0
+    assert rig.client.result(days_ago(0)).neighbors(60_000)
