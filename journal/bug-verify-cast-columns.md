@@ -23,3 +23,5 @@ A first guard looked for a newer field beside the groups. Real reports mostly om
 Now the rows decide: files with a `score`, even without its `reason`, need a report that names one of the present scorings, and such a report needs its groups. Earlier scorings had other names and another column, and still pass.
 A report that is just `{}` passed for none at all, and now gives exit 12. The cost is that a column of the user's own cannot be called `score` in a result without scores.
 The tests are `test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise` and the three after it.
+
+**A report whose `kept` was null or a number** gave exit 1. Every reader now calls it damaged, with 12. The test is `test_a_report_whose_kept_columns_are_no_names_is_caught`.

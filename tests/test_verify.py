@@ -428,6 +428,12 @@ def test_a_wrong_score_is_not_hidden_by_a_report_that_is_damaged_otherwise(score
     assert cli.main(command) == WrongResultError.exit_code
 
 
+@pytest.mark.parametrize("kept", [None, True, 3])
+def test_a_report_whose_kept_columns_are_no_names_is_caught(scored, tmp_path, kept):
+    command = with_report(rewritten(scored, tmp_path / "out"), lambda report: report.update(kept=kept))
+    assert cli.main(command) == WrongResultError.exit_code
+
+
 def test_right_scores_do_not_pass_without_their_groups(scored, tmp_path):
     command = with_report(rewritten(scored, tmp_path / "out"), lambda report: None)
     assert cli.main(command) == 0

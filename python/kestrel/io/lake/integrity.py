@@ -61,7 +61,7 @@ def parse_report(url: str, data: bytes) -> dict:
         if (
             isinstance(report, dict)
             and (not last or last[1].decode() == checksum(data[: last.start()]))
-            and all(isinstance(report.get(name, {}), dict) for name in ("files", "checksums"))
+            and all(isinstance(report.get(name, {}), dict) for name in ("files", "checksums", "kept"))
             and isinstance(rows_owed(report), int | None)
         ):
             report.pop(_OWN_CHECKSUM, None)
