@@ -95,3 +95,4 @@ signs, and the read-only token reads the catalog through a host (`gateway.py`).
 
 Calls between actors do not pass through the head, so a running job could finish on a headless Ray, and the new head
 could wait. That would save the few seconds above, and the tasks in flight, when the one lost machine is the head's.
+Instead, those tasks [keep what they have fetched](bug-lost-head-repeated-the-shuffle.md).

@@ -1,5 +1,6 @@
 """A new head of Ray ends every worker, on every host. That must cost no more bytes than the loss of one host."""
 
+import json
 import signal
 
 import kestrel
@@ -43,27 +44,36 @@ def lose_host(cluster, host: str) -> None:
         process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="every host fetches its points again")
-def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster, calm, failpoints):
-    cluster = shared_cluster
-    failpoints.arm("task.home.end", "always hold")
-    cluster.kestrel("run", "cloud", "--job=headless", "--detach")
-    folder = records.find(etcd.connect(cluster.config), "headless").folder
+WRITTEN_TWICE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="every shard is being routed, and is routed again"
+)
 
-    def every_region_is_indexed(_status: dict) -> bool:
+
+@pytest.mark.parametrize("stage", ["home", "index", pytest.param("route", marks=WRITTEN_TWICE)])
+def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster, calm, failpoints, stage):
+    cluster, options = shared_cluster, ["--parts=4"] if stage == "index" else []
+    cluster.up()
+    plan = json.loads(cluster.kestrel("plan", "cloud", "--json", *options).stdout)
+    output, tasks = ("points", plan["shards"]) if stage == "route" else ("index", plan["chosen"]["regions"])
+    failpoints.arm(f"task.{stage}.end", "always hold")
+    run = "run", "cloud", f"--job={stage}", *options
+    cluster.kestrel(*run, "--detach")
+    folder = records.find(etcd.connect(cluster.config), stage).folder
+
+    def every_task_is_about_to_end(status: dict) -> dict | None:
         nodes = cluster.config.nodes.values()
-        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/index-*")}
-        return len(names) == calm["regions"]
+        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/{output}-*")}
+        return status if len(names) >= tasks else None
 
-    status = cluster.wait_for(lambda status: every_region_is_indexed(status) and status)
+    status = cluster.wait_for(every_task_is_about_to_end)
     workers = [Process.of(node["worker_pid"]) for node in status["nodes"]]
     lose_host(cluster, status["ray"]["head"])
     cluster.wait_for(lambda _: not any(worker.alive for worker in workers))
     failpoints.release()
-    cluster.kestrel("run", "cloud", "--job=headless")
-    report = kestrel.connect(cluster.file).result("headless").report
+    cluster.kestrel(*run)
+    report = kestrel.connect(cluster.file).result(stage).report
     assert report["digest"] == calm["digest"]
+    # What was kept still counts. Another plan may pack the points a little better.
+    assert report["kinds"]["points"]["read_bytes"] > 0.95 * calm["kinds"]["points"]["read_bytes"]
     if report["replication"] > 2:
-        pytest.fail(
-            f"replication ended at {report['replication']:.2f}, and at {calm['replication']:.2f} when calm"
-        )
+        pytest.fail(f"replication ended at {report['replication']:.2f}")

@@ -73,6 +73,12 @@ def ended_afterwards(workers: list[int]) -> Iterator[None]:
                 os.kill(pid, signal.SIGKILL)
 
 
+def remove_interim_receipts(cluster, job: str) -> None:
+    """The attempts then leave no receipt of any kind, as if they had still been fetching."""
+    for file in files_of(cluster, job, "interim-*"):
+        file.unlink()
+
+
 def test_a_task_that_kills_every_worker_fails_its_job_and_the_next_job_runs(cluster, failpoints):
     failpoints.arm("task.home.start", "always hold")
     cluster.kestrel("run", "cards", "--job=deadly", "--regions=1", *UNDIVIDED, "--detach")
@@ -120,8 +126,8 @@ def test_attempts_that_die_with_the_coordinator_are_counted(cluster, failpoints,
     failpoints.arm("task.home.end", "always hold")
     cluster.kestrel(*run, "--job=handed-over", "--detach")
     wait_for_stage(cluster, "handed-over", "home")
-    for node in cluster.status()["nodes"]:
-        os.kill(node["worker_pid"], signal.SIGKILL)
+    with ended_afterwards([node["worker_pid"] for node in cluster.status()["nodes"]]):
+        remove_interim_receipts(cluster, "handed-over")
     failpoints.release()
     cluster.kestrel(*run, "--job=handed-over")
     report = kestrel.connect(cluster.file).result("handed-over").report
@@ -138,6 +144,7 @@ def test_attempts_count_that_the_coordinator_had_no_time_to_publish(cluster, fai
     cluster.wait_for(lambda _: list(files_of(cluster, "unpublished", "index-*")))
     client, workers = etcd.connect(cluster.config), [node["worker_pid"] for node in cluster.status()["nodes"]]
     with ended_afterwards(workers):
+        remove_interim_receipts(cluster, "unpublished")
         progress = client.get(records.PROGRESS + "unpublished")
         progress.value["history"]["attempts"] = {}
         client.put(progress.key, progress.value)

@@ -511,3 +511,43 @@ fn what_was_fetched_beside_a_lost_file_is_kept_and_not_fetched_again() {
         nodes.folders[1].list(None).unwrap().iter().all(|file| !file.name.to_string().contains("fetched"))
     );
 }
+
+#[test]
+fn what_an_attempt_holds_serves_a_later_worker_unless_it_is_gone_or_of_another_plan() {
+    static GATE: Barrier = Barrier::new(2);
+    for (plan, is_gone) in [("first", false), ("first", true), ("second", false)] {
+        let (nodes, kind) = (Nodes::start(), Kind::Points);
+        nodes.store(0, kind, 1);
+        nodes.store(2, kind, 2);
+        let each = kestrel_store::section_bytes(&digit(0)).unwrap();
+        let assignment = |attempt, plan: &str| Assignment {
+            attempt,
+            plan_checksum: Some(plan.into()),
+            ..nodes.assignment(Stage::Home, &[(kind, 1, &[0]), (kind, 2, &[2])])
+        };
+        let doomed = nodes.worker(|task, spec, files| {
+            let output = read_digits(task, spec, files);
+            GATE.wait();
+            GATE.wait();
+            output
+        });
+        let names = || Vec::from_iter(nodes.folders[1].list(None).unwrap().into_iter().map(|file| file.name));
+        let named = |part: &str| names().into_iter().find(|name| name.to_string().contains(part));
+        let (interim, later) = thread::scope(|scope| {
+            scope.spawn(|| doomed.run(&assignment(1, "first")));
+            GATE.wait();
+            let interim = named("interim-1").map(|name| nodes.folders[1].read_blob(&name, None));
+            if let Some(name) = named("fetched-1-").filter(|_| is_gone) {
+                nodes.folders[1].delete(&name).unwrap();
+            }
+            let later = nodes.worker(read_digits).run(&assignment(2, plan));
+            GATE.wait();
+            (interim, later)
+        });
+        let interim: Receipt = serde_json::from_slice(&interim.unwrap().unwrap()).unwrap();
+        assert_eq!((interim.kept[0].bytes, interim.read[0].bytes), (2 * each, 0));
+        assert_eq!((rows(&later), later.read[0].bytes), (12, 2 * each));
+        assert_eq!(later.reused == [1], plan == "first" && !is_gone);
+        assert!(named("fetched").is_none() && named("interim").is_none());
+    }
+}

@@ -87,6 +87,12 @@ pub fn receipt_path(folder: &str, attempt: AttemptId) -> String {
     format!("{folder}/receipt-{attempt}.json")
 }
 
+/// Where a running attempt that holds its inputs on disk says so, on its own node alone. A later coordinator takes this
+/// for the receipt of an attempt that has left no other and no longer runs, and so sends the task back to that node.
+pub fn interim_receipt_path(folder: &str, attempt: AttemptId) -> String {
+    format!("{folder}/interim-{attempt}.json")
+}
+
 /// Where a worker leaves an empty file as it begins an attempt, on the same nodes. An attempt that dies together with its
 /// coordinator still counts by that.
 pub fn mark_path(folder: &str, attempt: AttemptId, task: TaskId) -> String {

@@ -581,6 +581,17 @@ impl Schedule {
             }
         }
         let job = &mut self.job;
+        // A region with no owner so far goes to the node that has kept its inputs.
+        for task in receipts.iter().rev().map(|receipt| receipt.task) {
+            if job.lineage.has_run(task.stage, task.index) == Some(false)
+                && job.graph.get(task.stage).is_some_and(|spec| spec.is_undivided())
+                && let Some(region) = Need::first_run(&job.graph, task).region
+                && self.regions.teams[region as usize].owner.is_none()
+                && let Some((keeper, _)) = job.kept_for(task)
+            {
+                self.regions.note_owner(region, keeper);
+            }
+        }
         let written =
             job.graph.kinds().filter(|kind| *kind != Kind::Shard).flat_map(|kind| job.lineage.files(kind));
         let ids: HashMap<_, _> =

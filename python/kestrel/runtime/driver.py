@@ -38,7 +38,7 @@ _INHERIT_SECONDS = 5.0
 _HAND_OVER_SECONDS = 2.0
 #: A disk with a job's results to flush may be busy for long. The schedule copies elsewhere meanwhile.
 _OPERATION_SECONDS = 600.0
-_RECEIPT_PREFIX = "receipt-"
+_RECEIPT_PREFIX, _INTERIM_PREFIX = "receipt-", "interim-"
 
 
 class Excluded(NamedTuple):
@@ -310,13 +310,20 @@ class Driver:
             name: self._pool.submit(store.list, live.member.peer, self._folder)
             for name, live in live_nodes.items()
         }
-        files, receipt_holders = [], {}
+        files, receipt_holders, interim_holders = [], {}, {}
         for name, listing in listings.items():
             stored = [] if listing.exception() else listing.result()
             files.append((name, [(file.name, file.checksum) for file in stored]))
             for file in stored:
                 if file.name.startswith(f"{self._folder}/{_RECEIPT_PREFIX}"):
                     receipt_holders.setdefault(file.name, []).append(live_nodes[name].member.peer)
+                elif file.name.startswith(f"{self._folder}/{_INTERIM_PREFIX}"):
+                    interim_holders[file.name] = [live_nodes[name].member.peer]
+        # An attempt that died with its worker may have left word of the inputs that are still on its node.
+        accounted_for = {str(each["attempt"]) for each in running} | set(map(_attempt_of, receipt_holders))
+        for path, peers in interim_holders.items():
+            if _attempt_of(path) not in accounted_for:
+                receipt_holders[path] = peers
         fetches = [self._pool.submit(store.get, peers, path) for path, peers in receipt_holders.items()]
         receipts = [json.loads(fetch.result()) for fetch in fetches if not fetch.exception()]
         if any(receipt.get("format") != _native.TASK_FORMAT for receipt in receipts):
@@ -339,6 +346,10 @@ class Driver:
                 self._actors[each["attempt"]] = self._adopted[each["attempt"]] = actor
                 running.append(each)
         return running
+
+
+def _attempt_of(receipt_path: str) -> str:
+    return receipt_path.rpartition("-")[2].removesuffix(".json")
 
 
 def explain(failure: dict) -> str:

@@ -29,6 +29,8 @@ pub struct Reads {
     pub missing: BTreeSet<(FileId, String)>,
     pub kept: BTreeMap<Kind, Read>,
     pub reused: Vec<AttemptId>,
+    /// The part of `by_kind` that lies on this node's disk until the attempt ends, and the key of each input.
+    pub held: Vec<(u32, Read)>,
 }
 
 /// The small files that every task of a stage reads, which would otherwise swamp their holders.
@@ -166,14 +168,18 @@ impl Attempt<'_> {
     fn gather(&self, kind: Kind, key: u32, sources: &[Source]) -> Result<Vec<Section>> {
         // A task's work begins when its points are here. The plan may come before they are asked for.
         let is_at_work = self.turn.is_held() || kind.class() != Class::Control;
-        let (mut wanted, mut kept) = (Vec::with_capacity(sources.len()), self.take_pieces(kind, key));
+        let mut wanted = Vec::with_capacity(sources.len());
+        let mut kept =
+            if kind.class() == Class::Exchange { self.take_pieces(kind, key) } else { BTreeMap::new() };
         for Source(index, holders) in sources {
             let (file, ways) = (FileId { kind, index: *index }, self.ways(holders));
             let found = kept.remove(index);
             wanted.push(Wanted { file, name: self.name(file)?, ways, failures: Vec::new(), found });
         }
+        self.withdraw_interim_receipt();
         let outcome = self.find(kind, key, &mut wanted);
         self.count_or_keep(kind, key, &wanted);
+        self.leave_interim_receipt();
         outcome?;
         let mut sections = Vec::new();
         for Wanted { file, failures, found, .. } in wanted {
@@ -189,13 +195,19 @@ impl Attempt<'_> {
     fn count_or_keep(&self, kind: Kind, key: u32, wanted: &[Wanted]) {
         let pieces =
             Vec::from_iter(wanted.iter().filter_map(|each| Some((each.file.index, each.found.as_ref()?))));
-        let is_kept = kind.class() == Class::Exchange
-            && pieces.len() < wanted.len()
+        let count_into = |account: &mut BTreeMap<Kind, Read>| {
+            pieces.iter().for_each(|(_, piece)| count(account, kind, piece.sections.bytes, piece.is_remote))
+        };
+        let (mut total, is_complete) = (BTreeMap::new(), pieces.len() == wanted.len());
+        count_into(&mut total);
+        let Some(&total) = total.get(&kind) else { return };
+        let is_stored = kind.class() == Class::Exchange
             && !self.stop.load(Ordering::Relaxed)
-            && self.keep_pieces(kind, key, &pieces);
+            && (!is_complete || self.is_worth_holding(key, total))
+            && self.waiting(|waits| &mut waits.inputs, || self.keep_pieces(kind, key, &pieces));
         let reads = &mut *self.reads();
-        let account = if is_kept { &mut reads.kept } else { &mut reads.by_kind };
-        pieces.iter().for_each(|(_, piece)| count(account, kind, piece.sections.bytes, piece.is_remote));
+        count_into(if is_stored && !is_complete { &mut reads.kept } else { &mut reads.by_kind });
+        reads.held.extend((is_stored && is_complete).then_some((key, total)));
     }
 
     /// Tries the best way to every file, then the next best of those that failed, and so on. It goes on

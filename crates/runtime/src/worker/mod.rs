@@ -29,7 +29,6 @@ use kestrel_task::{
 
 use self::attempts::Attempts;
 use self::inputs::{PlanCache, Reads};
-use self::kept::Kept;
 use self::outputs::Outputs;
 use self::turn::{Core, Loan, Turn};
 use crate::cache::Cache;
@@ -62,7 +61,6 @@ pub struct Worker {
     shard_loader: Option<ShardLoader>,
     attempts: Attempts,
     plans: PlanCache,
-    kept: Kept,
     cache: Cache,
     core: Core,
     /// How many calls to other nodes are being waited for.
@@ -87,7 +85,6 @@ impl Worker {
             shard_loader: None,
             attempts,
             plans,
-            kept: Kept::default(),
             cache: Cache::default(),
             core: Core::new(threads),
             peer_waits: AtomicU32::new(0),
@@ -118,34 +115,16 @@ impl Worker {
         self.lend(&assignment.folder, assignment.borrowed_threads, assignment.start);
         let (reads, outputs, waits) = Default::default();
         let turn = Turn::new(&self.core);
-        let attempt = Attempt { worker: self, assignment, stop: running.stop(), turn, reads, outputs, waits };
+        let attempt =
+            Attempt { worker: self, assignment, started, stop: running.stop(), turn, reads, outputs, waits };
         let mut cpu_seconds = 0.0;
         let mut written = Vec::new();
         let outcome = attempt.perform(&mut cpu_seconds, &mut written);
-        let Reads { by_kind, unreachable, missing, kept, reused } = std::mem::take(&mut *attempt.reads());
-        let receipt = Receipt {
-            task: assignment.task,
-            attempt: assignment.attempt,
-            wanted: assignment.wanted.clone(),
-            start: assignment.start,
-            plan_checksum: assignment.plan_checksum.clone(),
-            node: self.node.clone(),
-            outcome,
-            written,
-            read: by_kind.into_values().collect(),
-            kept: kept.into_values().collect(),
-            reused,
-            unreachable: unreachable.into_iter().collect(),
-            missing: missing.into_iter().collect(),
-            seconds: started.elapsed().as_secs_f64(),
-            cpu_seconds: cpu_seconds + own_cpu.elapsed().as_secs_f64(),
-            waits: *attempt.waits.lock().unwrap(),
-            disk_free_bytes: self.folder.space().ok().map(|space| space.free_bytes),
-        };
+        let receipt = attempt.receipt(outcome, written, cpu_seconds + own_cpu.elapsed().as_secs_f64());
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
-        let json = serde_json::to_vec(&StoredReceipt { format: TASK_FORMAT, receipt: &receipt });
         let path = protocol::receipt_path(&assignment.folder, assignment.attempt);
-        let _ = attempt.keep(&path, json.expect("a receipt is plain data").into(), &self.client);
+        let _ = attempt.keep(&path, stored(&receipt).into(), &self.client);
+        attempt.release_held();
         running.end(&receipt);
         receipt
     }
@@ -198,6 +177,7 @@ impl Worker {
 struct Attempt<'a> {
     worker: &'a Worker,
     assignment: &'a Assignment,
+    started: Instant,
     stop: &'a AtomicBool,
     turn: Turn<'a>,
     reads: Mutex<Reads>,
@@ -229,6 +209,32 @@ impl Attempt<'_> {
             .waiting(|waits| &mut waits.outputs, || self.finish_outputs(output.is_ok(), written))
             .and(output)?;
         self.failpoint("end").map(|()| output)
+    }
+
+    /// With all that it has read so far.
+    fn receipt(&self, outcome: Result<TaskOutput>, written: Vec<Written>, cpu_seconds: f64) -> Receipt {
+        let disk_free_bytes = self.worker.folder.space().ok().map(|space| space.free_bytes);
+        let (assignment, waits) = (self.assignment, *self.waits.lock().unwrap());
+        let reads = self.reads();
+        Receipt {
+            task: assignment.task,
+            attempt: assignment.attempt,
+            wanted: assignment.wanted.clone(),
+            start: assignment.start,
+            plan_checksum: assignment.plan_checksum.clone(),
+            node: self.worker.node.clone(),
+            outcome,
+            written,
+            read: reads.by_kind.values().copied().collect(),
+            kept: reads.kept.values().copied().collect(),
+            reused: reads.reused.clone(),
+            unreachable: reads.unreachable.iter().cloned().collect(),
+            missing: reads.missing.iter().cloned().collect(),
+            seconds: self.started.elapsed().as_secs_f64(),
+            cpu_seconds,
+            waits,
+            disk_free_bytes,
+        }
     }
 
     /// The caches know files by name, so under a second plan they would serve the first one's.
@@ -443,6 +449,10 @@ fn allow_cores(cores: &[usize]) {
         cores.iter().for_each(|core| set.set(*core));
         let _ = rustix::thread::sched_setaffinity(None, &set);
     }
+}
+
+fn stored(receipt: &Receipt) -> Vec<u8> {
+    serde_json::to_vec(&StoredReceipt { format: TASK_FORMAT, receipt }).expect("a receipt is plain data")
 }
 
 fn malformed_assignment(error: StoreError) -> TaskError {
