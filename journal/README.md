@@ -160,6 +160,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Damage that no member could outvote changed a job's answer](bug-lone-member-decided-a-job.md)
 - [An earlier release's job could not be finished, and ingests starved a submission](bug-earlier-jobs-refused.md)
 - [A damaged member of etcd could acknowledge what no other recorded](bug-member-acted-alone.md)
+- [A damaged member of etcd was believed by whoever reached no other](bug-lone-member-believed.md)
 - [A damaged record of a job could change its k or its metric](bug-damaged-job-record.md)
 - [A damaged result was read, or taken for a commit](bug-damaged-result-read.md)
 - [A doubled slash in a URL changed the input](bug-doubled-slash.md)
@@ -193,9 +194,11 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some paths led to other files than they name](bug-path-led-elsewhere.md)
 - [A full disk or a kill left part of the list of outliers](bug-list-left-in-part.md)
 - [A list that was replaced could gain readers, or fail where it had been written](bug-replaced-list-rights.md)
+- [The nightly script left out the late part of a feed](bug-feed-grew-after-ingest.md)
 - [Repeated keys were accepted](bug-repeated-keys.md)
 - [Rows without ids were added twice if they came in another order](bug-reordered-rows-without-ids.md)
 - [Two ingests at once could add the same rows in two orders](bug-reordered-rows-at-once.md)
+- [A pandas series was refused beside a batch whose own ids ran from 0](bug-series-refused-beside-own-ids.md)
 - [A damaged report was believed](bug-report-without-checksum.md)
 - [Large integers were rounded twice](bug-rounded-twice.md)
 - [`kestrel.knn(scores=True)` returned rows that it had never read](bug-scores-from-lost-files.md)
@@ -222,12 +225,14 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [`drain` left a node's orphans behind](bug-drain-leaves-orphans.md)
 - [`drain` waited for ever, in silence, if no node would take a file](bug-drain-waited-for-room.md)
 - [`drain` counted corrupt copies, and waited for ever for lost ones](bug-drain-counted-corrupt-copies.md)
+- [`drain` passed over a last copy that the catalog no longer listed](bug-drain-passed-over-unlisted-copies.md)
 - [A stand-in gave up its copies for those of a node that had just been drained](bug-spare-removed-after-a-drain.md)
 - [Labels were saved late, and neither checked nor repaired](bug-late-labels.md)
 - [The collector took a missing key for leave to delete](bug-missing-key-deletes-a-batch.md)
 - [A repeated ingest said "stored on two hosts" of a batch that no disk had](bug-repeated-ingest-unconfirmed.md)
 - [Two nodes could be given one folder](bug-shared-node-folder.md)
 - [A paused sweeper deleted a committed result](bug-sweeper-deleted-commit.md)
+- [A sweeper's mark brought back a large file, or left its parts in the bucket](bug-brand-in-parts.md)
 - [One unreadable file made a returning node disown its whole folder](bug-unreadable-file-hides-folder.md)
 - [A URL of an unknown kind became a local folder](bug-url-became-folder.md)
 - [An `OUT` with `~`, `%20` or a URL inside went elsewhere than it said](bug-out-taken-literally.md)
@@ -266,6 +271,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Millions of tiny groups of near-duplicates outgrew `--memory`](bug-cut-groups-outgrow-memory.md)
 - [Every repeated vector took memory in the coordinator](bug-groups-outgrew-the-coordinator.md)
 - [On whole numbers and categories, a job copied three times its forecast](bug-forecast-missed-exact-ties.md)
+- [With `--regions`, optional copies had no limit](bug-fixed-regions-had-no-limit.md)
 - [With long lists, a theft took an undisturbed job over its limit](bug-helpers-long-lists-broke-the-limit.md)
 - [A dense group inside a cloud took six times `--memory`](bug-hubs-that-tie.md)
 - [Long kept text overran `--memory`, and beyond 2 GiB failed the job](bug-long-kept-text.md)
@@ -275,6 +281,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Long lists with neighbours in other regions took nine times `--memory`](bug-pairs-abroad-overran-memory.md)
 - [Planning for wide vectors outgrew `--memory`](bug-probes-outgrew-memory.md)
 - [The planner's sample outgrew a small `--memory`](bug-sample-outgrows-memory.md)
+- [A job in one process failed with "malformed block of Probes"](bug-probe-without-probes.md)
 - [A wide region of sixty segments passed `--memory` by a few percent](bug-region-sample-outgrew-memory.md)
 - [A small worker outgrew its memory while it planned](bug-small-worker-outgrew-memory.md)
 - [Queries that insisted on too little memory were cut into millions of parts](bug-queries-in-millions-of-parts.md)
@@ -319,6 +326,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Another cluster's folder passed for a restore](bug-foreign-etcd-folder.md)
 - [So did the empty marker that an earlier release left on its spare host](bug-foreign-empty-marker.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
+- [A child that was forked beside a running job could hang or crash](bug-forked-beside-a-job.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [Five fault tests had become less strict](bug-fault-tests-less-strict.md)

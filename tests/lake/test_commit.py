@@ -4,9 +4,13 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import resource
+import socket
+import socketserver
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
 
 import kestrel
 import numpy as np
@@ -221,7 +225,10 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
 NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace of the sweeper is left")
 
 
-@pytest.mark.parametrize("also_lost", ["", "tombstone", pytest.param("tombstone and brand", marks=NO_TRACE)])
+@pytest.mark.parametrize(
+    "also_lost",
+    ["", "tombstone", *(pytest.param(f"tombstone and {mark}", marks=NO_TRACE) for mark in ("brand", "file"))],
+)
 def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(out, monkeypatch, also_lost):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
     winner, its_sizes = upload(out)
@@ -239,6 +246,9 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(o
                 delete(f"{out}/{name}")
         if "brand" in also_lost:  # A stalled upload lands.
             store.put(f"{out}/{min(sizes)}", b"x")
+        if "file" in also_lost:  # It would land even if it were not allowed to replace anything.
+            delete(f"{out}/{min(sizes)}")
+            store.create(f"{out}/{min(sizes)}", b"x")
 
     before_report(monkeypatch, win_and_pause)
     with contextlib.suppress(errors.UnavailableError):
@@ -376,27 +386,74 @@ def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, 
     monkeypatch.setattr(store, "read", read_and_delete)
     store.brand(url)
     assert not store.head(url)
+    assert not list(s3.bucket().multipart_uploads.all())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts can have no condition")
-def test_a_large_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(s3, monkeypatch):
-    import obstore
+@contextlib.contextmanager
+def before_last_request(s3, action, request=rb"POST \S*uploadId=|PUT [^?\s]* HTTP"):
+    """Relays to the store, and has `action` happen before it gets any request that would complete an upload."""
+    host, port = s3.env["AWS_ENDPOINT_URL"].removeprefix("http://").split(":")
 
-    store.put(url := "s3://lake/out/rows", bytes(33 << 20))
-    open_writer = obstore.open_writer
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 20):
+                if re.match(request, data):
+                    action()
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
 
-    class Overtaken:
-        def __init__(self, *arguments, **options):
-            self._writer = open_writer(*arguments, **options)
-            self.write = self._writer.write
+    def relay(client, *_):
+        with socket.create_connection((host, int(port))) as server:
+            threading.Thread(target=pump, args=(client, server), daemon=True).start()
+            pump(server, client)
 
-        def close(self):
-            store.delete(url)
-            self._writer.close()
+    with socketserver.ThreadingTCPServer((host, 0), relay) as proxy, pytest.MonkeyPatch.context() as patch:
+        proxy.daemon_threads = True
+        patch.setenv("AWS_ENDPOINT_URL", "http://{}:{}".format(*proxy.server_address))
+        threading.Thread(target=proxy.serve_forever, args=(0.01,)).start()
+        try:
+            yield
+        finally:
+            proxy.shutdown()
 
-    monkeypatch.setattr(obstore, "open_writer", Overtaken)
-    store.brand(url)
+
+IN_PARTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts has no condition")
+
+
+@pytest.mark.parametrize(
+    ("size", "is_too_large"), [(1000, False), (33 << 20, False), pytest.param(33 << 20, True, marks=IN_PARTS)]
+)
+def test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(
+    s3, monkeypatch, size, is_too_large
+):
+    store.put(url := "s3://lake/out/rows", bytes(size))
+    if is_too_large:
+        monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
+    with before_last_request(s3, s3.bucket().Object("out/rows").delete):
+        store.brand(url)
     assert not store.head(url)
+
+
+def test_a_rivals_rows_are_swept_though_they_are_too_large_to_hold(s3, monkeypatch):
+    for name in upload(out := "s3://lake/out")[1]:
+        store.put(f"{out}/{name}", bytes(33 << 20))
+    monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
+    assert {"_report.json", *commit(out, "same")["files"]} == names(out)
+
+
+def test_a_large_file_is_branded_though_its_one_request_stalls(s3, monkeypatch):
+    """Such a request is given so long that, when it times out, the time for repeats has passed."""
+    store.put(url := "s3://lake/out/rows", data := os.urandom(33 << 20))
+    with before_last_request(s3, (is_over := threading.Event()).wait, rb"PUT [^?\s]* HTTP"):
+        store.head(url)  # All other requests keep the limits that their client is made with here.
+        monkeypatch.setattr(store, "_REQUEST_TIME_MAX", timedelta(seconds=1))
+        monkeypatch.setattr(store, "_BRAND_BYTES_PER_SECOND", 1 << 40)
+        monkeypatch.setitem(store._RETRIES, "retry_timeout", timedelta(0))
+        try:
+            store.brand(url)
+            assert store.is_branded(url) and store.read(store.head(url)) == data
+        finally:
+            is_over.set()
 
 
 def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):

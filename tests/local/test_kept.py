@@ -264,10 +264,19 @@ def test_ids_among_the_columns_beside_a_matrix_are_not_passed_over():
     assert kestrel.knn(matrix, 1, keep=by_card).kept["card"].to_pylist() == [100, 102, 104]
 
 
+@pytest.mark.parametrize("as_table", [False, True])
+def test_a_feature_counts_though_the_frames_index_has_its_name(as_table):
+    frame = pd.DataFrame({"x": [0.0, 9, 1], "y": [0.0, 1, 3]})
+    for points in (frame.rename_axis("x"), frame.rename_axis("row")):
+        assert kestrel.knn(pa.table(points) if as_table else points, 1).neighbors.tolist() == [[2], [2], [0]]
+
+
 def test_a_masked_value_is_refused_as_a_null_is():
     matrix = np.float32([[0], [1], [-999]])
     with pytest.raises(errors.InputError, match="row 2 has a masked value"):
         kestrel.knn(np.ma.masked_equal(matrix, -999), 1)
+    with pytest.raises(errors.InputError, match="row 2 has a masked value"):
+        kestrel.knn(list(np.ma.masked_equal(matrix, -999)), 1)
     with pytest.raises(errors.InputError, match="row 1 has a masked id"):
         kestrel.knn(matrix, 1, ids=np.ma.masked_equal([5, 0, 7], 0))
     assert kestrel.knn(np.ma.masked_equal(matrix, 5), 1).neighbors.tolist() == [[1], [0], [0]]
@@ -503,3 +512,17 @@ def test_where_finds_listed_values_that_arrow_cannot_parse(tmp_path, capsys, nam
     if name == "half":
         assert len(listed(capsys, out, "--where=half=0.1")) == 1
         assert not listed(capsys, out, "--where=half=1e9")
+
+
+@pytest.mark.parametrize(("unit", "ticks"), [("ms", 10**3), ("us", 10**6), ("ns", 10**9)])
+@pytest.mark.parametrize("zone", ["Asia/Tokyo", "America/New_York"])
+def test_where_finds_a_time_whose_offset_has_seconds(tmp_path, capsys, unit, ticks, zone):
+    """Before the railways, each town kept its own mean time. The values lie as far apart as those offsets' seconds."""
+    early = -3 * 10**9 * ticks
+    times = pa.array(
+        [early, early + 1, *(early + s * ticks for s in (-59, 59, -2, 2))], pa.timestamp(unit, zone)
+    )
+    assert knn(tmp_path, transactions()[:6].append_column("at", times), "--keep=at") == 0
+    for row in listed(capsys, out := tmp_path / "out"):
+        assert row["at"].endswith(("+09:18:59", "-04:56:02"))
+        assert [found["id"] for found in listed(capsys, out, f"--where=at={row['at']}")] == [row["id"]]

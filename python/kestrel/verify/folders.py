@@ -14,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.core.options import SCORINGS
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import kept_files, keys
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
@@ -27,6 +28,7 @@ from kestrel.verify.scans import RESULT_COLUMNS, SCORE_COLUMNS, Claims, Piece, i
 from kestrel.verify.shuffle import LocalScratch
 
 _PARQUET_SUFFIXES = set(SUFFIXES) - set(MATRIX_SUFFIXES)
+_REPORT_NAME = "_report.json"
 _PIECE_ROWS = 1 << 18
 #: A batch has about this many values at most, however long its vectors are.
 _BATCH_VALUES = 1 << 23
@@ -163,7 +165,8 @@ def check_folder(
     and distances are taken to be Euclidean.
     """
     files = local_files(inputs), local_files(queries)
-    if report := _report(out):
+    report = _report(out)
+    if Path(out, _REPORT_NAME).exists():
         _check_layout(out, report)
     results = _pieces([out], RESULT_COLUMNS, *SCORE_COLUMNS)
     if report:
@@ -214,7 +217,7 @@ def _other_columns(out: str | os.PathLike) -> list[str]:
 
 
 def _report(out: str | os.PathLike) -> dict:
-    path = Path(out, "_report.json")
+    path = Path(out, _REPORT_NAME)
     return json.loads(path.read_text()) if path.exists() else {}
 
 
@@ -266,8 +269,8 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
         raise WrongResultError(f"the report of {out} does not say what k is")
     if report.get("scores", "") == "":
         raise WrongResultError(f"the report of {out} does not say whether there are scores")
-    # Scores are checked only if there are groups, which every release with this other field reports.
-    if "limit_out_of_reach_at" in report and "duplicate_groups" not in report:
+    is_scored = report["scores"] in SCORINGS
+    if is_scored and "duplicate_groups" not in report:
         raise WrongResultError(f"the report of {out} has lost its duplicate_groups")
     if report.get("metric", "euclidean") not in ("euclidean", "cosine"):
         raise WrongResultError(f"the report of {out} has the unknown metric {report['metric']!r}")
@@ -276,6 +279,10 @@ def _check_layout(out: str | os.PathLike, report: dict) -> None:
             names = _schema(path).names
             for name in (name for name in [*RESULT_COLUMNS, *names] if names.count(name) != 1):
                 raise WrongResultError(f"{path} has {names.count(name) or 'no'} columns called {name!r}")
+            if not is_scored and "score" in names:
+                raise WrongResultError(
+                    f"{path} has scores, but the report gives {report['scores']!r} for them"
+                )
 
 
 def _check_id_types(points: list[Piece], results: list[Piece], has_report: bool) -> None:
