@@ -289,6 +289,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [The reported replication left out what earlier coordinators and runs had spent](bug-report-forgot-earlier-turns.md)
 - [Enough losses in one job take it over its limit on replication](bug-several-faults-pass-the-limit.md)
 - [Losing the host of Ray's head repeated the whole shuffle](bug-lost-head-repeated-the-shuffle.md)
+- [Held inputs hid lost outputs, and could fill a disk](bug-held-inputs-hid-outputs-and-filled-a-disk.md)
 - [A node that was slow, hung or full cost up to three times the bytes of a dead one](bug-half-dead-node-cost-three-losses.md)
 - [Helpers spent the room that the next loss needed, and each coordinator renewed the allowance](bug-recovery-spent-the-next-reserve.md)
 - [A retry was planned, and bought time, as if nothing had been spent](bug-retry-ignored-what-was-spent.md)

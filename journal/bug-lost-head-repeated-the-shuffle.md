@@ -12,7 +12,7 @@ The plan keeps room for one host's share, and this cost does not shrink with mor
 The attempt also leaves an *interim receipt*, which says that it was cancelled and has kept those inputs. A new coordinator reads it if the attempt has left no other and no longer runs.
 It then sends the task back to that node, and counts the bytes once, when they are used, or also if they never are. While an attempt fetches, it has no interim receipt, and is charged in full as before.
 
-The same loss now ends at 1.59. With `--parts 4` and the loss in `index`, 2.31 became 1.57.
+The same loss now ends at 1.67. With `--parts 4` and the loss in `index`, 2.31 became 1.57.
 
 **What is left.** Only inputs are kept. A task that has few of them and writes much is still charged twice, and the worst is `route`: with all six shards in flight, the job ends at 2.18. That is a known issue.
 A node routes two shards at a time, so it costs less where each has many. And a worker that dies alone, under a coordinator that goes on, is still charged in full, though its successor fetches nothing.
@@ -26,5 +26,5 @@ or each node has two workers for a time, of which Ray can reach one. Both put re
 **Cost.** Every job on a managed cluster writes most of its exchange once more, with no `fsync`, and a node needs disk for the inputs of its two running tasks. It holds none unless eight times that is free for each node of its host.
 With 2 million points on six nodes, six jobs took 4.2 to 5.0 s, against 4.5 to 5.6 s before, so the cost was lost in the noise. It was not measured at the full load, or on a slow disk.
 
-An attempt that dies with an interim receipt is no longer charged for outputs. It has published none, unless it died in the moment between that and its real receipt.
+An attempt that dies with an interim receipt is charged for [the outputs that it had published](bug-held-inputs-hid-outputs-and-filled-a-disk.md), as a cancelled one is.
 A coordinator of an earlier release ignores the new files.

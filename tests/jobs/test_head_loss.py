@@ -75,5 +75,7 @@ def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster
     assert report["digest"] == calm["digest"]
     # What was kept still counts. Another plan may pack the points a little better.
     assert report["kinds"]["points"]["read_bytes"] > 0.95 * calm["kinds"]["points"]["read_bytes"]
+    # So does what the lost attempts had written.
+    assert report["kinds"][output]["written_bytes"] > 1.5 * calm["kinds"][output]["written_bytes"]
     if report["replication"] > 2:
         pytest.fail(f"replication ended at {report['replication']:.2f}")

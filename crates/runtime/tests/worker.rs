@@ -551,3 +551,37 @@ fn what_an_attempt_holds_serves_a_later_worker_unless_it_is_gone_or_of_another_p
         assert!(named("fetched").is_none() && named("interim").is_none());
     }
 }
+
+#[test]
+fn pieces_are_used_only_from_the_file_that_their_label_was_written_for() {
+    let (nodes, kind) = (Nodes::start(), Kind::Points);
+    nodes.store(0, kind, 1);
+    nodes.store(0, kind, 2);
+    let first = nodes.assignment(Stage::Home, &[(kind, 1, &[0]), (kind, 2, &[0]), (kind, 3, &[0])]);
+    assert!(!nodes.worker(read_digits).run(&first).kept.is_empty());
+    // A sound file of that name, which lacks a piece.
+    let kept = Name::new(&format!("job/fetched-1-{}-7.arrow", kind as u32)).unwrap();
+    nodes.folders[1].verify(&kept).unwrap();
+    nodes.folders[1].delete(&kept).unwrap();
+    nodes.folders[1].write_sections(&kept, &[(1, digit(1))]).unwrap();
+    nodes.store(0, kind, 3);
+    assert_eq!(rows(&nodes.worker(read_digits).run(&Assignment { attempt: 2, ..first })), 123);
+}
+
+#[test]
+fn a_worker_that_could_not_store_its_work_holds_no_more_inputs_in_that_job() {
+    static DISK: std::sync::OnceLock<Folder> = std::sync::OnceLock::new();
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Points, 1);
+    DISK.get_or_init(|| nodes.folders[1].clone());
+    // As on a disk that has room for the outputs, but not for the inputs too.
+    let worker = nodes.worker(|task, spec, files| {
+        let output = read_digits(task, spec, files);
+        let stored = DISK.get().unwrap().list(None).unwrap();
+        let is_full = stored.iter().any(|file| file.name.as_str().contains("fetched"));
+        if is_full { Err(TaskError::Storage("the disk is full".into())) } else { output }
+    });
+    let first = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[0])]);
+    assert!(matches!(worker.run(&first).outcome, Err(TaskError::Storage(_))));
+    assert_eq!(rows(&worker.run(&Assignment { attempt: 2, ..first })), 1);
+}

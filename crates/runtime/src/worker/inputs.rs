@@ -179,7 +179,7 @@ impl Attempt<'_> {
         self.withdraw_interim_receipt();
         let outcome = self.find(kind, key, &mut wanted);
         self.count_or_keep(kind, key, &wanted);
-        self.leave_interim_receipt();
+        self.leave_interim_receipt(&[]);
         outcome?;
         let mut sections = Vec::new();
         for Wanted { file, failures, found, .. } in wanted {

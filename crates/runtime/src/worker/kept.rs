@@ -7,8 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_scheduler::protocol::{self, AttemptId, Read, Receipt, TASK_FORMAT};
-use kestrel_store::{Durability, Name, Sections};
+use kestrel_scheduler::protocol::{self, AttemptId, Read, Receipt, TASK_FORMAT, Written};
+use kestrel_store::{Durability, Name, Sections, Stat};
 use kestrel_task::{Kind, TaskError};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ struct Parcel {
     plan_checksum: Option<String>,
     kind: Kind,
     attempt: AttemptId,
+    /// Of the file. A piece that another file lacked would read as an empty one.
+    stat: Stat,
     /// Each piece's index, its bytes as they were first counted, and whether it was remote.
     pieces: Vec<(u32, u64, bool)>,
 }
@@ -49,12 +51,11 @@ impl Attempt<'_> {
             Vec::from_iter(pieces.iter().flat_map(|(index, piece)| {
                 piece.sections.batches.iter().map(|batch| (*index, batch.clone()))
             }));
-        if sections.is_empty() || folder.write_sections(&name, &sections).is_err() {
-            return false;
-        }
+        let Ok(stat) = folder.write_sections(&name, &sections) else { return false };
         let pieces = pieces.iter().map(|(index, piece)| (*index, piece.sections.bytes, piece.is_remote));
         let plan_checksum = self.assignment.plan_checksum.clone();
-        let parcel = Parcel { format: TASK_FORMAT, plan_checksum, kind, attempt, pieces: pieces.collect() };
+        let parcel =
+            Parcel { format: TASK_FORMAT, plan_checksum, kind, attempt, stat, pieces: pieces.collect() };
         let json = serde_json::to_vec(&parcel).expect("a label is plain data");
         folder
             .write_blob(&label, &json, Durability::Scratch)
@@ -68,7 +69,14 @@ impl Attempt<'_> {
         let Some(parcel) = parcel else { return BTreeMap::new() };
         let is_ours = (parcel.format, &parcel.plan_checksum, parcel.kind)
             == (TASK_FORMAT, &self.assignment.plan_checksum, kind);
-        let name = self.pieces_name(parcel.attempt, kind, key).ok().filter(|_| is_ours);
+        let is_labelled = |name: &Name| {
+            self.worker
+                .folder
+                .list(Some(name))
+                .is_ok_and(|files| files.iter().any(|file| file.stat == parcel.stat))
+        };
+        let name =
+            self.pieces_name(parcel.attempt, kind, key).ok().filter(|name| is_ours && is_labelled(name));
         let read = |&(index, bytes, is_remote)| {
             let sections = self.worker.folder.read_sections(name.as_ref()?, index).ok()?;
             Some((index, Piece { sections: Sections { bytes, ..sections }, is_remote }))
@@ -84,15 +92,16 @@ impl Attempt<'_> {
         let spec = &self.assignment.spec;
         let room = HELD_ROOM_MIN * bytes * u64::from(spec.host_workers_max.max(1));
         self.worker.shard_loader.is_none()
+            && !self.worker.cramped.lock().unwrap().contains(&self.assignment.folder)
             && !self.reads().held.iter().any(|(held, read)| (*held, read.kind) == (key, kind))
             && bytes as f64 >= HELD_SHARE_MIN * spec.input_bytes() as f64 / f64::from(spec.workers.max(1))
             && self.worker.folder.space().is_ok_and(|space| space.free_bytes >= room)
     }
 
     /// If it holds inputs, leaves the receipt that it would give if it were cancelled now and kept them.
-    pub(super) fn leave_interim_receipt(&self) {
+    pub(super) fn leave_interim_receipt(&self, written: &[Written]) {
         let Some(name) = self.interim_name() else { return };
-        let mut receipt = self.receipt(Err(TaskError::Cancelled), Vec::new(), 0.0);
+        let mut receipt = self.receipt(Err(TaskError::Cancelled), written.to_vec(), 0.0);
         for (_, held) in &self.reads().held {
             move_to_kept(&mut receipt, held);
         }
@@ -107,7 +116,10 @@ impl Attempt<'_> {
     }
 
     /// Once it has left its real receipt.
-    pub(super) fn release_held(&self) {
+    pub(super) fn release_held(&self, receipt: &Receipt) {
+        if matches!(receipt.outcome, Err(TaskError::Storage(_))) {
+            self.worker.cramped.lock().unwrap().insert(self.assignment.folder.clone());
+        }
         self.withdraw_interim_receipt();
         let held = std::mem::take(&mut self.reads().held);
         held.iter().for_each(|(key, read)| self.discard(self.assignment.attempt, read.kind, *key));

@@ -9,7 +9,7 @@ mod kept;
 mod outputs;
 mod turn;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
@@ -69,6 +69,8 @@ pub struct Worker {
     advanced: AtomicBool,
     /// By folder, the checksum of the plan under which its files may have been cached.
     plan_checksums: Mutex<HashMap<String, String>>,
+    /// The folders in which an attempt could not store its work. Held inputs may have taken the room, so none is held again.
+    cramped: Mutex<HashSet<String>>,
 }
 
 impl Worker {
@@ -90,6 +92,7 @@ impl Worker {
             peer_waits: AtomicU32::new(0),
             advanced: AtomicBool::new(false),
             plan_checksums: Mutex::default(),
+            cramped: Mutex::default(),
         }
     }
 
@@ -124,7 +127,7 @@ impl Worker {
         // A receipt that is not kept costs only a task redone, and only if the coordinator is lost too.
         let path = protocol::receipt_path(&assignment.folder, assignment.attempt);
         let _ = attempt.keep(&path, stored(&receipt).into(), &self.client);
-        attempt.release_held();
+        attempt.release_held(&receipt);
         running.end(&receipt);
         receipt
     }

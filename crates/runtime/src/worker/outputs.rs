@@ -61,6 +61,7 @@ impl Attempt<'_> {
         if failure.is_some() || !succeeded {
             return failure.map_or(Ok(()), Err);
         }
+        self.withdraw_interim_receipt();
         for (kind, sealed, keys) in sealed {
             let stat = sealed.publish(durability(kind)).map_err(|error| self.cannot_store(error))?;
             written.push(Written {
@@ -72,11 +73,15 @@ impl Attempt<'_> {
                 mirror: None,
             });
         }
-        let spare_bytes_max = self.assignment.spare_bytes_max;
-        for file in written.iter_mut().filter(|file| file.kind.is_durable() || file.bytes <= spare_bytes_max)
-        {
-            failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
-            file.mirror = self.calling_peers(|| self.mirror(file.kind, file.bytes))?;
+        self.leave_interim_receipt(written);
+        for at in 0..written.len() {
+            let Written { kind, bytes, .. } = written[at];
+            if kind.is_durable() || bytes <= self.assignment.spare_bytes_max {
+                failpoint::hit("store.between_copies").map_err(|error| self.cannot_store(error.into()))?;
+                written[at].mirror = self.calling_peers(|| self.mirror(kind, bytes))?;
+                self.withdraw_interim_receipt();
+                self.leave_interim_receipt(written);
+            }
         }
         Ok(())
     }
