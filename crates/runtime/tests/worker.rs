@@ -511,3 +511,77 @@ fn what_was_fetched_beside_a_lost_file_is_kept_and_not_fetched_again() {
         nodes.folders[1].list(None).unwrap().iter().all(|file| !file.name.to_string().contains("fetched"))
     );
 }
+
+#[test]
+fn what_an_attempt_holds_serves_a_later_worker_unless_it_is_gone_or_of_another_plan() {
+    static GATE: Barrier = Barrier::new(2);
+    for (plan, is_gone) in [("first", false), ("first", true), ("second", false)] {
+        let (nodes, kind) = (Nodes::start(), Kind::Points);
+        nodes.store(0, kind, 1);
+        nodes.store(2, kind, 2);
+        let each = kestrel_store::section_bytes(&digit(0)).unwrap();
+        let assignment = |attempt, plan: &str| Assignment {
+            attempt,
+            plan_checksum: Some(plan.into()),
+            ..nodes.assignment(Stage::Home, &[(kind, 1, &[0]), (kind, 2, &[2])])
+        };
+        let doomed = nodes.worker(|task, spec, files| {
+            let output = read_digits(task, spec, files);
+            GATE.wait();
+            GATE.wait();
+            output
+        });
+        let names = || Vec::from_iter(nodes.folders[1].list(None).unwrap().into_iter().map(|file| file.name));
+        let named = |part: &str| names().into_iter().find(|name| name.to_string().contains(part));
+        let (interim, later) = thread::scope(|scope| {
+            scope.spawn(|| doomed.run(&assignment(1, "first")));
+            GATE.wait();
+            let interim = named("interim-1").map(|name| nodes.folders[1].read_blob(&name, None));
+            if let Some(name) = named("fetched-1-").filter(|_| is_gone) {
+                nodes.folders[1].delete(&name).unwrap();
+            }
+            let later = nodes.worker(read_digits).run(&assignment(2, plan));
+            GATE.wait();
+            (interim, later)
+        });
+        let interim: Receipt = serde_json::from_slice(&interim.unwrap().unwrap()).unwrap();
+        assert_eq!((interim.kept[0].bytes, interim.read[0].bytes), (2 * each, 0));
+        assert_eq!((rows(&later), later.read[0].bytes), (12, 2 * each));
+        assert_eq!(later.reused == [1], plan == "first" && !is_gone);
+        assert!(named("fetched").is_none() && named("interim").is_none());
+    }
+}
+
+#[test]
+fn pieces_are_used_only_from_the_file_that_their_label_was_written_for() {
+    let (nodes, kind) = (Nodes::start(), Kind::Points);
+    nodes.store(0, kind, 1);
+    nodes.store(0, kind, 2);
+    let first = nodes.assignment(Stage::Home, &[(kind, 1, &[0]), (kind, 2, &[0]), (kind, 3, &[0])]);
+    assert!(!nodes.worker(read_digits).run(&first).kept.is_empty());
+    // A sound file of that name, which lacks a piece.
+    let kept = Name::new(&format!("job/fetched-1-{}-7.arrow", kind as u32)).unwrap();
+    nodes.folders[1].verify(&kept).unwrap();
+    nodes.folders[1].delete(&kept).unwrap();
+    nodes.folders[1].write_sections(&kept, &[(1, digit(1))]).unwrap();
+    nodes.store(0, kind, 3);
+    assert_eq!(rows(&nodes.worker(read_digits).run(&Assignment { attempt: 2, ..first })), 123);
+}
+
+#[test]
+fn a_worker_that_could_not_store_its_work_holds_no_more_inputs_in_that_job() {
+    static DISK: std::sync::OnceLock<Folder> = std::sync::OnceLock::new();
+    let nodes = Nodes::start();
+    nodes.store(0, Kind::Points, 1);
+    DISK.get_or_init(|| nodes.folders[1].clone());
+    // As on a disk that has room for the outputs, but not for the inputs too.
+    let worker = nodes.worker(|task, spec, files| {
+        let output = read_digits(task, spec, files);
+        let stored = DISK.get().unwrap().list(None).unwrap();
+        let is_full = stored.iter().any(|file| file.name.as_str().contains("fetched"));
+        if is_full { Err(TaskError::Storage("the disk is full".into())) } else { output }
+    });
+    let first = nodes.assignment(Stage::Home, &[(Kind::Points, 1, &[0])]);
+    assert!(matches!(worker.run(&first).outcome, Err(TaskError::Storage(_))));
+    assert_eq!(rows(&worker.run(&Assignment { attempt: 2, ..first })), 1);
+}
