@@ -10,5 +10,6 @@ A cluster and Ray tell every task the same amount.
 **Fix.** `survey` alone decides: without probes, `probe` does nothing. Telling `sample` of all the memory would also have done, but would change the sample, and so the plan, of jobs that ran well.
 
 **Test.** `test_a_job_runs_that_fits_in_its_memory_but_not_in_one_threads_share`.
+`crates/rounds/tests/protocol/shares.rs` has `sample` and `survey` disagree in either direction, and tells each stage after the plan of other memory and threads than the stage before.
 
 **Cost.** Such a job holds one point in 32 until `probe`, to no purpose. Other jobs are as they were.

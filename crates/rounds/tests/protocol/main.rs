@@ -8,6 +8,7 @@ mod job;
 mod kernels;
 #[path = "../../../search/tests/shapes/mod.rs"]
 mod shapes;
+mod shares;
 mod ties;
 
 use kestrel_search::Points;
