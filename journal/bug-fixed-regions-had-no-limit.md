@@ -20,3 +20,7 @@ They now pass `--max-replication=100`. Their plan, workload, faults and assertio
 
 **Cost.** Under the default limit, idle nodes no longer help a job of two or three fixed regions, and it may wait up to 20 s for a worker that has died or hangs.
 If its plan is under the limit with no room to move a region, it also bears with a slow node, as any job does: in the simulation, two regions took 191 s in place of 26. A higher `--max-replication` buys the time back.
+
+**Its overrun was silent, too.** Three such jobs that were planned under 2 ended at 2.10 to 2.73, after a cancellation or two lost hosts, and said nothing.
+A job with fixed regions, over 1 MB of input and a plan under the limit now warns as any other does. Nothing but its messages and report changes.
+The test is `fixed_regions_warn_of_an_overrun_unless_their_plan_was_itself_over_the_limit`.

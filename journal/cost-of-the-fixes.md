@@ -50,7 +50,7 @@ These twelve results also had one digest. The later fixes added no cost that thi
 
 All six results had one digest. `ingest` now takes 2.4 times as long as it did, where it took 1.8 times at `93447ac`. Which fix added that was not found out.
 
-**Last, `e217524` against `370e09d`,** which also confirms writes with etcd's other members, asks the hosts before it reads, and has `status` ask each node for its files.
+**Then `e217524` against `370e09d`,** which also confirms writes with etcd's other members, asks the hosts before it reads, and has `status` ask each node for its files.
 
 | Seconds: median (range) | `e217524` | `370e09d` |
 |---|---|---|
@@ -62,5 +62,16 @@ All six results had one digest. `ingest` now takes 2.4 times as long as it did, 
 | Replication | 1.57 to 1.58 | 1.58 |
 
 All six results had one digest. Only `status`, and rows without ids, take longer.
+
+**Last, `69b8d2e` against `294e6b0`,** whose tasks also write their large inputs to disk, and whose commands need a second member of etcd.
+
+| Seconds: median (range) | `69b8d2e` | `294e6b0` |
+|---|---|---|
+| `ingest` | 4.5 (4.4 to 5.7) | 4.3 (4.0 to 5.0) |
+| `run` | 28.8 (27.3 to 29.4) | 29.6 (26.8 to 29.7) |
+| `export` | 4.2 (3.7 to 4.5) | 4.1 (3.9 to 4.4) |
+| Replication | 1.57 to 1.58 | 1.58 |
+
+All six results had one digest, and no difference shows. At this size the extra writes fit in the page cache; at the full load they may not.
 
 **What it leaves out.** The later commits also have the faster search of `04d7567`, which may hide a cost in `run`. Nothing was timed with keys, in a bucket, on Ray, or at the full load.

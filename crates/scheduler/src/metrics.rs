@@ -395,9 +395,13 @@ impl Metrics {
         self.first_successes.range(tasks).map(|(_, cost)| cost)
     }
 
-    /// The limit on replication that the job is warned of. With a fixed number of regions, it bounds only optional bytes.
+    /// The limit on replication that the job is warned of. Fixed regions waive it if their plan passes it, or the job is tiny.
     pub(crate) fn limit(&self) -> Option<f64> {
-        self.spec.max_replication.filter(|_| self.spec.regions.is_none())
+        let was_planned_under = |limit: &f64| {
+            self.spec.input_bytes() as f64 > WARNED_BYTES_MIN
+                && self.plan.as_ref().is_some_and(|plan| plan.chosen.replication <= *limit)
+        };
+        self.spec.max_replication.filter(|limit| self.spec.regions.is_none() || was_planned_under(limit))
     }
 
     /// The limit, if this much replication breaks it. The plan of a job with queries makes no such promise.

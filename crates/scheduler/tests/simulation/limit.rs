@@ -222,3 +222,24 @@ fn the_limit_does_not_hold_back_the_queries_of_fixed_regions() {
     };
     assert_eq!(seconds(Some(2.0)), seconds(None));
 }
+
+#[test]
+fn fixed_regions_warn_of_an_overrun_unless_their_plan_was_itself_over_the_limit() {
+    let run = |limit, faults: &[_]| {
+        let mut model = with_idle_nodes(8, limit);
+        model.spec.regions = Some(2);
+        let mut world = World::lifelike(&model, 1, 0);
+        world.fault_round = 2;
+        world.run(faults).unwrap()
+    };
+    let reports = (0..6).map(|node| run(2.0, &[forever(Trouble::Deaf, node)]));
+    let overruns = Vec::from_iter(reports.filter(|report| report.replication > 2.0));
+    assert!(!overruns.is_empty());
+    for report in overruns {
+        assert!(report.forecast_replication < 2.0);
+        assert!(report.limit_out_of_reach_at.is_some() && report.warning.is_some());
+    }
+    let chosen = run(0.5, &[]);
+    assert!(chosen.forecast_replication > 0.5);
+    assert!(chosen.limit_out_of_reach_at.is_none() && chosen.warning.is_none());
+}
