@@ -16,3 +16,6 @@ These are three faults in [holding a task's inputs on disk](bug-lost-head-repeat
 and `pieces_are_used_only_from_the_file_that_their_label_was_written_for`.
 
 **Cost.** A few more small writes for each task. On a disk as tight as that, each worker may still fail its running tasks once, and those bytes count: the job above now commits, at 2.31.
+
+**A risk on nearly full disks,** found by reading. The plan's forecast of disk leaves out the held inputs. A worker that runs out of room holds no more, but forgets that if it restarts,
+and what a dead worker held stays until the job's folder is collected. So a job with almost no margin of disk may redo tasks, or fail for lack of room.
