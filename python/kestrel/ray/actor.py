@@ -19,7 +19,7 @@ from kestrel.core.result_format import ENGINE_ID_TYPE
 from kestrel.core.system import ThreadTime, allow_many_connections, thread_times
 from kestrel.errors import InputError
 from kestrel.io.kept import attached
-from kestrel.io.lake import integrity, store
+from kestrel.io.lake import aws, integrity, store
 from kestrel.io.lake.manifest import Output
 from kestrel.io.shards import JobInput
 from kestrel.ray import scratch
@@ -65,6 +65,8 @@ class WorkerConfig(NamedTuple):
     scratch: str | None
     #: The workers whose files a store offers to relay, should they be on its node.
     peers: list[str]
+    #: The driver's S3 server, if the job uses one that is not Amazon's.
+    endpoint: aws.Endpoint | None
 
 
 class ScratchFile(NamedTuple):
@@ -96,6 +98,9 @@ class JobWorker(TaskRunner):
             raise InputError(
                 f"it has Kestrel {_native.__version__}, and the driver {config.version}; install one version"
             )
+        if config.endpoint:
+            # A variable in the driver's shell does not reach Ray's nodes, which would then ask Amazon for the bucket.
+            aws.default_to(config.endpoint)
         _check_access(name, config)
         credential, address = config.credential, ray.util.get_node_ip_address()
         claimed = scratch.claim(Path(config.scratch or tempfile.gettempdir()), credential.job, name)

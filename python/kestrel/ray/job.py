@@ -15,7 +15,7 @@ from kestrel import _native
 from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, InputError, JobFailedError
 from kestrel.io.kept import KeptColumns, types_of
-from kestrel.io.lake import store
+from kestrel.io.lake import aws, store
 from kestrel.io.lake.manifest import Output, Standing
 from kestrel.io.shards import JobInput, PinnedInput
 from kestrel.io.source import Reading, remark_on_numbering
@@ -202,9 +202,9 @@ class _Run:
         # Twice as many names cover the replacements too. A store that lacks a name merely does not relay for it.
         peers = [worker_name(number) for number in range(2 * shape.workers)]
         sizes = shape.threads, shape.memory
-        config = WorkerConfig(
-            _native.__version__, credential, self.source, self.output, *sizes, self.resources.scratch, peers
-        )
+        urls = [self.output.url, *(file.object.url for each in self.source.inputs for file in each.files)]
+        places = self.resources.scratch, peers, aws.endpoint() if any(map(aws.is_s3, urls)) else None
+        config = WorkerConfig(_native.__version__, credential, self.source, self.output, *sizes, *places)
         with contextlib.closing(Pool(config, shape, self.head)) as pool:
             pool.wait_for_workers(self.resources, is_needless)
             if is_needless():

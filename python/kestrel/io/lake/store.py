@@ -1,6 +1,6 @@
 """The few operations that Kestrel needs of S3, GCS, Azure or a disk, by URL or path.
 
-Buckets are reached through `obstore`, which takes endpoints and credentials from each cloud's usual settings.
+Buckets are reached through `obstore`. It finds the settings of GCS and Azure by itself, and `aws` gives it those of S3.
 """
 
 from __future__ import annotations
@@ -23,6 +23,7 @@ from kestrel.core import extras
 from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.system import usable_memory
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
+from kestrel.io.lake import aws
 
 _URL = re.compile(r"((?:s3a?|gs|az|abfss?)://[^/]+)/?(.*)", re.DOTALL)
 #: The most that one request moves. With the limit on a request's time, it allows a link of about 0.5 MB/s.
@@ -228,7 +229,7 @@ def _bucket(root: str, _settings: frozenset) -> _Bucket:
 
 class _Bucket:
     def __init__(self, root: str):
-        self._root, self._settings = root, _aws_settings(root) if root.startswith("s3") else {}
+        self._root, self._settings = root, aws.obstore_options(root) if aws.is_s3(root) else {}
         self._store = self._client(_REQUEST_TIME_MAX)
 
     def _client(self, request_time_max: timedelta):
@@ -364,31 +365,6 @@ def _held_whole(found: Object) -> bytes:
     for at in range(0, found.size, _REQUEST_BYTES_MAX):
         data.write(read(found, at, at + _REQUEST_BYTES_MAX))
     return data.getvalue()
-
-
-def _aws_settings(root: str) -> dict:
-    """What `obstore` does not find by itself: profiles and single sign-on, and the bucket's region."""
-    settings, variables = {}, os.environ.keys()
-    if not variables & {"AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE"}:
-        import botocore.exceptions
-        import botocore.session
-        from obstore.auth.boto3 import Boto3CredentialProvider
-
-        try:
-            # The AWS library renews a credential at least ten minutes before it expires.
-            provider = Boto3CredentialProvider(botocore.session.Session(), ttl=timedelta(minutes=10))
-        except (ValueError, botocore.exceptions.BotoCoreError):
-            raise AccessDeniedError(
-                f"{root}: there is no AWS credential; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or "
-                "AWS_PROFILE, or give the machine a role"
-            ) from None
-        settings["credential_provider"] = provider
-    if not any(name.startswith("AWS_ENDPOINT") for name in variables):
-        from pyarrow import fs
-
-        with contextlib.suppress(OSError):
-            settings["region"] = fs.resolve_s3_region(root.partition("://")[2])
-    return settings
 
 
 @contextlib.contextmanager

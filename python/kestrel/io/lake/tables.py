@@ -7,7 +7,6 @@ import contextlib
 import functools
 import itertools
 import json
-import os
 import re
 import struct
 import urllib.parse
@@ -20,7 +19,7 @@ import pyarrow as pa
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError
-from kestrel.io.lake import logs, store
+from kestrel.io.lake import aws, logs, store
 
 #: The features of Delta Lake that change nothing about a file's ids and vectors, or are dealt with here.
 _DELTA_FEATURES = {
@@ -122,7 +121,8 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
 def _delta(root: str, version: int | None, log: list[store.Object], other_logs: list[str]) -> TableSnapshot:
     from deltalake import DeltaTable
 
-    table = DeltaTable(root, version, storage_options={"allow_http": "true"})
+    options = aws.delta_options(root) if aws.is_s3(root) else {}
+    table = DeltaTable(root, version, storage_options=options | {"allow_http": "true"})
     # Delta's UniForm translates each commit afterwards, so Delta's own log is never behind those.
     translations = table.metadata().configuration.get("delta.universalFormat.enabledFormats", "").lower()
     for other in other_logs:
@@ -248,9 +248,10 @@ def _delta_partition(actions: pa.Table, name: str) -> pa.ChunkedArray:
 def _latest_metadata(folder: str) -> str:
     """The last of an Iceberg table's numbered versions. Its hint is written after a commit, and may lag behind."""
     hint = bytes(store.read(store.head(f"{folder}/metadata/version-hint.text"))).decode().strip()
+    name = f"v{hint}" if hint.isdigit() else hint.removesuffix(".metadata.json")
+    latest = f"{folder}/metadata/{name}.metadata.json"
     if not (number := re.fullmatch(r"v?(\d+)((\.gz)?\.metadata\.json)?", hint)):
-        return folder
-    latest = folder
+        return latest
     for version in itertools.count(int(number[1])):
         names = (f"{folder}/metadata/v{version}{codec}.metadata.json" for codec in ("", ".gz"))
         if not (found := next(filter(store.head, names), None)):
@@ -295,13 +296,13 @@ def _iceberg(url: str) -> TableSnapshot:
     import pyarrow.parquet as pq
     from pyiceberg.io.pyarrow import schema_to_pyarrow
     from pyiceberg.manifest import DataFileContent, FileFormat
-    from pyiceberg.table import StaticTable
     from pyiceberg.table.deletion_vector import deletion_vectors_from_puffin_file
     from pyiceberg.table.puffin import PuffinFile
     from pyiceberg.transforms import IdentityTransform
 
-    endpoint = os.environ.get("AWS_ENDPOINT_URL")
-    table = StaticTable.from_metadata(url, {"s3.endpoint": endpoint} if endpoint else {})
+    from kestrel.io.lake.iceberg_io import open_table
+
+    table = open_table(url)
 
     @functools.lru_cache(maxsize=64)
     def deletes_in(path: str, file_format: FileFormat) -> dict:
