@@ -313,7 +313,7 @@ def test_a_restore_leaves_no_dropped_batch_short_of_copies(start_rig):
     rig.client.drop("cards", "late"), rig.client.delete("done")
     rig.cluster.wait_for(lambda status: not status["short_of_copies"])
 
-    retry = run(rig, "cards", "night")
+    retry = rig.kestrel("run", "cards", "--job", "night", "--k", 2, "--same-batches", check=False)
     assert retry.returncode == errors.DataLostError.exit_code and "`kestrel delete night`" in retry.stderr
     rig.client.delete("night")
     assert len(rig.client.run("cards", "night", k=2)) == live.points

@@ -63,7 +63,7 @@ def test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails(rig, damaged):
         rig.etcd.put(record.key, garbled if damaged == "metric" else record.value | {"added": 2**40})
 
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
-        rig.client.run(damaged, damaged, k=2)
+        rig.client.run(damaged, damaged, k=2, same_batches=True)
 
 
 def test_no_job_leaves_out_a_batch_whose_drop_seems_earlier_than_its_pin(rig):
@@ -76,7 +76,7 @@ def test_no_job_leaves_out_a_batch_whose_drop_seems_earlier_than_its_pin(rig):
     rig.client.drop("early-drop", "monday")
 
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
-        rig.client.run("early-drop", "early-drop", k=2)
+        rig.client.run("early-drop", "early-drop", k=2, same_batches=True)
 
 
 def test_no_job_takes_a_later_batch_that_seems_earlier_than_its_pin(rig):
@@ -90,7 +90,7 @@ def test_no_job_takes_a_later_batch_that_seems_earlier_than_its_pin(rig):
     rig.etcd.txn(then=[*moved, Put(keys.dropped("early-add", tuesday.folder), tuesday.encode())])
 
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
-        rig.client.run("early-add", "early-add", k=2)
+        rig.client.run("early-add", "early-add", k=2, same_batches=True)
 
 
 def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinned(rig):
@@ -104,7 +104,7 @@ def test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinne
     datasets.purge_dropped(rig.etcd)
     rig.etcd.txn([Modified(record.key, damage.revision)], [Put(record.key, record.value)])
 
-    assert len(rig.client.run("spared", "spared", k=2)) == 150
+    assert len(rig.client.run("spared", "spared", k=2, same_batches=True)) == 150
     rig.until(lambda: monday.folder not in rig.folders_on_disks())
 
 
@@ -130,7 +130,7 @@ def test_a_purge_spares_the_batches_of_a_renewed_pin_and_no_others(rig):
     purge_with_damage(rig, keys.dropped("renewed", tuesday.folder), {"added": 2**40})
     is_monday_kept = bool(rig.listed(monday.folder))
 
-    assert len(rig.client.run("renewed", "renewed", k=2)) == 70
+    assert len(rig.client.run("renewed", "renewed", k=2, same_batches=True)) == 70
     assert not is_monday_kept
 
 
@@ -153,7 +153,7 @@ def test_a_drop_does_not_hide_the_damaged_name_of_a_field(rig):
     rig.etcd.put(record.key, {name.replace("metric", "Metric"): each for name, each in record.value.items()})
     rig.client.drop("hidden", "b")
     with pytest.raises(errors.JobFailedError, match="etcd is damaged"):
-        rig.client.run("hidden", "hidden", k=2)
+        rig.client.run("hidden", "hidden", k=2, same_batches=True)
 
 
 def test_a_job_whose_k_is_damaged_does_not_commit(rig):

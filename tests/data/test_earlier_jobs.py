@@ -75,7 +75,7 @@ def test_repeating_the_run_finishes_the_job_on_its_own_batches(lone, state):
     held.unlink()
 
     assert (ended(lone, state).state == records.COMMITTED) == (state == "queued")
-    assert lone.client.run(state, state, k=3).report["batches"] == ["monday", "tuesday"]
+    assert lone.client.run(state, state, k=3, same_batches=True).report["batches"] == ["monday", "tuesday"]
 
 
 def test_repeating_the_run_finishes_a_job_whose_pin_was_renewed(lone):

@@ -74,3 +74,20 @@ def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dr
     rig.client.delete(days_ago(0))
     assert night(rig) == 0
     assert rig.client.result(days_ago(0)).neighbors(60_000)
+
+
+def test_a_night_that_was_cancelled_for_a_wrong_feed_starts_afresh_on_the_mended_one(start_rig):
+    rig, day = start_rig(2), days_ago(0)
+    for folder in ("reports", "backups", f"feeds/{day}"):
+        (rig.folder / folder).mkdir(parents=True)
+    rig.client.ingest("cards", rig.points(50), batch=day)
+    rig.arm("commit.before")
+    rig.kestrel("run", "cards", "--job", day, "--scores", "--detach")
+    held = rig.caught("commit.before")
+    rig.client.cancel(day)
+    held.unlink()
+    rig.client.drop("cards", day)
+    rig.parquet(70).rename(rig.folder / f"feeds/{day}/part.parquet")
+
+    assert night(rig) == 0
+    assert len(rig.client.result(day)) == 70

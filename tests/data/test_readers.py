@@ -132,7 +132,7 @@ def test_nothing_is_seen_before_the_commit_and_a_drop_does_not_reach_a_pin(rig, 
     spare = rig.client.ingest("rolling", rig.points(100), batch="unpinned")
     rig.client.drop("rolling", "old", "unpinned")
     rig.until(lambda: spare.folder not in rig.folders_on_disks())
-    assert_same(rig.client.run("rolling", "pinned", K).to_numpy(), expected)
+    assert_same(rig.client.run("rolling", "pinned", K, same_batches=True).to_numpy(), expected)
     assert len(rig.client.run("rolling", "later", K)) == COUNT - 5000
 
     rig.until(lambda: old.folder not in rig.folders_on_disks())

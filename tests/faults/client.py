@@ -102,7 +102,8 @@ class Client:
 
     def run(self, job: str, options: dict) -> Op:
         flags = [f"--{name}" if value is True else f"--{name}={value}" for name, value in options.items()]
-        return self._call("run", job, [self.dataset, "--job", job, *flags], sent=options)
+        # Batches are dropped all the time, and the checker holds a retry to those that the job was first given.
+        return self._call("run", job, [self.dataset, "--job", job, "--same-batches", *flags], sent=options)
 
     def cancel(self, job: str) -> Op:
         return self._call("cancel", job, [job])

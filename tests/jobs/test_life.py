@@ -131,7 +131,9 @@ def test_a_cancelled_job_is_retried_on_the_batches_that_it_pinned(cluster, failp
 
     ingest_ids(cluster, tmp_path, "window", "new", range(300, 400))
     cluster.kestrel("drop", "window", "old")
-    cluster.kestrel("run", "window", "--job=retried")
+    message = refusal(cluster, errors.ConflictError, "run", "window", "--job=retried")
+    assert all(part in message for part in ("batch old", "`kestrel delete retried`", "--same-batches"))
+    cluster.kestrel("run", "window", "--job=retried", "--same-batches")
     assert exported(cluster, "retried", tmp_path / "out")[1]["id"].to_pylist() == list(range(300))
 
 

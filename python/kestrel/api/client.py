@@ -85,14 +85,17 @@ class Client:
         with gate.around(self._config, self._etcd):
             datasets.drop(self._etcd, dataset, batches)
 
-    def run(self, dataset: str, job: str, k: int = 20, **options) -> JobResult:
+    def run(self, dataset: str, job: str, k: int = 20, *, same_batches: bool = False, **options) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.
 
         The job goes on if this process ends, and the same call follows it again. `options` are
         `scores`, `regions`, `max_replication` and `deadline_seconds`. Raises `JobFailedError` with the reason.
+
+        A job that failed or was cancelled is retried on the batches that it had. If one has since been dropped,
+        this raises `ConflictError`: `delete` the job to start afresh, or pass `same_batches` to use the dropped points.
         """
         catalog = self._current()
-        submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options))
+        submitted = jobs.submit(catalog, job, dataset, JobOptions(k, **options), same_batches=same_batches)
         jobs.confirm_submitted(catalog, submitted)
         jobs.follow(catalog, submitted, self._config.settings.stall_seconds, _ignore, _ignore)
         result = JobResult(self._config, catalog, job)

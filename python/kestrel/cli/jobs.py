@@ -23,11 +23,14 @@ def register(commands) -> None:
         "run a job on the cluster; exit 0 means committed",
         "Finds the neighbours of every point acknowledged so far. The job goes on if this command is "
         "stopped, and the same command follows it again, retries it if it failed, or returns at once if it "
-        "has committed.",
+        "has committed. A retry keeps the job's batches, and is refused if one of them has been dropped.",
     )
     parser.add_argument("dataset", metavar="DATASET")
     parser.add_argument("--job", required=True, metavar="ID", help="names the job and its result")
     shared.add_job_options(parser)
+    parser.add_argument(
+        "--same-batches", action="store_true", help="retry it even on batches that have since been dropped"
+    )
     parser.add_argument("--detach", action="store_true", help="only submit it; exit 0 then means accepted")
     parser.add_argument("--quiet", action="store_true", help="print only warnings and errors")
 
@@ -48,7 +51,8 @@ def _run(arguments) -> None:
     from kestrel.cluster.jobs import client, records
 
     etcd, patience = _connect(arguments)
-    job = client.submit(etcd, arguments.job, arguments.dataset, shared.job_options(arguments))
+    options = shared.job_options(arguments)
+    job = client.submit(etcd, arguments.job, arguments.dataset, options, same_batches=arguments.same_batches)
     client.confirm_submitted(etcd, job)
     was_committed = job.state == records.COMMITTED
     if arguments.detach:

@@ -25,9 +25,10 @@ _FORECAST_LEASE_SECONDS = 20
 _STRICT_TRIES, _TRIES_MAX = 8, 200
 
 
-def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
-    """Queues a new job on the batches acknowledged so far, or a failed one on those it had. A job that
-    is queued, running or committed is returned as it is. After a restore, see `completeness`."""
+def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions, *, same_batches: bool = False) -> Job:
+    """Queues a new job on the batches acknowledged so far, or a failed one on those it had. If one of those has
+    been dropped, that takes `same_batches`. A job that is queued, running or committed is returned as it is.
+    After a restore, see `completeness`."""
     datasets.check_name("job", job_id)
     offered, deadline = set(), time.monotonic() + etcd.patience
     reads = [Get(JOBS + job_id), Get(keys.batch(dataset), prefix=True, keys_only=True)]
@@ -46,9 +47,10 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
             completeness.check_result(etcd, job_id, old.folder)
             return old
         completeness.check_dataset(etcd, dataset)
+        conditions = []
         if pin:
             completeness.check_pin(etcd, dataset, job_id, pin[0].created)
-            datasets.check_retry(etcd, dataset, job_id)
+            conditions += datasets.check_retry(etcd, dataset, job_id, same_batches=same_batches)
         elif old and not old.is_unpinned:
             raise catalog.damaged_pin(job_id)
         elif not batches:
@@ -62,7 +64,7 @@ def submit(etcd: Etcd, job_id: str, dataset: str, options: JobOptions) -> Job:
         offered.add(folder)
         job = Job(job_id, dataset, asdict(options), folder, submitted=time.time(), revision=revision)
         writes = queue_writes(etcd, job, after=old)
-        conditions = [job.is_unchanged]
+        conditions.append(job.is_unchanged)
         if not pin:
             seen, are_same = datasets.census(etcd, dataset, lets_ingests_pass=tries >= _STRICT_TRIES)
             writes += catalog.pin(dataset, job_id, options.k, seen, is_renewed=bool(old))

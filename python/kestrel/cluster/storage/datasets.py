@@ -380,15 +380,32 @@ def _pin_again(etcd: Etcd, dataset: str, pins: list[Entry]) -> set[str] | None:
     return folders
 
 
-def check_retry(etcd: Etcd, dataset: str, job: str) -> None:
-    """Raises if a job that has stopped holds a dropped batch that has lost a file."""
-    pins, dropped = catalog.read(etcd, [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True)]).reads
-    for batch in (Batch.decode(entry.value) for entry in dropped if _is_held(entry, pins)):
-        if not all(file.nodes for file in catalog.locate(etcd, batch.folder)):
-            raise DataLostError(
-                f"job {job} was given batch {batch.name}, which has since been dropped, and its files are gone: "
-                f"`kestrel delete {job}`, and run it again on the batches that there are now"
-            )
+def check_retry(etcd: Etcd, dataset: str, job: str, *, same_batches: bool) -> list[Clause]:
+    """Raises if a job that has stopped holds a dropped batch, or with `same_batches`, one that has lost a file.
+
+    Returns the conditions for queuing the job again, so that no drop can come between the check and the retry.
+    """
+    outcome = catalog.read(etcd, [Get(keys.pin(dataset, job)), Get(keys.dropped(dataset), True)])
+    pins, dropped = outcome.reads
+    held = [Batch.decode(entry.value) for entry in dropped if _is_held(entry, pins)]
+    afresh = f"`kestrel delete {job}`, and run it again on the batches that there are now"
+    if same_batches:
+        for batch in held:
+            if not all(file.nodes for file in catalog.locate(etcd, batch.folder)):
+                raise DataLostError(
+                    f"job {job} was given batch {batch.name}, which has since been dropped, "
+                    f"and its files are gone: {afresh}"
+                )
+        return []
+    if held:
+        others = f" (with {len(held) - 1:,} more)" if len(held) > 1 else ""
+        raise ConflictError(
+            f"job {job} was given batch {held[0].name}, which has since been dropped{others}: {afresh}; "
+            "or pass --same-batches (`same_batches=True` in Python) to answer from the dropped points"
+        )
+    # A damaged revision may seem to lie in the future, and the condition would then never hold.
+    revision = max([outcome.revision, *(entry.modified for entry in dropped)])
+    return [Unchanged(keys.dropped(dataset), revision)]
 
 
 def dropped_and_unread(etcd: Etcd) -> set[str]:
