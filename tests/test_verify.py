@@ -146,7 +146,7 @@ class Forgery:
         table = pq.read_table(original / "out").sort_by([("score", "descending")])
         self.columns = {name: np.array(list(table[name].to_numpy())) for name in table.column_names}
 
-    def verify(self, *options: str, digest: bool = False) -> tuple[int, str]:
+    def verify(self, *options: str, rows: int = 1, digest: bool = False) -> tuple[int, str]:
         """The digest is left out unless asked for: a job that computes a wrong row hashes that row too."""
         shutil.rmtree(self._out, ignore_errors=True)
         self._out.mkdir()
@@ -155,7 +155,16 @@ class Forgery:
         table = pa.table({name: lists(c) if c.ndim == 2 else c for name, c in self.columns.items()})
         for start in range(0, len(table), 6000):
             pq.write_table(table[start : start + 6000], self._out / f"{start}.parquet")
-        command = [sys.executable, "-m", "kestrel", "verify", self._input, self._out, "--rows", "1", *options]
+        command = [
+            sys.executable,
+            "-m",
+            "kestrel",
+            "verify",
+            self._input,
+            self._out,
+            f"--rows={rows}",
+            *options,
+        ]
         done = subprocess.run(command, capture_output=True, text=True, check=False)
         return done.returncode, done.stdout + done.stderr
 
@@ -170,7 +179,7 @@ def forgery(scored, tmp_path):
 
 
 def test_a_true_result_passes_and_says_what_the_sample_could_miss(forgery):
-    code, said = forgery.verify("--rows", "1000", digest=True)
+    code, said = forgery.verify(rows=1000, digest=True)
     assert code == 0 and "digest" in said and "every score" in said and "0.46%" in said
 
 

@@ -48,6 +48,19 @@ def test_tonights_cards_are_ranked_against_the_window(rig, window, tmp_path):
         result.outliers(batch="n7")
     rig.kestrel("verify", "window")
 
+    both, flags = (
+        window.outliers(40, where={"night": [0, 2]}, by="card"),
+        ["--batch=n0", "--batch=n2", "--by=card"],
+    )
+    assert result.outliers(40, batch=["n2", "n0", "n2"], by="card").to_pylist() == both.to_pylist()
+    lines = rig.kestrel("outliers", "window", "--top=40", *flags).stdout.splitlines()
+    assert [line.split(",")[0] for line in lines] == ["card", *both["card"].to_pylist()]
+    assert "batch n0 or n2" in rig.kestrel("report", "window", *flags, "-o", "-").stdout
+    with pytest.raises(errors.NotFoundError, match="has no batch n7"):
+        result.outliers(batch=["n7", "n0"])
+    with pytest.raises(errors.InputError, match="batch is empty"):
+        result.outliers(batch=[])
+
 
 def test_a_result_keeps_its_columns_after_the_window_rolls(rig, window, tmp_path):
     run(rig, "rolled", KEEP)
@@ -67,6 +80,8 @@ def test_a_result_keeps_its_columns_after_the_window_rolls(rig, window, tmp_path
 def test_a_batch_is_known_by_its_ids_without_kept_columns(rig, window):
     result, expected = run(rig, "bare"), window.outliers(40, where={"night": 1}).drop_columns(KEEP)
     assert result.outliers(40, batch="n1").to_pylist() == expected.to_pylist()
+    both = window.outliers(40, where={"night": [0, 1]}).drop_columns(KEEP)
+    assert result.outliers(40, batch=("n0", "n1")).to_pylist() == both.to_pylist()
 
 
 def test_batches_with_string_keys_get_ids_of_their_own(rig, tmp_path):

@@ -27,9 +27,9 @@ def run(shared_cluster, failpoints, points, tmp_path):
     for stage in SEARCHES:
         failpoints.arm(f"task.{stage}.start", "always sleep 600")
 
-    def run(job: str, meanwhile=lambda: None, layout=("--parts=16",)) -> dict:
+    def run(job: str, meanwhile=lambda: None, layout=("--parts=16",), limit=100) -> dict:
         # The default limit has no room for these thefts. `inf` would change the plan to the direct exchange.
-        options = f"--regions={REGIONS}", "--max-replication=100", *layout
+        options = f"--regions={REGIONS}", f"--max-replication={limit}", *layout
         client = shared_cluster.popen("run", "cards", "--job", job, *options)
         meanwhile()
         _, errors = client.communicate(timeout=240)
@@ -55,7 +55,7 @@ def test_idle_nodes_steal_parts_and_their_copies_count_as_replication(run):
 
 
 def test_thefts_keep_to_the_limit_though_the_regions_are_fixed(run):
-    report = run("limited", layout=("--parts=16", "--max-replication=2"))
+    report = run("limited", limit=2)
     kinds = "index", "home-lists", "matched"
     copied = sum(report["kinds"][kind]["copied_bytes"] for kind in kinds) / report["input_bytes"]
     assert report["forecast_replication"] + copied < report["max_replication"] == 2

@@ -58,7 +58,8 @@ def test_a_rerun_mends_a_flipped_bit(sandbox, job, tmp_path):
 
 
 def test_an_absent_head_is_given_up_after_the_wait(sandbox, job, tmp_path):
-    done = sandbox.run(*job, "--ray", f"{sandbox.head.address}:{free_port()}", "--wait", "1s", check=False)
+    job = [f"{sandbox.head.address}:{free_port()}" if word == "auto" else word for word in job]
+    done = sandbox.run(*job, "--wait", "1s", check=False)
     require_one_line(done, errors.UnavailableError.exit_code, "no head has answered")
     assert not (tmp_path / "out").exists()
 

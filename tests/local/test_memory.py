@@ -71,10 +71,22 @@ def peak_mib(status: str) -> float:
     return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) / 1024
 
 
-def run(points: np.ndarray, out: Path, *options: str, first: str = "") -> tuple[float, dict]:
+def run(
+    points: np.ndarray, out: Path, *options: str, first: str = "", threads: int = 4
+) -> tuple[float, dict]:
     """The peak resident MiB of the command, and its report."""
     np.save(source := out.with_suffix(".npy"), points)
-    command = [sys.executable, "-c", first + MEASURED, "knn", source, out, "--quiet", "--threads=4", *options]
+    command = [
+        sys.executable,
+        "-c",
+        first + MEASURED,
+        "knn",
+        source,
+        out,
+        "--quiet",
+        f"--threads={threads}",
+        *options,
+    ]
     return peak_mib(subprocess.check_output(command, text=True)), json.loads(
         (out / "_report.json").read_text()
     )
@@ -112,7 +124,7 @@ def test_a_job_in_a_forked_child_stays_within_its_memory_and_gives_the_same_rows
 def test_a_job_runs_that_fits_in_its_memory_but_not_in_one_threads_share(tmp_path):
     """The tasks that draw the sample expect many segments, and so a scan. The one that reads it does not."""
     _, expected = run(points := cloud(1_000_000, 2, 2), tmp_path / "ample", "--k=10", "--memory=8GiB")
-    _, report = run(points, tmp_path / "shared", "--k=10", "--memory=512MiB", "--threads=16")
+    _, report = run(points, tmp_path / "shared", "--k=10", "--memory=512MiB", threads=16)
     assert report["digest"] == expected["digest"]
 
 

@@ -14,6 +14,7 @@ import signal
 import sys
 
 from kestrel import errors
+from kestrel.core.command_line import Parser
 
 COMMANDS = [
     # One module of this package on each line, in the order of the help text.
@@ -51,7 +52,7 @@ EXIT_INTERRUPTED = 128 + signal.SIGINT
 EXIT_BROKEN_PIPE = 128 + signal.SIGPIPE
 
 
-class _Parser(argparse.ArgumentParser):
+class _Parser(Parser):
     def error(self, message):
         self.exit(EXIT_USAGE, f"{self.prog}: error: {message} (see `{self.prog} --help`)\n")
 

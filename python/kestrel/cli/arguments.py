@@ -106,7 +106,7 @@ def add_ranking_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group(
         "which points to list; their scores still compare them with all"
     ).add_argument
-    add("--batch", metavar="NAME", help="only those of this batch")
+    add("--batch", action="append", metavar="NAME", help="only those of this batch; repeat it for more")
     add(
         "--where",
         action="append",

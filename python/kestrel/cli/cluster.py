@@ -80,7 +80,13 @@ def _add_layout_options(parser: argparse.ArgumentParser, default_cores: str) -> 
         metavar="SIZE",
         help="and its worker to this much (default: 4GiB, not enforced)",
     )
-    add("--etcd", metavar="URL,...", help="use your own etcd instead of starting one")
+    add(
+        "--etcd",
+        action="append",
+        default=[],
+        metavar="URL,...",
+        help="use your own etcd instead of starting one",
+    )
     add("--ray", metavar="ADDRESS", help="use your own Ray instead of starting one")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="any setting of cluster.toml")
 
@@ -91,7 +97,7 @@ def _layout(arguments: argparse.Namespace, cores: int):
 
     settings = {
         "confine": bool(arguments.cores or arguments.memory),
-        "etcd_endpoints": arguments.etcd.split(",") if arguments.etcd else [],
+        "etcd_endpoints": [url for urls in arguments.etcd for url in urls.split(",") if url],
         "ray_address": arguments.ray or "",
     }
     node_size = NodeSize(arguments.cores or cores, arguments.memory or DEFAULT_MEMORY)

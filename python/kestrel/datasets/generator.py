@@ -10,6 +10,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.core.command_line import Parser
+
 DIM = 24
 BOT_SHARE = 0.03
 FRAUD_SHARE = 1e-5
@@ -62,9 +64,7 @@ class Generator(ABC):
     @classmethod
     def main(cls, description: str) -> None:
         """Writes the files that the command line asks for."""
-        parser = argparse.ArgumentParser(
-            description=description, formatter_class=argparse.RawTextHelpFormatter
-        )
+        parser = Parser(description=description, formatter_class=argparse.RawTextHelpFormatter)
         parser.add_argument("rows", type=float)
         parser.add_argument("folder", type=Path)
         parser.add_argument("--parts", type=int, default=16)

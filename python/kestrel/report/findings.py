@@ -141,7 +141,7 @@ def _top(found: pa.Table, ranking: dict, names: list[str], kept: Mapping, rows: 
         numeric=[len(shown) + 1, len(shown) + 3],
         details=(_neighbours(point, names, kept, rows) for point in points),
     )
-    conditions = [f"batch {ranking['batch']}"] * bool(ranking["batch"])
+    conditions = [f"batch {' or '.join(ranking['batch'])}"] if ranking["batch"] else []
     for name, values in ranking["where"].items():
         conditions.append(f"{name} = {' or '.join(value for value in values if value is not None)}")
     title = "Top outliers" + f" by {by}" * bool(by) + "".join(f", {each}" for each in conditions)

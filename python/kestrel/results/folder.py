@@ -88,7 +88,7 @@ class FolderResult:
         return pa.concat_tables(in_parallel(read, self._files))
 
     def outliers(
-        self, top: int = 5000, *, where=None, batch: str | None = None, by: str | None = None
+        self, top: int = 5000, *, where=None, batch: str | Sequence[str] | None = None, by: str | None = None
     ) -> pa.Table:
         """See `kestrel.outliers`."""
         if batch is not None:

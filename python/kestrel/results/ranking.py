@@ -82,7 +82,11 @@ def require_scores(result: RowReader) -> None:
 
 
 def rank(
-    result: RowReader, top: int, where: Mapping[str, Any] | None, batch: str | None, by: str | None
+    result: RowReader,
+    top: int,
+    where: Mapping[str, Any] | None,
+    batch: str | Sequence[str] | None,
+    by: str | None,
 ) -> pa.Table:
     """Does what `kestrel.outliers` describes. It reads every score, but only the ids, columns and lists that it must."""
     require_scores(result)
@@ -93,12 +97,9 @@ def rank(
         if name not in names:
             kept = f"it keeps {', '.join(names)}" if names else "name it in --keep, at `ingest` or `knn`"
             raise InputError(f"{result.name} has no kept column {name!r}; {kept}")
-    if batch is not None and batch not in result.report.get("batches", ()):
-        raise NotFoundError(
-            f"{result.name} has no batch {batch}; `batches` in its report lists those that it has"
-        )
+    batches = () if batch is None else _batch_names(result, batch)
 
-    selected, eligible = _select(result, where, batch) if where or batch else (None, points)
+    selected, eligible = _select(result, where, batches) if where or batches else (None, points)
     # Unless the ids are at hand, points that do not pass the filter are weeded out only after they are chosen.
     pool = points if selected is None else eligible
     wanted = (2 if by or pool > eligible else 1) * top * pool // max(eligible, 1)
@@ -106,7 +107,7 @@ def rank(
         wanted = min(wanted, pool)
         leaders = _leaders(result, wanted, selected)
         if names or pool > eligible:
-            leaders = with_kept_columns(result, leaders, where, batch)
+            leaders = with_kept_columns(result, leaders, where, batches)
         listed, is_whole = _first_of_each(leaders, by, top) if by else (leaders[:top], len(leaders) >= top)
         if is_whole or wanted == pool:
             break
@@ -137,10 +138,28 @@ def count_name(kept: Sequence[str]) -> str:
 _KEPT = "kept:"
 
 
-def _select(result: RowReader, where: dict, batch: str | None) -> tuple[np.ndarray | None, int]:
+def _batch_names(result: RowReader, given: str | Sequence[str]) -> list[str]:
+    """Each batch once, so that no point is counted twice."""
+    if not (names := list(dict.fromkeys([given] if isinstance(given, str) else given))):
+        raise InputError("batch is empty: name at least one, or leave it out for all")
+    for name in names:
+        if name not in result.report.get("batches", ()):
+            raise NotFoundError(
+                f"{result.name} has no batch {name}; `batches` in its report lists those that it has"
+            )
+    return names
+
+
+def _kept_in(result: RowReader, names: Sequence[str], batches: Sequence[str]) -> Iterator[pa.Table]:
+    """`id` and these kept columns, for the points of `batches`, or of all if it is empty."""
+    for batch in batches or [None]:
+        yield from result.kept(names, batch)
+
+
+def _select(result: RowReader, where: dict, batches: Sequence[str]) -> tuple[np.ndarray | None, int]:
     """The ids that pass the filter, ascending, unless they are too many; and their count."""
     parts, count = [], 0
-    for piece in result.kept(list(where), batch):
+    for piece in _kept_in(result, list(where), batches):
         ids = _matching(piece, where)["id"].to_numpy().astype(np.uint64)
         count += len(ids)
         parts = [*parts, ids] if count <= SELECTED_MAX else []
@@ -299,7 +318,7 @@ def _best(rows: pa.Table, count: int) -> pa.Table:
 
 
 def columns_of(
-    result: RowReader, ids: pa.Array, where: dict | None = None, batch: str | None = None
+    result: RowReader, ids: pa.Array, where: dict | None = None, batches: Sequence[str] = ()
 ) -> pa.Table:
     """`id` as uint64 and the kept columns, in no order, for those of `ids` that pass the filter."""
 
@@ -307,12 +326,12 @@ def columns_of(
         piece = piece.set_column(0, "id", piece["id"].cast(pa.uint64()))
         return _matching(piece.filter(pc.is_in(piece["id"], ids)), where or {})
 
-    return pa.concat_tables(in_parallel(among, result.kept(kept_names(result.report), batch), 4))
+    return pa.concat_tables(in_parallel(among, _kept_in(result, kept_names(result.report), batches), 4))
 
 
-def with_kept_columns(result: RowReader, leaders: pa.Table, where: dict, batch: str | None) -> pa.Table:
+def with_kept_columns(result: RowReader, leaders: pa.Table, where: dict, batches: Sequence[str]) -> pa.Table:
     """Those of `leaders` that pass the filter, in their order, with their kept columns."""
-    found = columns_of(result, leaders["id"].combine_chunks(), where, batch)
+    found = columns_of(result, leaders["id"].combine_chunks(), where, batches)
     found = pa.table(list(map(_widened, found.columns)), found.column_names)
     places = pc.index_in(leaders["id"], found["id"].combine_chunks())
     leaders, found = leaders.filter(places.is_valid()), found.take(places.drop_null())

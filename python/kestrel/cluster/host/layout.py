@@ -50,9 +50,12 @@ def parse_settings(assignments: list[str]) -> dict:
         if name not in known:
             raise ConfigError(f"{name!r} is not a setting: choose from {', '.join(known)}")
         try:
-            settings[name] = json.loads(text)
+            value = json.loads(text)
         except ValueError:
-            settings[name] = text
+            value = text
+        if name in settings and settings[name] != value:
+            raise ConfigError(f"{name} is set twice, to {settings[name]!r} and to {value!r}; leave one out")
+        settings[name] = value
     return settings
 
 

@@ -112,10 +112,11 @@ class JobResult:
         return NeighborList(*row, self.rows.scores_in(self._files.index(file))[0][position].as_py())
 
     def outliers(
-        self, top: int = 5000, *, where=None, batch: str | None = None, by: str | None = None
+        self, top: int = 5000, *, where=None, batch: str | Sequence[str] | None = None, by: str | None = None
     ) -> pa.Table:
-        """The points with the highest scores, as `kestrel.outliers` gives them, and of one `batch` if it is named.
+        """The points with the highest scores, as `kestrel.outliers` gives them.
 
+        `batch` is a name or a list of names, and leaves out the points of all other batches.
         Reads the scores, which are a fiftieth of the result, the kept columns, and then only the rows that win.
         """
         from kestrel.results import ranking
