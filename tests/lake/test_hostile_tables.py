@@ -352,16 +352,19 @@ def test_a_delta_table_is_held_to_the_checksum_of_its_version(tmp_path):
     assert_refused(tmp_path, "0001.crc counts")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing in the log says what it lacks")
-def test_a_cut_commit_of_sparks_is_refused_without_a_checksum(tmp_path):
-    """Delta Lake 3.2 does not count the files that an overwrite removes, and lists them last."""
+def test_a_cut_commit_that_equals_a_whole_one_is_read_as_that_one(tmp_path):
+    """This is why the manual assumes whole commits: to refuse this cut is to refuse a sound table.
+
+    Delta Lake 3.2 does not count the files that an overwrite removes, and lists them last. Without those lines
+    it has the same actions and counts as an append.
+    """
     write_deltalake(tmp_path, rows(0, 100))
     write_deltalake(tmp_path, rows(100, 200), mode="overwrite")
     commit = tmp_path / f"_delta_log/{1:020}.json"
     as_spark_writes(commit, counts={"numFiles": "1", "numOutputRows": "100"})
     lines = commit.read_text().splitlines(keepends=True)
     commit.write_text("".join(line for line in lines if not line.startswith('{"remove"')))
-    assert_refused(tmp_path, "cut short")
+    assert_reads(tmp_path, range(200))
 
 
 @pytest.mark.parametrize("other", ["hudi", "iceberg"])

@@ -1,4 +1,4 @@
 """Inputs and results that lie in an object store or on a shared disk. See docs/ray.md.
 
-Each module imports only from those before it: `aws`, `store`, `logs`, `iceberg_io`, `tables`, `pinning`, `manifest`, `copies`.
+Each module imports only from those before it: `aws`, `store`, `logs`, `checkpoints`, `iceberg_io`, `tables`, `pinning`, `manifest`, `copies`.
 """

@@ -19,7 +19,7 @@ import pyarrow as pa
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError
-from kestrel.io.lake import aws, logs, store
+from kestrel.io.lake import aws, checkpoints, logs, store
 
 #: The features of Delta Lake that change nothing about a file's ids and vectors, or are dealt with here.
 _DELTA_FEATURES = {
@@ -121,8 +121,12 @@ def _reading(url: str, kind: str, extra: str) -> Iterator[None]:
 def _delta(root: str, version: int | None, log: list[store.Object], other_logs: list[str]) -> TableSnapshot:
     from deltalake import DeltaTable
 
-    options = aws.delta_options(root) if aws.is_s3(root) else {}
-    table = DeltaTable(root, version, storage_options=options | {"allow_http": "true"})
+    def paths_at(number: int) -> list[str]:
+        then = table if number == table.version() else DeltaTable(root, number, storage_options=options)
+        return pa.table(then.get_add_actions())["path"].to_pylist()
+
+    options = {"allow_http": "true"} | (aws.delta_options(root) if aws.is_s3(root) else {})
+    table = DeltaTable(root, version, storage_options=options)
     # Delta's UniForm translates each commit afterwards, so Delta's own log is never behind those.
     translations = table.metadata().configuration.get("delta.universalFormat.enabledFormats", "").lower()
     for other in other_logs:
@@ -131,7 +135,9 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
     features = set(table.protocol().reader_features or [])
     if unknown := features - _DELTA_FEATURES:
         raise ValueError(f"it uses the feature {min(unknown)}")
-    _refuse_cut_commits(log, table.version())
+    covered = checkpoints.latest(log, table.version())
+    list(in_parallel(_require_whole, checkpoints.commits(log, covered, table.version())))
+    checkpoints.refuse_cut(log, table.version(), paths_at)
     schema = json.loads(table.schema().to_json())["fields"]
     fields = {field["name"]: field["metadata"] for field in schema}
     mode = table.metadata().configuration.get("delta.columnMapping.mode", "none").lower()
@@ -161,19 +167,8 @@ def _delta(root: str, version: int | None, log: list[store.Object], other_logs: 
     return TableSnapshot(f"{root}@v{table.version()}", files, stored, partitions, members)
 
 
-def _refuse_cut_commits(log: list[store.Object], version: int) -> None:
-    """A crash can leave one, and the library takes any whole lines. Only those since the last checkpoint are read."""
-
-    def versions(kind: str) -> dict[int, store.Object]:
-        names = ((re.search(rf"/_delta_log/(\d{{20}})\.{kind}", file.url), file) for file in log)
-        return {int(name[1]): file for name, file in names if name and int(name[1]) <= version}
-
-    covered = max((number for number, file in versions(r"checkpoint\.").items() if file.size), default=-1)
-    commits = [commit for number, commit in versions("json$").items() if number > covered]
-    list(in_parallel(_require_whole, commits))
-
-
 def _require_whole(commit: store.Object) -> None:
+    """A crash can leave a commit cut short, and the library takes any whole lines."""
     if not commit.size:
         raise ValueError(f"its commit {commit.url} is empty")
     found, about, rows = collections.Counter(), {}, []
