@@ -179,6 +179,9 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some Delta Lake and Iceberg tables were misread](bug-misread-tables.md)
 - [A table whose log was out of reach was read with its deleted rows](bug-log-out-of-reach.md)
 - [A Delta commit that was cut at the end of a line was taken for whole](bug-cut-delta-commit.md)
+- [An incomplete Delta checkpoint hid a cut commit](bug-incomplete-delta-checkpoint.md)
+- [A cut Iceberg manifest was read as a smaller one](bug-cut-iceberg-manifest.md)
+- [Requests for a private store went to Amazon](bug-private-store-went-to-amazon.md)
 - [A table with the logs of two formats was read by the stale one](bug-table-with-two-logs.md)
 - [A file added to a folder named like a version went unnoticed](bug-version-like-folder.md)
 - [A Delta table with UniForm's second log was refused](bug-uniform-refused.md)

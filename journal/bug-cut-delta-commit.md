@@ -17,8 +17,10 @@ Of 116 more by releases 3.1 and 3.3, with repeated tasks and writers that raced,
 
 **Cost.** The commits since the last checkpoint are read once more.
 
-**Not covered.** Where the counts are silent, nothing can tell if the writer left no `.crc` for the version that is read, or if a checkpoint was made from the cut commit and has none. `test_a_cut_commit_of_sparks_is_refused_without_a_checksum` shows the first.
+**Not covered.** Where the counts are silent, nothing can tell if the writer left no `.crc` for the version that is read, or if a checkpoint was made from the cut commit and has none. `test_a_cut_commit_that_equals_a_whole_one_is_read_as_that_one` shows the first.
 Older releases of delta-rs are such writers too: `deltalake` 1.0 and 1.2 put `commitInfo` last, so a cut takes the counts with it. 1.4 puts it first, but its counts can miss a cut of an overwrite with a predicate.
 
 No fix can be complete. The format makes `commitInfo` optional and its contents free, so a cut commit can be, byte for byte, a whole commit of a smaller change. A data file that no commit names proves nothing, since any failed write leaves one,
 and a lost `remove` leaves no trace at all. A reader could only refuse every table without a `.crc`, which is most sound ones. Spark's other counts, as of a restore or of deletion vectors, might narrow the gap further, and were not tried.
+
+So the manual states whole commits as an assumption. That test was once an expected failure that asked for a refusal, which no reader can give; it now asserts how such a commit is read.
