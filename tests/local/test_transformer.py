@@ -76,7 +76,6 @@ def test_the_sparse_interface_is_a_setting():
         ({"n_neighbors": 0}, "n_neighbors is 0"),
         ({"n_neighbors": 2300}, "2301 neighbours are needed"),
         ({"n_jobs": 0}, "n_jobs is 0"),
-        ({"round_float64": False}, "float32 cannot hold exactly"),
     ],
 )
 def test_bad_settings_are_explained(settings, message):

@@ -1,8 +1,9 @@
 //! One region's index on its own, to answer queries that are not among its points.
 
+use std::sync::OnceLock;
 use std::sync::atomic::Ordering;
 
-use kestrel_search::Kernel;
+use kestrel_search::{Cancelled, Float64Index, Kernel};
 use kestrel_task::{Metric, TaskError};
 use pyo3::prelude::*;
 use pyo3::types::PyByteArray;
@@ -13,7 +14,22 @@ use crate::input::Input;
 
 /// An index of all the rows of an `Input`, in memory.
 #[pyclass(frozen, module = "kestrel._native")]
-pub struct Index(kestrel_search::Index);
+pub struct Index {
+    /// `None` if the points are float64.
+    float32: Option<kestrel_search::Index>,
+    /// For float32 points, it is built when the first float64 queries come.
+    float64: OnceLock<Float64Index>,
+}
+
+impl Index {
+    /// `None` if cancelled. No thread waits for another's build, which a fork would leave unfinished.
+    fn float64(&self, cancelled: Cancelled) -> Option<&Float64Index> {
+        self.float64.get().or_else(|| {
+            let index = Float64Index::build(self.float32.as_ref()?.points().into(), cancelled)?;
+            Some(self.float64.get_or_init(|| index))
+        })
+    }
+}
 
 fn pool(threads: usize) -> Result<rayon::ThreadPool, Failure> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build();
@@ -25,10 +41,18 @@ impl Index {
     #[new]
     fn new(py: Python<'_>, points: &Input, threads: usize) -> PyResult<Self> {
         interruptible(py, |cancelled| {
-            let points = points.0.read(0..points.0.rows())?;
-            let stop = || cancelled.load(Ordering::Relaxed);
-            let build = || kestrel_search::Index::build_with(points, Kernel::chosen(), &stop);
-            Ok(Self(pool(threads)?.install(build).ok_or(TaskError::Cancelled)?))
+            let (points, rows, stop) = (&points.0, 0..points.0.rows(), || cancelled.load(Ordering::Relaxed));
+            pool(threads)?.install(|| {
+                let built = if points.is_float64() {
+                    let index = Float64Index::build(points.read_float64(rows)?, &stop);
+                    index.map(|index| Self { float32: None, float64: index.into() })
+                } else {
+                    let index =
+                        kestrel_search::Index::build_with(points.read(rows)?, Kernel::chosen(), &stop);
+                    index.map(|index| Self { float32: Some(index), float64: OnceLock::new() })
+                };
+                Ok(built.ok_or(TaskError::Cancelled)?)
+            })
         })
     }
 
@@ -40,16 +64,30 @@ impl Index {
         k: usize,
         threads: usize,
     ) -> PyResult<(Bound<'py, PyByteArray>, Bound<'py, PyByteArray>)> {
-        let points = self.0.points();
         let (ids, distances) = interruptible(py, |cancelled| {
-            assert!(queries.0.dim() == points.dim && k <= points.len(), "the caller checks the shapes");
-            let is_cosine = queries.0.metric() == Metric::Cosine;
-            let queries = queries.0.read(0..queries.0.rows())?;
-            let (limits, stop) = (vec![f64::INFINITY; queries.len()], || cancelled.load(Ordering::Relaxed));
+            let (queries, stop) = (&queries.0, || cancelled.load(Ordering::Relaxed));
+            let (rows, is_cosine) = (0..queries.rows(), queries.metric() == Metric::Cosine);
+            let limits = vec![f64::INFINITY; queries.rows() as usize];
             pool(threads)?.install(|| {
-                let mut lists =
-                    self.0.neighbours_of(&queries.coords, &limits, k, &stop).ok_or(TaskError::Cancelled)?;
-                let ids: Vec<u64> = lists.positions.par_iter().map(|&at| points.ids[at as usize]).collect();
+                let (lists, ids) = match self.float32.as_ref().filter(|_| !queries.is_float64()) {
+                    Some(index) => {
+                        assert_eq!(queries.dim(), index.points().dim, "the caller checks the shapes");
+                        (
+                            index.neighbours_of(&queries.read(rows)?.coords, &limits, k, &stop),
+                            &index.points().ids,
+                        )
+                    }
+                    None => {
+                        let index = self.float64(&stop).ok_or(TaskError::Cancelled)?;
+                        (
+                            index.neighbours_of(&queries.read_float64(rows)?, &limits, k, &stop),
+                            &index.points().ids,
+                        )
+                    }
+                };
+                assert!(k <= ids.len(), "the caller checks the shapes");
+                let mut lists = lists.ok_or(TaskError::Cancelled)?;
+                let ids: Vec<u64> = lists.positions.par_iter().map(|&at| ids[at as usize]).collect();
                 let distance = |squared: f64| if is_cosine { squared / 2.0 } else { squared.sqrt() };
                 lists.squared.par_iter_mut().for_each(|squared| *squared = distance(*squared));
                 Ok((ids, lists.squared))

@@ -97,6 +97,12 @@ impl Input {
         ))
     }
 
+    /// This input for a search in this process, which takes a float64 matrix with its own values unless it may be rounded.
+    fn unrounded<'py>(this: Bound<'py, Self>) -> PyResult<Bound<'py, Self>> {
+        let (py, input) = (this.py(), &this.get().0);
+        py.detach(|| input.unrounded()).map_or(Ok(this.clone()), |input| Bound::new(py, Self(input, None)))
+    }
+
     #[getter]
     fn rows(&self) -> u64 {
         self.0.rows()

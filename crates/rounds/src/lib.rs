@@ -7,7 +7,8 @@
 //! 4  each stores its last lists, and if asked for, scores them          finish.rs, scores/
 //! ```
 //!
-//! A job with queries has other tasks after `route`, which are in `queries.rs`.
+//! A job with queries has other tasks after `route`, which are in `queries.rs`. One on float64 in memory
+//! searches in a single task, in `float64.rs`.
 //!
 //! The messages between them are in [`kestrel_task::messages`].
 
@@ -15,6 +16,7 @@
 
 mod exchange;
 mod finish;
+mod float64;
 mod home;
 mod ids;
 mod queries;
@@ -26,6 +28,7 @@ mod route;
 mod rows;
 mod scores;
 
+pub use float64::search_float64;
 pub use kestrel_plan::{can_plan_within, sample_rows_max};
 use kestrel_search::{Cancelled, Index};
 use kestrel_task::{Files, JobSpec, Result, Stage, TaskError, TaskId, TaskOutput};

@@ -12,10 +12,11 @@
 //!
 //! From the bottom up: [`simd`] is the instruction sets; `layout` puts vectors in order and gives each
 //! patch a frame, with the proof of its margin; `patch` holds them as the kernels read them; `query`
-//! searches; and [`Index`] ties these together.
+//! searches; and [`Index`] ties these together. [`Float64Index`] builds on that, for points that float32 would change.
 
 #![deny(missing_docs)]
 
+mod float64;
 mod index;
 mod layout;
 mod lists;
@@ -25,6 +26,7 @@ mod points;
 mod query;
 pub mod simd;
 
+pub use float64::{Float64Index, Float64Points};
 pub use index::{Cancelled, Index};
 pub use lists::Lists;
 pub use matches::{Ball, Matches};

@@ -60,14 +60,15 @@ def knn(
     id_column, vector_column : str
         The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
     round_float64 : bool
-        Points are float32. Unless this is set, float64 is accepted only if rounding changes nothing.
+        Round the points and the queries to float32, and give the exact lists of those. Without it, float64 in memory
+        is searched with its own values, and in a file, a value that float32 would change is refused.
     keep : list of str, or beside a matrix, a table or a dict of arrays
         Columns to carry to `kept` and to the outliers: with queries, the queries' own. If a table's ids are strings or UUIDs, its rows are numbered
         and that column is kept too: as "key", if its name is "id".
     scores : bool, "combined", "k-distance" or "lof"
         Also compute outlier scores, which docs/scores.md defines. True means "combined".
     regions, threads : int, optional
-        These change the speed, and never the answer.
+        These change the speed, and never the answer. A search of float64 is always one region.
     memory : int or str, optional
         Bytes, or a size such as "4GiB", for the search itself. The rest goes to the temporary folder.
 
@@ -79,7 +80,7 @@ def knn(
     Examples
     --------
     >>> import kestrel
-    >>> found = kestrel.knn([[0, 0], [3, 4], [3, 5], [9, 9]], k=2)
+    >>> found = kestrel.knn([[0, 0], [3, 4], [3, 5], [9.1, 9.2]], k=2)
     >>> found.neighbors[0], found.distances[1]
     (array([1, 2], dtype=uint64), array([1., 5.], dtype=float32))
     >>> kestrel.knn([[1, 0], [0, 2], [-3, 0]], k=2, queries=[[0, 5]], metric="cosine").distances

@@ -38,8 +38,8 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     metric : "euclidean" or "cosine"
         The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
     round_float64 : bool
-        The search is exact for float32 points. Since scikit-learn's data is mostly float64, it is
-        rounded by default; if this is false, input that rounding would change is refused.
+        Round the points and the queries to float32, and give the exact lists of those. By default
+        float64 is searched with its own values.
     n_jobs : int, optional
         Threads. None and -1 mean one for each core, -2 one fewer, and so on.
 
@@ -71,7 +71,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         mode: Mode = "distance",
         n_neighbors: int = 5,
         metric: Literal["euclidean", "cosine"] = "euclidean",
-        round_float64: bool = True,
+        round_float64: bool = False,
         n_jobs: int | None = None,
     ):
         self.mode = mode
@@ -137,7 +137,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     def _input(self, points: np.ndarray) -> _native.Input:
         return inputs.from_memory(
             points, round_float64=bool(self.round_float64), metric=self.effective_metric_
-        )
+        ).unrounded()
 
     def _threads(self) -> int:
         jobs = -1 if self.n_jobs is None else self.n_jobs

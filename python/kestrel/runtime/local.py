@@ -41,6 +41,7 @@ def run_job(
     whose last columns get the neighbours and the distances. No files are written then, and there can be no scores.
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
+    A float64 matrix in memory is searched with its own values, unless it was opened for rounding.
     Raises `InputError` if an input's files have changed since it was opened.
     """
     threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
@@ -52,6 +53,7 @@ def run_job(
         raise InputError(
             f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
         )
+    points, queries = points.unrounded(), queries and queries.unrounded()
     id_type = points.id_type if queries is None else joint_id_type(points, queries, options)
     settings = dataclasses.asdict(options) | {
         "threads": threads,

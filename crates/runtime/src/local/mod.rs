@@ -5,6 +5,7 @@
 
 mod budget;
 mod files;
+mod float64;
 mod matrices;
 mod scratch;
 
@@ -19,6 +20,7 @@ use cpu_time::ProcessTime;
 use kestrel_tables::Input as Dataset;
 use kestrel_task::{
     FileId, Graph, Input, JobSpec, PlanSummary, QuerySet, Result, Scoring, Stage, TaskError, TaskId,
+    TaskOutput,
 };
 use serde::{Deserialize, Serialize};
 
@@ -151,7 +153,9 @@ pub fn run(
     let scratch = Scratch::new(folder, budget.shelf_bytes);
     let (started, failed) = (Instant::now(), AtomicBool::new(false));
     let cache = Cache::default();
+    let is_float64 = input.is_float64() || queries.is_some_and(Dataset::is_float64);
     let job = Job {
+        float64: is_float64.then_some((input, queries)),
         shards,
         spec,
         folder,
@@ -167,14 +171,17 @@ pub fn run(
     };
 
     let mut metrics = Metrics::new(job.spec.clone());
-    let (mut graph, mut stages_run) = (Graph::new(&job.spec, None), 0);
+    let graph_of = |plan: Option<&PlanSummary>| {
+        if is_float64 { float64::graph(&job.spec) } else { Graph::new(&job.spec, plan) }
+    };
+    let (mut graph, mut stages_run) = (graph_of(None), 0);
     while let Some(stage) = graph.stages().get(stages_run).map(|spec| spec.stage) {
         stages_run += 1;
         for receipt in job.run_stage(&graph, stage, metrics.plan())? {
             metrics.add(&receipt);
             if let Some(plan) = receipt.outcome.iter().find_map(|output| output.plan.as_ref()) {
                 observe(Event::Planned(plan));
-                graph = Graph::new(&job.spec, Some(plan));
+                graph = graph_of(Some(plan));
             }
         }
     }
@@ -212,6 +219,8 @@ const STACK_BYTES: usize = 16 << 20;
 struct Job<'a, 'm> {
     /// Each shard's input, which is the points or the queries, and its rows there.
     shards: Vec<(&'a Dataset, Range<u64>)>,
+    /// The points and any queries, if either must be searched as float64.
+    float64: Option<(&'a Dataset, Option<&'a Dataset>)>,
     spec: JobSpec,
     folder: &'a Path,
     matrices: Option<&'a Matrices<'m>>,
@@ -304,7 +313,12 @@ impl Job<'_, '_> {
 
     fn run_task(&self, graph: &Graph, spec: &JobSpec, task: TaskId) -> Receipt {
         let (files, start) = (TaskFiles::new(self, graph, task), self.started.elapsed().as_secs_f64());
-        let outcome = catch_unwind(AssertUnwindSafe(|| kestrel_rounds::run(task, spec, &files)))
+        let run = || match self.float64.filter(|_| task.stage == Stage::Home) {
+            Some((points, queries)) => kestrel_rounds::search_float64(spec, &files, points, queries)
+                .map(|output| TaskOutput { plan: Some(float64::plan()), ..output }),
+            None => kestrel_rounds::run(task, spec, &files),
+        };
+        let outcome = catch_unwind(AssertUnwindSafe(run))
             .unwrap_or_else(|_| {
                 Err(TaskError::Malformed(format!("state in {task}: this is a bug in Kestrel")))
             })

@@ -85,6 +85,14 @@ impl Array {
         Ok(Self { rows: rows as u64, dim, id_type, element, storage: Storage::Memory { values, ids } })
     }
 
+    /// The values and any ids, if this is a float64 matrix that the caller holds.
+    pub fn float64_in_memory(&self) -> Option<(&Bytes, Option<&[u64]>)> {
+        match &self.storage {
+            Storage::Memory { values, ids } if self.element == Element::F64 => Some((values, ids.as_deref())),
+            _ => None,
+        }
+    }
+
     pub fn open_npy(source: &Arc<InputFile>) -> Result<Self, Problem> {
         let mut reader = source.open()?;
         let header =

@@ -1,5 +1,7 @@
 //! All the files of an input, as one sequence of rows.
 
+mod float64;
+
 use std::io::Read;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -19,6 +21,7 @@ use super::values::normalise;
 use super::{Element, InputFile, InputOptions, overlapping};
 use crate::error::distrusting;
 use crate::{IdType, Problem, TableError};
+use float64::Float64Values;
 
 /// 512k rows of 24 dimensions.
 const SHARD_BYTES_MAX: usize = (8 + 4 * 24) << 19;
@@ -33,6 +36,8 @@ pub struct Input {
     options: InputOptions,
     /// Every file, with rows or without.
     pins: Vec<Pin>,
+    /// The whole matrix, if the input is [unrounded](Self::unrounded).
+    float64: Option<Float64Values>,
 }
 
 struct Part {
@@ -157,7 +162,7 @@ impl Input {
             let problem = Problem::OtherIds { column: options.id_column.clone(), other: first.name.clone() };
             return Err(problem.in_file(&other.name));
         }
-        Ok(Self { parts, dim, options: options.clone(), pins: Vec::new() })
+        Ok(Self { parts, dim, options: options.clone(), pins: Vec::new(), float64: None })
     }
 
     /// Fails if any file's size or times show that it has been written, replaced or removed since it was opened.
@@ -219,6 +224,9 @@ impl Input {
     /// The points in `rows`, checked, and made unit vectors if the metric is cosine.
     pub fn read(&self, rows: Range<u64>) -> Result<Points, TableError> {
         assert!(rows.start <= rows.end && rows.end <= self.rows(), "rows {rows:?} of {}", self.rows());
+        if let Some(values) = self.float64.as_ref().filter(|_| self.metric() == Metric::Cosine) {
+            return self.read_directions(values, rows);
+        }
         let mut points = Points::with_capacity(self.dim, (rows.end - rows.start) as usize);
         let InputOptions { round_float64, first_id, metric, .. } = self.options;
         for (part, wanted) in overlapping(&self.parts, |part| &part.rows, rows) {
@@ -280,8 +288,8 @@ impl Input {
     pub fn repeated_id(&self, id: u64, ranges: &[Range<u64>]) -> TableError {
         let mut places = Vec::new();
         for rows in ranges {
-            let ids = match self.read(rows.clone()) {
-                Ok(points) => points.ids,
+            let ids = match self.ids(rows.clone()) {
+                Ok(ids) => ids,
                 Err(error) => return error,
             };
             for (row, _) in rows.clone().zip(ids).filter(|&(_, other)| other == id).take(2) {

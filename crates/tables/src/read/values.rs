@@ -140,3 +140,17 @@ pub(super) fn normalise(points: &mut Points, first: usize, first_row: u64) -> Re
     }
     Ok(())
 }
+
+/// As [`normalise`], for one float64 vector. `None` if it is zero.
+///
+/// Where its squares could overflow or underflow, it is first scaled by a power of two, which keeps its direction.
+pub(super) fn unit_vector(vector: &[f64]) -> Option<impl Iterator<Item = f32>> {
+    let scale = match vector.iter().fold(0.0, |largest, x| x.abs().max(largest)) {
+        0.0 => return None,
+        ..1e-120 => 2f64.powi(600),
+        1e120.. => 2f64.powi(-600),
+        _ => 1.0,
+    };
+    let norm = vector.iter().fold(0.0, |sum, x| sum + (scale * x) * (scale * x)).sqrt();
+    Some(vector.iter().map(move |x| (scale * x / norm) as f32))
+}
