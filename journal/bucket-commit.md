@@ -37,3 +37,4 @@ It never deleted anything, and it ended every hold within seconds. `OutputRun` i
 
 A sweeper that was paused could delete the files of a run that had meanwhile mended the result. It now deletes that run's probe first, and checks the manifest again.
 What remains needs two pauses, and someone who removes the report alone: a run that is held just before it creates the manifest can still lose its files. Readers then fail, and the next run mends it.
+That was closed in the end by [a commit marker that stays](commit-marker.md).

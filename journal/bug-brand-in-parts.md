@@ -18,3 +18,5 @@ One stalled request had that effect once for a file of over 60 MiB, since it out
 So does one that would take over a quarter of the driver's memory. See `test_a_rivals_rows_are_swept_though_they_are_too_large_to_hold` and `test_a_large_file_is_branded_though_its_one_request_stalls`.
 
 **Not covered.** For those files the race and the unfinished parts remain. The last case of the first test above shows the race, and is expected to fail.
+
+**In the end** [a commit marker that stays](commit-marker.md) made the brand needless. No run writes another's rows now, and these tests went with it.

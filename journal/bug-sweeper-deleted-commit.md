@@ -60,3 +60,5 @@ Two ways out were tried:
 - *A kept probe that stays for good, without which no manifest counts.* That closes both cases, since every removal then errs on the safe side. But every result would hold a file that its report does not list, against the promise that only the result is left,
   and 54 cases in `test_commit.py` that check that promise fail. A result that was copied by its report, or tidied by an earlier release, would be computed again and replaced under its readers. That was judged worse than a loss which
   needs two pauses, a stall and several removals, and which readers refuse. It is the fix to make if the result's format is ever changed.
+
+**In the end** that fix was made, and the tombstone and the brand were deleted: see [commit-marker](commit-marker.md).

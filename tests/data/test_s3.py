@@ -48,7 +48,8 @@ def objects(bucket, folder: str) -> dict[str, bytes]:
 def committed(bucket, folder: str) -> list[bytes]:
     """The files in a folder, which must be just those that its report lists."""
     found = objects(bucket, folder)
-    assert json.loads(found.pop("_report.json"))["files"].keys() == found.keys()
+    report = json.loads(found.pop("_report.json"))
+    assert found.pop(report["commit_marker"]) == b"" and report["files"].keys() == found.keys()
     return list(found.values())
 
 
@@ -60,7 +61,8 @@ def test_points_come_from_s3_and_results_go_to_it(rig, bucket):
     rig.kestrel("export", "nightly", "s3://bank/exported")
     for folder in ("local/", "exported/"):
         files = objects(bucket, folder)
-        assert json.loads(files.pop("_report.json"))["digest"] == digest
+        assert (report := json.loads(files.pop("_report.json")))["digest"] == digest
+        assert files.pop(report["commit_marker"]) == b""
         assert sum(pq.read_metadata(io.BytesIO(data)).num_rows for data in files.values()) == 3000
         rig.kestrel("verify", "s3://bank/in", f"s3://bank/{folder}")
     with pytest.raises(errors.ConflictError):
@@ -129,6 +131,7 @@ def test_a_killed_output_can_be_repeated_but_not_mixed_with_another(rig, bucket,
     rig.kestrel("verify", "s3://bank/in", url)
     left = objects(bucket, f"killed-{command}-{next_k}/")
     report = json.loads(left.pop("_report.json"))
+    assert left.pop(report["commit_marker"]) == b""
     assert report["k"] == next_k and left.keys() == report["files"].keys()
 
 

@@ -330,7 +330,8 @@ class Run:
         if any(word in step for step in self.story for word in ("pause", "cut_off", "kill_driver")):
             finish(self._start_driver(report["k"]))
         left = self._sandbox.s3.names(f"s3://{BUCKET}/{self._prefix}/out")
-        assert left == {"_report.json", *report["files"]}, f"left behind: {left - report['files'].keys()}"
+        due = {"_report.json", f"_run-{report['run']}-commit", *report["files"]}
+        assert left == due, f"left behind: {left - due}; missing: {due - left}"
 
 
 class OutputRun(Run):

@@ -10,15 +10,16 @@ import socket
 import socketserver
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from datetime import timedelta
 
+import duckdb
 import kestrel
 import numpy as np
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from kestrel import cli, errors
-from kestrel.io.lake import manifest, store
+from kestrel.io.lake import integrity, manifest, store
 from kestrel.io.lake.manifest import Output
 
 
@@ -45,8 +46,19 @@ def commit(out: str, key: str) -> dict:
     return run.commit({"job_key": key}, sizes)
 
 
+def manifest_of(run: Output, sizes: dict[str, int]) -> bytes:
+    """What a run that is paused just before its commit goes on to write."""
+    report = {"job_key": "same", "run": run.run, "commit_marker": f"_run-{run.run}-commit", "files": sizes}
+    return json.dumps(report).encode()
+
+
 def names(out: str) -> set[str]:
     return {found.url.rpartition("/")[2] for found in store.below(out)}
+
+
+def only(report: dict) -> set[str]:
+    """The names in a folder that holds this result and nothing else."""
+    return {"_report.json", f"_run-{report['run']}-commit", *report["files"]}
 
 
 def clear(out: str) -> None:
@@ -77,8 +89,8 @@ def test_a_run_whose_files_were_cleared_fails_and_the_next_one_wins(out, monkeyp
     with pytest.raises(errors.UnavailableError, match="were removed"):
         commit(out, "same")
     run, sizes = started
-    assert run.commit({"job_key": new_key}, sizes)["files"] == sizes
-    assert names(out) == {"_report.json", *sizes}
+    assert (report := run.commit({"job_key": new_key}, sizes))["files"] == sizes
+    assert names(out) == only(report)
 
 
 def test_of_runs_that_race_to_mend_a_result_one_wins(out):
@@ -90,7 +102,7 @@ def test_of_runs_that_race_to_mend_a_result_one_wins(out):
         with ThreadPoolExecutor(len(runs)) as pool:
             reports = list(pool.map(lambda each: each[0].commit({"job_key": "same"}, each[1]), runs))
         assert reports == [manifest.read_report(out)] * len(runs)
-        assert names(out) == {"_report.json", *reports[0]["files"]}
+        assert names(out) == only(reports[0])
 
 
 def test_only_the_version_that_was_seen_is_replaced(out):
@@ -121,7 +133,7 @@ def test_one_process_fails_if_its_output_is_cleared_and_a_repeat_mends_it(s3, tm
         kestrel.outliers(out)
     assert not cli.main(command)
     assert not cli.main(["verify", command[1], out])
-    assert names(out) == {"_report.json", *json.loads(store.read(store.head(f"{out}/_report.json")))["files"]}
+    assert names(out) == only(json.loads(store.read(store.head(f"{out}/_report.json"))))
 
 
 def test_a_commit_says_so_if_it_must_leave_another_runs_rows_in_view(out, monkeypatch, caplog):
@@ -218,18 +230,15 @@ def test_a_commit_that_is_broken_off_after_its_write_stands(out, monkeypatch):
     monkeypatch.setattr(store, "create", create_and_fail)
     with pytest.raises(KeyboardInterrupt):
         run.commit({"job_key": "ours"}, sizes)
-    assert Output(out).committed("ours")["files"] == sizes
-    assert names(out) == {"_report.json", *sizes}
+    assert (report := Output(out).committed("ours"))["files"] == sizes
+    assert names(out) == only(report)
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trace of the sweeper is left")
-
-
-@pytest.mark.parametrize(
-    "also_lost",
-    ["", "tombstone", *(pytest.param(f"tombstone and {mark}", marks=NO_TRACE) for mark in ("brand", "file"))],
-)
-def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(out, monkeypatch, also_lost):
+@pytest.mark.parametrize("stalled_upload", ["none", "replaces its file", "brings its file back"])
+@pytest.mark.parametrize("removed", ["hidden files", "all but the rows"])
+def test_a_swept_run_does_not_commit_once_its_marker_and_the_report_are_removed(
+    out, monkeypatch, removed, stalled_upload
+):
     """The late run is paused before it writes its manifest, and the winner before it deletes that run's rows."""
     winner, its_sizes = upload(out)
     late, sizes = upload(out)
@@ -239,16 +248,13 @@ def test_a_swept_run_does_not_commit_once_its_probe_and_the_report_are_removed(o
         with monkeypatch.context() as patch:
             patch.setattr(store, "delete", put_off.append)
             winner.commit({"job_key": "same"}, its_sizes)
-        delete(f"{out}/_report.json")
-        delete(late.probe_url("driver"))
-        for name in names(out):
-            if "tombstone" in also_lost and "-swept-by-" in name:
+        for name in names(out) - sizes.keys() - its_sizes.keys():
+            if name.startswith("_") or removed == "all but the rows":
                 delete(f"{out}/{name}")
-        if "brand" in also_lost:  # A stalled upload lands.
-            store.put(f"{out}/{min(sizes)}", b"x")
-        if "file" in also_lost:  # It would land even if it were not allowed to replace anything.
+        if stalled_upload == "brings its file back":
             delete(f"{out}/{min(sizes)}")
-            store.create(f"{out}/{min(sizes)}", b"x")
+        if stalled_upload != "none":
+            store.put(f"{out}/{min(sizes)}", b"x")
 
     before_report(monkeypatch, win_and_pause)
     with contextlib.suppress(errors.UnavailableError):
@@ -309,7 +315,7 @@ def test_a_paused_sweeper_spares_what_was_confirmed_after_all_but_parquet_was_re
         may_go_on.set()
         thread.join()
     last = Output(out).committed("same") or commit(out, "same")
-    assert names(out) == {"_report.json", *last["files"]}
+    assert names(out) == only(last)
     assert all(report == last for report in reported if report)
 
 
@@ -328,10 +334,7 @@ def test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else
             if next(requests) == requests_before_the_pause:
                 for name in names(out) - sizes.keys():
                     delete(f"{out}/{name}")
-                create(
-                    f"{out}/_report.json",
-                    json.dumps({"job_key": "same", "run": late.run, "files": sizes}).encode(),
-                )
+                create(f"{out}/_report.json", manifest_of(late, sizes))
                 confirmed.append(Output(out).committed("same"))
             return change(*arguments)
 
@@ -339,23 +342,91 @@ def test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_all_else
 
     with monkeypatch.context() as patch, contextlib.suppress(errors.UnavailableError):
         patch.setattr(manifest, "in_parallel", map)
-        for name in ("delete", "replace", "put", "brand"):
+        for name in ("delete", "replace", "put"):
             patch.setattr(store, name, interpose(getattr(store, name)))
         winner.commit({"job_key": "same"}, its_sizes)
     assert all(report["files"].keys() <= names(out) for report in confirmed if report)
     last = Output(out).committed("same") or commit(out, "same")
-    assert names(out) == {"_report.json", *last["files"]}
+    assert names(out) == only(last)
 
 
-@pytest.mark.parametrize("size", [0, 1000, 33 << 20])
-def test_a_brand_keeps_the_bytes_and_brings_nothing_back(out, size):
-    store.put(url := f"{out}/rows", data := os.urandom(size))
-    assert not store.is_branded(url)
-    store.brand(url)
-    assert store.is_branded(url) and store.read(store.head(url)) == data
-    store.delete(url)
-    store.brand(url)
-    assert not store.is_branded(url) and not names(out)
+@pytest.mark.parametrize("had_committed", [False, True])
+@pytest.mark.parametrize("requests_before_the_pause", range(12))
+def test_no_run_confirms_rows_that_a_paused_sweeper_then_deletes_though_a_manifest_lands_late(
+    out, monkeypatch, requests_before_the_pause, had_committed
+):
+    """Only the report is removed. The late manifest may repeat one that had counted, and whose answer was lost."""
+    late, sizes = upload(out)
+    if had_committed:
+        late.commit({"job_key": "same"}, sizes)
+        store.delete(f"{out}/_report.json")
+    winner, its_sizes = upload(out)
+    requests, confirmed, delete = itertools.count(), [], store.delete
+
+    def interpose(change):
+        def wrapped(*arguments):
+            if next(requests) == requests_before_the_pause:
+                delete(f"{out}/_report.json")
+                store.create(f"{out}/_report.json", manifest_of(late, sizes))
+                confirmed.append(Output(out).committed("same"))
+            return change(*arguments)
+
+        return wrapped
+
+    with monkeypatch.context() as patch, contextlib.suppress(errors.UnavailableError):
+        patch.setattr(manifest, "in_parallel", map)
+        for name in ("delete", "replace"):
+            patch.setattr(store, name, interpose(getattr(store, name)))
+        winner.commit({"job_key": "same"}, its_sizes)
+    assert all(report["files"].keys() <= names(out) for report in confirmed if report)
+    last = Output(out).committed("same") or commit(out, "same")
+    assert names(out) == only(last)
+    assert had_committed or all(report == last for report in confirmed if report)
+
+
+def test_a_run_leaves_the_rows_that_another_confirmed_though_its_marker_is_then_removed(out, monkeypatch):
+    run, sizes = upload(out)
+
+    def create_and_pause(url, data, create=store.create):
+        is_created = create(url, data)
+        assert Output(out).committed("same")["files"] == sizes
+        for name in names(out) - sizes.keys() - {"_report.json"}:
+            store.delete(f"{out}/{name}")
+        return is_created
+
+    monkeypatch.setattr(store, "create", create_and_pause)
+    with contextlib.suppress(errors.UnavailableError):
+        run.commit({"job_key": "same"}, sizes)
+    assert names(out) == {"_report.json", *sizes}
+
+
+def test_a_result_without_its_marker_is_read_and_spared_until_its_own_job_replaces_it(out):
+    first = commit(out, "same")
+    store.delete(f"{out}/{first['commit_marker']}")
+    assert len(manifest.result_files(out, manifest.read_report(out))) == len(first["files"])
+    with pytest.raises(errors.ConflictError):
+        Output(out).committed("other")
+    assert Output(out).committed("same") is None and names(out) == {"_report.json", *first["files"]}
+    assert only(commit(out, "same")) == names(out)
+
+
+@pytest.mark.parametrize("probe", [None, b"", b"kept"])
+def test_a_result_from_before_the_markers_counts_and_is_tidied(out, probe):
+    """Its driver deleted its probe, unless it was killed. So was a sweeper of a rival, which had left its tombstone."""
+    run, rival = "1" * 16, "2" * 16
+    report = {"job_key": "same", "run": run, "files": {f"run-{run}-a.parquet": 1}}
+    files = {"_report.json": integrity.encode_report(report), f"run-{run}-a.parquet": b"x"}
+    left = {f"_run-{rival}-driver": b"swept", f"run-{rival}-a.parquet": b"x"}
+    left |= {f"run-{rival}-swept-by-{run}.parquet": b"", f"_run-{run}-driver": probe}
+    for name, data in (files | left if probe is not None else files).items():
+        store.put(f"{out}/{name}", data)
+    versions = [store.head(f"{out}/{name}") for name in files]
+    assert Output(out).committed("same") == report == commit(out, "same")
+    with pytest.raises(errors.ConflictError):
+        commit(out, "other")
+    with pytest.raises(errors.ConflictError):
+        manifest.refuse_existing(out)
+    assert store.below(out) == versions
 
 
 @pytest.mark.parametrize("size", [1000, 33 << 20])
@@ -366,32 +437,15 @@ def test_a_rivals_rows_are_swept_from_a_bucket_by_a_driver_whose_own_disk_is_ful
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
     try:
-        winner.commit({"job_key": "same"}, its_sizes)
+        report = winner.commit({"job_key": "same"}, its_sizes)
     finally:
         resource.setrlimit(resource.RLIMIT_FSIZE, limits)
-    assert names(out) == {"_report.json", *its_sizes}
-
-
-@pytest.mark.parametrize("size", [1000, 33 << 20])
-def test_a_file_that_its_owner_deletes_while_it_is_being_branded_stays_away(s3, monkeypatch, size):
-    store.put(url := "s3://lake/out/rows", bytes(size))
-    read = store.read
-
-    def read_and_delete(found, start=0, stop=size):
-        data = read(found, start, stop)
-        if stop >= size:
-            store.delete(url)
-        return data
-
-    monkeypatch.setattr(store, "read", read_and_delete)
-    store.brand(url)
-    assert not store.head(url)
-    assert not list(s3.bucket().multipart_uploads.all())
+    assert report["files"] == its_sizes and names(out) == only(report)
 
 
 @contextlib.contextmanager
-def before_last_request(s3, action, request=rb"POST \S*uploadId=|PUT [^?\s]* HTTP"):
-    """Relays to the store, and has `action` happen before it gets any request that would complete an upload."""
+def before_request(s3, request: bytes, action):
+    """Relays to the store, and has `action` happen before it gets any request that matches."""
     host, port = s3.env["AWS_ENDPOINT_URL"].removeprefix("http://").split(":")
 
     def pump(source, sink):
@@ -417,61 +471,43 @@ def before_last_request(s3, action, request=rb"POST \S*uploadId=|PUT [^?\s]* HTT
             proxy.shutdown()
 
 
-IN_PARTS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an upload in parts has no condition")
+@pytest.mark.parametrize("size", [1000, 33 << 20])
+def test_a_sweeper_cannot_bring_back_a_file_that_its_owner_deletes(s3, size):
+    """It sends the store no request that writes rows, whole or in parts."""
+    winner, its_sizes = upload(out := "s3://lake/out")
+    for name in upload(out)[1]:
+        store.put(f"{out}/{name}", bytes(size))
+    writes = []
+    with before_request(s3, rb"(PUT|POST) /lake/out/run-", lambda: writes.append(1)):
+        report = winner.commit({"job_key": "same"}, its_sizes)
+        assert not writes and names(out) == only(report)
+        assert not list(s3.bucket().multipart_uploads.all())
+        store.put(f"{out}/{min(its_sizes)}", b"x")
+        assert writes, "the relay sees no write"
 
 
-@pytest.mark.parametrize(
-    ("size", "is_too_large"), [(1000, False), (33 << 20, False), pytest.param(33 << 20, True, marks=IN_PARTS)]
-)
-def test_a_file_that_its_owner_deletes_as_its_brand_is_completed_stays_away(
-    s3, monkeypatch, size, is_too_large
-):
-    store.put(url := "s3://lake/out/rows", bytes(size))
-    if is_too_large:
-        monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
-    with before_last_request(s3, s3.bucket().Object("out/rows").delete):
-        store.brand(url)
-    assert not store.head(url)
-
-
-def test_a_rivals_rows_are_swept_though_they_are_too_large_to_hold(s3, monkeypatch):
-    for name in upload(out := "s3://lake/out")[1]:
-        store.put(f"{out}/{name}", bytes(33 << 20))
-    monkeypatch.setattr(store, "_BRAND_BYTES_MAX", 0)
-    assert {"_report.json", *commit(out, "same")["files"]} == names(out)
-
-
-def test_a_large_file_is_branded_though_its_one_request_stalls(s3, monkeypatch):
-    """Such a request is given so long that, when it times out, the time for repeats has passed."""
-    store.put(url := "s3://lake/out/rows", data := os.urandom(33 << 20))
-    with before_last_request(s3, (is_over := threading.Event()).wait, rb"PUT [^?\s]* HTTP"):
-        store.head(url)  # All other requests keep the limits that their client is made with here.
-        monkeypatch.setattr(store, "_REQUEST_TIME_MAX", timedelta(seconds=1))
-        monkeypatch.setattr(store, "_BRAND_BYTES_PER_SECOND", 1 << 40)
-        monkeypatch.setitem(store._RETRIES, "retry_timeout", timedelta(0))
-        try:
-            store.brand(url)
-            assert store.is_branded(url) and store.read(store.head(url)) == data
-        finally:
-            is_over.set()
-
-
-def test_a_sweeper_that_is_killed_leaves_no_file_that_other_readers_cannot_open(tmp_path, monkeypatch):
-    """It has deleted the rival's rows, but not its tombstone, whose name sorts before the result's."""
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_readers_that_list_the_folder_see_only_the_rows_of_the_result(tmp_path, monkeypatch, is_killed):
+    """A sweeper that is killed has deleted a rival's rows, and nothing else."""
 
     def delete_until_killed(url, delete=store.delete):
-        if "swept-by" in url:
+        if not url.endswith("-rows.parquet"):
             raise KeyboardInterrupt
         delete(url)
 
     rows, out = pa.table({"id": [7], "neighbors": [[8, 9]]}), str(tmp_path / "out")
     pq.write_table(rows, file := tmp_path / "rows.parquet")
-    with manifest.new_result(out, "same") as put:
-        put("rows.parquet", file)
-    store.put(f"{out}/run-{'0' * 16}-rows.parquet", file)
-    with monkeypatch.context() as patched, pytest.raises(KeyboardInterrupt):
-        patched.setattr(store, "delete", delete_until_killed)
-        Output(out).committed("same")
+    (rival := Output(out)).begin()
+    store.put(f"{out}/{rival.file_name('rows.parquet')}", file)
+    with monkeypatch.context() as patch, contextlib.suppress(KeyboardInterrupt):
+        if is_killed:
+            patch.setattr(manifest, "in_parallel", lambda call, urls: map(call, sorted(urls, reverse=True)))
+            patch.setattr(store, "delete", delete_until_killed)
+        with manifest.new_result(out, "same") as put:
+            put("rows.parquet", file)
     assert pq.read_table(out).to_pylist() == rows.to_pylist()
+    assert pl.read_parquet(f"{out}/*.parquet").to_dicts() == rows.to_pylist()
+    assert duckdb.sql(f"from '{out}/*.parquet'").fetchall() == [(7, [8, 9])]
+    assert (names(out) == only(manifest.read_report(out))) != is_killed
     report = Output(out).committed("same")
-    assert names(out) == {"_report.json", *report["files"]}
+    assert names(out) == only(report) and store.head(f"{out}/{report['commit_marker']}").size == 0

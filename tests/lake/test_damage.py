@@ -114,7 +114,7 @@ def test_the_same_job_mends_a_damaged_result(whole, tmp_path, damage, is_old):
     assert Output(str(out)).committed("job") is None
     copy(whole / "plain", out)
     assert kestrel.outliers(out) == kestrel.outliers(whole / "plain")
-    assert len(os.listdir(out)) == len(os.listdir(whole / "plain"))
+    assert len(os.listdir(out)) == len(os.listdir(whole / "plain")) + 1  # The commit marker.
 
 
 @pytest.mark.parametrize("damage", ["a flipped bit", "a report cut short"])

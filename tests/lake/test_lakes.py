@@ -232,6 +232,7 @@ def test_of_two_runs_that_both_reach_the_commit_only_one_is_left(folder):
     assert second.commit({"job_key": "same"}, {second.file_name("a.parquet"): 1}) == report
     assert [found.url.rpartition("/")[2] for found in store.below(folder)] == [
         "_report.json",
+        report["commit_marker"],
         *report["files"],
     ]
 

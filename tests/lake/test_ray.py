@@ -51,7 +51,7 @@ def test_a_result_equals_that_of_one_process_and_every_reader_takes_it(sandbox, 
     sandbox.run("knn", points, out, *ON_RAY, "--scores", "--workers", 3)
     report = report_at(sandbox, out)
     assert report["digest"] == alone.report["digest"]
-    assert sandbox.s3.names(out) == {"_report.json", *report["files"]}
+    assert sandbox.s3.names(out) == {"_report.json", report["commit_marker"], *report["files"]}
     stored = sandbox.s3.bucket().objects.filter(Prefix="whole/run-")
     assert report["result_bytes"] == sum(each.size for each in stored)
     require_nothing_held(sandbox)
@@ -293,6 +293,7 @@ def test_a_rerun_takes_the_result_of_an_earlier_release_only_if_it_finds_the_sam
     sandbox.run("knn", *job, *ON_RAY, "--workers", 1)
     earlier = report_at(sandbox, out) | {"job_key": "0" * 32}
     del earlier["checksums"], earlier["input_digest"], earlier["report_checksum"]
+    sandbox.s3.remove(out, {earlier.pop("commit_marker")})
     bucket.put_object(Key="of-upgraded/_report.json", Body=json.dumps(earlier))
 
     assert "already committed" in sandbox.run("knn", *job, *ON_RAY, "--workers", 2).stderr

@@ -8,21 +8,27 @@ No store can make that write depend on the files still being there, and someone 
 So a manifest counts only while all its files are whole. A run checks that after its write, and replaces a manifest that
 fails the check by compare-and-swap, so that of several runs that mend a result only one commits.
 
-A sweeper may be paused for any time, while the result goes and a run whose files it has listed writes a manifest. So
-each run has a probe, which is empty at first and is settled once, by compare-and-swap. A sweeper settles it as swept
-before it deletes any of the run's files, and whoever relies on the run's manifest first settles it as kept. A run whose
-probe is settled or gone writes no further manifest, and one that was swept has none that counts. The probe is deleted last.
+A sweeper, which deletes the losers' files, may be paused for any time with a delete on its way. Meanwhile the winner's
+report may be removed, and a loser may write its own manifest. So each run has a commit marker, which it creates once,
+before any other file. The marker changes only by compare-and-swap: from open to kept, and from either to swept.
 
-A probe that someone has removed looks like one that was kept and tidied away. So a sweeper also puts a tombstone among the
-rows that it means to delete, named like them, so that no pattern removes it and spares them. It counts as the verdict swept.
-Someone may remove that too. So a sweeper that is about to delete rows first brands the smallest of their files, and then looks
-at the report once more. A manifest with a branded file never counts, and the brand cannot go unless the file does.
+1. Whoever relies on a manifest first reads it, and then finds or makes its run's marker kept.
+2. A sweeper first lists a run's files, then finds its marker gone or makes it swept, and then reads the report again.
+   It deletes those files only if it finds another run's whole result.
+
+No sweeper therefore deletes a file of a manifest that was relied on and still stands. A marker that is swept or gone is
+never kept again, so rule 1 was met before the sweeper's second step. The manifest was there by then, and the sweeper's
+last look finds it, unless it has been removed or replaced. This rests on something being present, so removing files can
+only stop a manifest from counting, and a worker's late upload cannot make one count. It does assume that the store never
+carries out a driver's request after it has answered the repeat of that request.
+
+That is why the marker of a result stays for good. Readers do not need it. The manifest of an earlier release names
+no marker, and counts without one.
 """
 
 from __future__ import annotations
 
 import contextlib
-import io
 import json
 import logging
 import os
@@ -49,12 +55,10 @@ log = logging.getLogger(__name__)
 
 #: Matches the name of anything that a run writes, but for the report. The group is the run.
 _RUN_FILE = re.compile(r"[._]*run-([0-9a-f]{16})-[^/]+")
-#: Matches the name of a tombstone. The groups are the run that is being swept, and the sweeper's.
-_TOMBSTONE = re.compile(r"run-([0-9a-f]{16})-swept-by-([0-9a-f]{16})\.parquet")
 #: How often a run writes its manifest. Each try after the first needs another run to have left a broken one.
 _COMMIT_TRIES_MAX = 4
-#: What a run's probe may hold.
-_OPEN, _KEPT, _SWEPT = b"", b"kept", b"swept"
+#: What a run's commit marker may hold. The one that stays is empty, so that no reader can find rows in it.
+_OPEN, _KEPT, _SWEPT = b"open", b"", b"swept"
 
 
 class _LostFileError(WrongResultError, NotFoundError):
@@ -126,8 +130,8 @@ class Standing(NamedTuple):
     is_whole: bool
     #: Whether any job may replace it: nothing of its result is left to lose, or nothing says whose that is.
     is_void: bool
-    #: Whether a sweeper has put a tombstone among its rows, or branded one. They are then not their own run's to delete.
-    is_condemned: bool = False
+    #: Whether all its files are there, but its marker is swept or gone. Someone may have relied on it before that.
+    is_revoked: bool = False
 
     @property
     def is_earlier(self) -> bool:
@@ -155,9 +159,13 @@ def _lost(sizes: dict[str, int], found: dict[str, store.Object]) -> list[str]:
     return [name for name, size in sizes.items() if name not in found or found[name].size != size]
 
 
-def _smallest(sizes: dict[str, int]) -> str:
-    """The one of a run's files that a sweeper brands, which costs a copy of it."""
-    return min(sizes, key=lambda name: (sizes[name], name))
+def _marker_name(run: str) -> str:
+    return f"_run-{run}-commit"
+
+
+def _belongings(report: dict) -> set[str]:
+    """The names of the files that must stay beside this report."""
+    return {*report.get("files", {}), *([_marker_name(report["run"])] if "run" in report else [])}
 
 
 def _refuse_foreign_files(url: str) -> None:
@@ -194,7 +202,7 @@ class Output:
     def begin(self) -> None:
         """Makes sure that the folder holds nothing but runs' files, and that the store can commit."""
         _refuse_foreign_files(self.url)
-        store.put(self.probe_url("driver"), _OPEN)
+        store.create(f"{self.url}/{_marker_name(self.run)}", _OPEN)
         store.put(trial := self.probe_url("trial"), b"")
         # A run that has just committed may have swept the trial away.
         if store.create(trial, b"") and not store.head(f"{self.url}/{REPORT_NAME}"):
@@ -221,19 +229,20 @@ class Output:
     def _contend(self, report: dict, sizes: dict[str, int]) -> dict | None:
         # The key comes first, so that a report that is cut short still says whose it is.
         manifest = {"job_key": report["job_key"], "run": self.run} | report
-        data = integrity.encode_report(manifest | {"files": dict(sorted(sizes.items()))})
+        manifest |= {"commit_marker": _marker_name(self.run), "files": dict(sorted(sizes.items()))}
+        data = integrity.encode_report(manifest)
         has_written = False
         for tries_left in reversed(range(_COMMIT_TRIES_MAX + 1)):
             # Asked first: if a winner has swept this run, its manifest is then sure to be seen.
-            is_able = not _lost(sizes, _listing(self.url)) and self._probe(self.run)[1] == _OPEN
+            is_able = not _lost(sizes, _listing(self.url)) and self._marker(self.run)[1] == _OPEN
             standing = self._inspect(report["job_key"])
             if standing and standing.is_whole:
                 return standing.report
-            if standing and standing.is_condemned and standing.report["run"] == self.run:
+            if standing and standing.is_revoked and standing.report["run"] == self.run:
                 raise self.removed()
             if has_written or not is_able or not tries_left:
                 break
-            if self._probe(self.run)[1] != _OPEN:
+            if self._marker(self.run)[1] != _OPEN:
                 continue
             _native.failpoint("commit.before")
             # A refusal is not trusted, since a repeated request is refused because of the first.
@@ -291,24 +300,16 @@ class Output:
                 report = integrity.parse_report(found.url, data)
             except WrongResultError:
                 return _damaged(found, data, [file for file in self._run_files() if file[1] != self.run])
-            verdict = self._settle(report["run"], _KEPT) if "run" in report else _KEPT
-            sizes = report.get("files", {})
-            is_condemned = (verdict is None and self._is_condemned(report["run"])) or (
-                bool(sizes) and store.is_branded(f"{self.url}/{_smallest(sizes)}")
-            )
-            # Files are written before their manifest and swept before their probe, so they are listed after both.
-            listing = _listing(self.url)
+            is_kept = "commit_marker" not in report or self._settle(report.get("run", ""), _KEPT) == _KEPT
+            # Files are written before their manifest, so they are listed after it.
+            sizes, listing = report.get("files", {}), _listing(self.url)
             lost = _lost(sizes, listing)
-            is_whole = not (verdict == _SWEPT or is_condemned or lost) and self._is_intact(
-                found, report, [listing[name] for name in sizes]
+            is_whole = (
+                is_kept and not lost and self._is_intact(found, report, [listing[name] for name in sizes])
             )
-            return Standing(found, report, is_whole, bool(sizes) and len(lost) == len(sizes), is_condemned)
+            is_void = bool(sizes) and len(lost) == len(sizes)
+            return Standing(found, report, is_whole, is_void, is_revoked=not (is_kept or lost))
         return None
-
-    def _is_condemned(self, run: str) -> bool:
-        """This run's own tombstone does not count, since it looks at the report again before it deletes."""
-        tombstones = filter(None, map(_TOMBSTONE.fullmatch, _listing(self.url)))
-        return any(each[1] == run and each[2] != self.run for each in tombstones)
 
     def _is_intact(self, found: store.Object, report: dict, files: list[store.Object]) -> bool:
         """Reads another run's result through, once for each version of it."""
@@ -333,99 +334,63 @@ class Output:
         # Listed first: a file that is written later may belong to a run that began after the folder was cleared.
         listed, standing = self._run_files(), self.standing()
         if standing and standing.is_whole:
-            files = standing.report.get("files", {})
+            files = _belongings(standing.report)
             if runs := {file[1] for file in listed if file[0] not in files}:
-                standing = self._sweep(runs, standing.report)
+                standing = self._sweep(runs)
         if standing and standing.report.get("job_key") != job_key and not standing.is_void:
             raise self.taken_by(standing)
         return standing
 
-    def _sweep(self, runs: set[str], winner: dict) -> Standing | None:
-        """Deletes what these runs have written beside the `winner` report's files. Returns the report that then stands."""
-        settled, rivals, tombstones = set(), set(), []
+    def _sweep(self, runs: set[str]) -> Standing | None:
+        """Deletes what these runs have written beside a whole result. Returns the report that then stands."""
+        listed, verdicts = [file for file in self._run_files() if file[1] in runs], {}
         for run in runs:
             with contextlib.suppress(KestrelError):
-                if self._settle(run, _SWEPT) != _KEPT and run not in (winner.get("run"), self.run):
-                    rivals.add(run)
-                settled.add(run)
-        for run in rivals and rivals & {file[1] for file in self._run_files() if _is_in_view(file[0])}:
-            tombstones.append(f"run-{run}-swept-by-{self.run}.parquet")
-            try:
-                store.put(f"{self.url}/{tombstones[-1]}", self._no_rows(winner))
-            except KestrelError:
-                settled.remove(run)
-        # A run that was kept may have committed since the last look, but cannot after this one.
-        listed, standing = self._run_files(), self.standing()
+                verdicts[run] = self._settle(run, _SWEPT)
+        # A run that is kept may have committed since the last look. If not, its result has been replaced.
+        standing = self.standing()
         if standing and standing.is_whole:
-            spared = {file[1] for file in listed if file[0] in standing.report.get("files", {})}
-            if doomed := (rivals & settled) - spared:
-                settled -= {run for run in doomed if not self._brand(run)}
-                listed, standing = self._run_files(), self.standing()
+            replaced = [
+                run for run in verdicts if verdicts[run] == _KEPT and run != standing.report.get("run")
+            ]
+            for run in replaced:
+                with contextlib.suppress(KestrelError):
+                    verdicts[run] = self._settle(run, _SWEPT, over=_KEPT)
+            if replaced:
+                standing = self.standing()
         if standing and standing.is_whole:
-            losers = [file for file in listed if file[0] not in standing.report.get("files", {})]
-            self._delete(file[0] for file in losers if file[1] in settled)
-            self._complain_of([file[0] for file in losers if file[1] in runs - settled])
-        else:
-            self._delete(tombstones)
+            # What the winner's own run has left, such as its workers' probes, is in no manifest.
+            doomed = {run for run in verdicts if verdicts[run] != _KEPT} | {standing.report.get("run")}
+            spared = _belongings(standing.report)
+            losers = [file for file in listed if file[0] not in spared]
+            self._delete(file[0] for file in losers if file[1] in doomed)
+            self._complain_of(file[0] for file in losers if file[1] not in doomed)
         return standing
 
-    def _brand(self, run: str) -> bool:
-        """Keeps any manifest of a run from counting. False if the store would not have it, so that the rows must stay."""
-        with contextlib.suppress(KestrelError):
-            rows = {
-                name: file
-                for name, file in _listing(self.url).items()
-                if name.startswith(f"run-{run}-") and not _TOMBSTONE.fullmatch(name)
-            }
-            if rows:
-                store.brand(rows[_smallest({name: file.size for name, file in rows.items()})].url)
-            return True
-        return False
-
-    def _no_rows(self, report: dict) -> bytes:
-        """What a tombstone holds: the result's columns, so that one which is left does not stop other readers."""
-        import pyarrow.parquet as pq
-
-        if (name := min(report.get("files", {}), default=None)) and (
-            file := store.head(f"{self.url}/{name}")
-        ):
-            with contextlib.suppress(WrongResultError), integrity.opened(file) as rows:
-                pq.ParquetWriter(data := io.BytesIO(), rows.schema_arrow).close()
-                return data.getvalue()
-        return b""
-
-    def _probe(self, run: str) -> tuple[store.Object | None, bytes | None]:
-        """A run's probe, and what it holds."""
-        while found := store.head(f"{self.url}/{self._probe_name(run)}"):
+    def _marker(self, run: str) -> tuple[store.Object | None, bytes | None]:
+        """A run's commit marker, and what it holds."""
+        while found := store.head(f"{self.url}/{_marker_name(run)}"):
             with contextlib.suppress(InputError):
                 return found, store.read(found)
         return None, None
 
-    def _settle(self, run: str, verdict: bytes) -> bytes | None:
-        """Gives a run this verdict unless it has one. Returns the one that it has, or None if its probe is gone."""
+    def _settle(self, run: str, verdict: bytes, over: bytes = _OPEN) -> bytes | None:
+        """Writes `verdict` to a run's marker if that holds `over`. Returns what it then holds, or None if it is gone."""
         for _ in range(_COMMIT_TRIES_MAX):
-            found, held = self._probe(run)
-            if held != _OPEN:
+            found, held = self._marker(run)
+            if held != over:
                 return held
             if store.replace(found, verdict):
                 return verdict
         raise UnavailableError(f"{self.url} is in a store that refuses If-Match, so it cannot commit safely")
 
-    @staticmethod
-    def _probe_name(run: str) -> str:
-        return f"_run-{run}-driver"
-
     def _run_files(self) -> list[re.Match]:
         return list(filter(None, map(_RUN_FILE.fullmatch, _listing(self.url))))
 
     def _delete(self, names: Iterable[str]) -> None:
-        """Deletes files of runs, and only then their probes and tombstones."""
-        names = set(names)
-        probes = names & {self._probe_name(_RUN_FILE.fullmatch(name)[1]) for name in names}
-        last = probes | set(filter(_TOMBSTONE.fullmatch, names))
+        names = list(names)
         try:
-            for some in (names - last, last):
-                list(in_parallel(store.delete, [f"{self.url}/{name}" for name in some]))
+            list(in_parallel(store.delete, [f"{self.url}/{name}" for name in names]))
         except KestrelError:
             # A credential that may write need not be allowed to delete, so this does not fail the run.
             self._complain_of(names)

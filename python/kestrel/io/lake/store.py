@@ -21,7 +21,6 @@ from typing import NamedTuple
 from kestrel import _native
 from kestrel.core import extras
 from kestrel.core.files import sync, sync_folders_above
-from kestrel.core.system import usable_memory
 from kestrel.errors import AccessDeniedError, InputError, NotFoundError, StorageError, UnavailableError
 from kestrel.io.lake import aws
 
@@ -35,13 +34,6 @@ _RETRIES = {
     "retry_timeout": timedelta(seconds=90),
     "backoff": {"init_backoff": timedelta(seconds=0.1), "max_backoff": timedelta(seconds=5), "base": 3},
 }
-#: What `brand` leaves: in a bucket a field of metadata, and on a disk a time of modification, in 1982.
-_BRAND_FIELD, _BRAND_SECONDS = "kestrelswept", 400_000_000
-_BRAND_TRIES_MAX = 4
-#: In a bucket, a brand sends its file in one request if it has at most this size, and this share of the memory.
-_BRAND_BYTES_MAX, _BRAND_MEMORY_DIVISOR = 2 << 30, 4
-#: That request gets more time at this rate.
-_BRAND_BYTES_PER_SECOND = 2 << 20
 
 
 class Object(NamedTuple):
@@ -152,28 +144,6 @@ def delete(url: str) -> None:
     _persistently(lambda: _backend(url).delete(url))
 
 
-def brand(url: str) -> None:
-    """Marks an object for good, if it is still there, and leaves its bytes as they are.
-
-    In a bucket it is written again, with a field of metadata. On a disk it gets a time long past, where that is allowed.
-    """
-    backend = _backend(url)
-    for _ in range(_BRAND_TRIES_MAX):
-        with contextlib.suppress(InputError):  # A late worker has written it again, or it has just gone.
-            if (
-                backend.is_branded(url)
-                or not (found := head(url))
-                or _persistently(functools.partial(backend.brand, found))
-            ):
-                return
-    raise UnavailableError(f"{url} keeps changing")
-
-
-def is_branded(url: str) -> bool:
-    """Whether there is such an object, and `brand` has marked it."""
-    return _backend(url).is_branded(url)
-
-
 def _persistently(request: Callable):
     """Repeats a request that times out. The library will not do that for one whose repeat may get another answer."""
     deadline = time.monotonic() + _RETRIES["retry_timeout"].total_seconds()
@@ -229,16 +199,13 @@ def _bucket(root: str, _settings: frozenset) -> _Bucket:
 
 class _Bucket:
     def __init__(self, root: str):
-        self._root, self._settings = root, aws.obstore_options(root) if aws.is_s3(root) else {}
-        self._store = self._client(_REQUEST_TIME_MAX)
-
-    def _client(self, request_time_max: timedelta):
         from obstore.store import from_url
 
+        self._root, settings = root, aws.obstore_options(root) if aws.is_s3(root) else {}
         # Plain HTTP is used only if the user's endpoint asks for it.
-        options = {"allow_http": True, "timeout": request_time_max}
-        with _explained(self._root):
-            return from_url(self._root, client_options=options, retry_config=_RETRIES, **self._settings)
+        options = {"allow_http": True, "timeout": _REQUEST_TIME_MAX}
+        with _explained(root):
+            self._store = from_url(root, client_options=options, retry_config=_RETRIES, **settings)
 
     def _key(self, url: str) -> str:
         return url[len(self._root) + 1 :]
@@ -308,63 +275,6 @@ class _Bucket:
     def delete(self, url: str) -> None:
         with contextlib.suppress(NotFoundError), _explained(url):
             self._store.delete(self._key(url))
-
-    def brand(self, found: Object) -> bool:
-        from obstore.exceptions import PreconditionError
-
-        key, field = self._key(found.url), {_BRAND_FIELD: "1"}
-        with contextlib.suppress(PreconditionError, NotFoundError), _explained(found.url, PreconditionError):
-            if self._object(meta := self._store.head(key)) != found:
-                return False
-            condition = {name: meta[name] for name in ("e_tag", "version") if meta[name]}
-            if found.size <= _REQUEST_BYTES_MAX:
-                self._store.put(key, read(found), attributes=field, mode=condition, use_multipart=False)
-                return True
-            # One request is tried first. The library can neither put a condition on an upload in parts, which
-            # can then bring back what another has just deleted, nor remove the parts of one that is given up.
-            if found.size <= min(_BRAND_BYTES_MAX, usable_memory() // _BRAND_MEMORY_DIVISOR):
-                extra = timedelta(seconds=found.size // _BRAND_BYTES_PER_SECOND)
-                client = self._client(_REQUEST_TIME_MAX + extra)
-                with (
-                    contextlib.suppress(MemoryError, UnavailableError),
-                    _explained(found.url, PreconditionError),
-                ):
-                    client.put(key, _held_whole(found), attributes=field, mode=condition, use_multipart=False)
-                    return True
-            return self._rewrite_in_parts(found, field)
-        return False
-
-    def _rewrite_in_parts(self, found: Object, attributes: dict[str, str]) -> bool:
-        """That can have no condition, so its last step may bring back what another has just deleted."""
-        from obstore import open_writer
-
-        step = _REQUEST_BYTES_MAX // 4
-        # Only closing it completes the upload, so no `with`: an error must not leave a file that is cut short.
-        writer = open_writer(
-            self._store, self._key(found.url), attributes=attributes, buffer_size=step, max_concurrency=4
-        )
-        try:
-            for at in range(0, found.size, step):
-                writer.write(read(found, at, at + step))
-            if self.head(found.url) != found:
-                return False
-            writer.close()
-        except OSError as error:  # How the writer reports the store's errors, after its own retries.
-            raise StorageError(f"{found.url}: {error}") from None
-        return True
-
-    def is_branded(self, url: str) -> bool:
-        with contextlib.suppress(NotFoundError), _explained(url):
-            return _BRAND_FIELD in self._store.get(self._key(url), options={"head": True}).attributes
-        return False
-
-
-def _held_whole(found: Object) -> bytes:
-    """Like `read`, in half the memory."""
-    data = io.BytesIO()
-    for at in range(0, found.size, _REQUEST_BYTES_MAX):
-        data.write(read(found, at, at + _REQUEST_BYTES_MAX))
-    return data.getvalue()
 
 
 @contextlib.contextmanager
@@ -460,17 +370,6 @@ class _Disk:
     def delete(self, url: str) -> None:
         with self._explained(url):
             Path(url).unlink(missing_ok=True)
-
-    def brand(self, found: Object) -> bool:
-        with contextlib.suppress(OSError):
-            os.utime(found.url, (_BRAND_SECONDS, _BRAND_SECONDS))
-        return True
-
-    def is_branded(self, url: str) -> bool:
-        # It is opened, since NFS may otherwise answer from its cache.
-        with self._explained(url), contextlib.suppress(FileNotFoundError), open(url, "rb") as file:
-            return os.fstat(file.fileno()).st_mtime == _BRAND_SECONDS
-        return False
 
     @contextlib.contextmanager
     def _explained(self, url: str) -> Iterator[None]:
