@@ -97,6 +97,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |
 | [own-ray](own-ray.md) | Can a job run on the user's Ray and bucket? | Yes, with the same schedule, and a manifest for its commit. | Yes. |
 | [bucket-commit](bucket-commit.md) | What if files are removed under a commit, or an upload never returns? | A manifest counts only while its files are there, and it is the one commit to a bucket. Slow uploads are raced. | Yes. |
+| [commit-marker](commit-marker.md) | How can a sweeper be paused, and files be removed, without a loss? | A manifest counts only while its run's marker is there, so that marker stays. | Yes. |
 
 ## Input and output
 
@@ -212,6 +213,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [Some kept values changed their type, or were not found by `where`](bug-where-and-types.md)
 - [`--where` missed nulls, negative zeros and some NaNs](bug-where-missed-nulls-and-zeros.md)
 - [`--where` refused some values as `outliers` lists them](bug-where-refused-listed-values.md)
+- [An option that was given twice kept only its last value](bug-repeated-option.md)
 
 ### Lost data
 
