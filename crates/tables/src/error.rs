@@ -40,6 +40,8 @@ pub enum Problem {
     Damaged(String),
     #[error("has no column \"{name}\", only {found}; name the right one with --{role}-column")]
     NoColumn { role: &'static str, name: String, found: String },
+    #[error("may have column \"{name}\" as {found}; name the right one with --{role}-column")]
+    Ambiguous { role: &'static str, name: String, found: String },
     #[error("column \"{0}\" does not hold integers; ids must be uint64, int64 and not negative, or strings")]
     IdType(String),
     #[error("does not hold its ids as {other} does; give column \"{column}\" one type in every file")]

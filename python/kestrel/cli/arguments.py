@@ -53,7 +53,7 @@ def job_options(arguments: argparse.Namespace) -> JobOptions:
 
 
 def add_input_options(parser: argparse.ArgumentParser) -> None:
-    """Leaves `id_column`, `vector_column` and `round_float64` in the arguments."""
+    """Leaves `id_column`, `vector_column`, `round_float64` and `trusted_order` in the arguments."""
     add = parser.add_argument_group("input options").add_argument
     add("--id-column", default="id", metavar="NAME", help="Parquet column of ids (default: %(default)s)")
     add(
@@ -63,6 +63,14 @@ def add_input_options(parser: argparse.ArgumentParser) -> None:
         help="and of vectors, or A,B,... with a column for each feature (default: %(default)s)",
     )
     add("--round-float64", action="store_true", help="round float64 input to float32 even if it loses bits")
+    add(
+        "--as-listed",
+        action="store_const",
+        const="any",
+        default="none",
+        dest="trusted_order",
+        help="number rows in the order of the arguments, and of the names in a folder, even if part_10 precedes part_2",
+    )
 
 
 def add_metric_option(parser: argparse.ArgumentParser, help: str) -> None:
@@ -88,7 +96,7 @@ def reading(arguments: argparse.Namespace):
     """The `Reading` that the flags of `add_input_options` and the metric ask for."""
     from kestrel.io.source import Reading
 
-    return Reading(arguments.id_column, arguments.vector_column, arguments.round_float64, arguments.metric)
+    return Reading(*(getattr(arguments, name) for name in Reading._fields))
 
 
 def open_input(arguments: argparse.Namespace, paths: list, keep: list[str], first_id: int = 0):

@@ -155,7 +155,7 @@ def _drain(arguments) -> None:
 
 def _fields(batch) -> dict:
     shown = ("name", "folder", "points", "dim", "id_type", "kept", "shards", "size", "digest", "ingested_at")
-    return {name: getattr(batch, name) for name in shown}
+    return {name: getattr(batch, name) for name in shown} | {"features": list(batch.features)}
 
 
 def _amount(batch_or_dataset) -> dict:

@@ -103,7 +103,9 @@ def _verify(arguments) -> None:
             copies.of_inputs(paths, columns, [] if arguments.queries else kept_names(out)) as inputs,
             copies.of_inputs(arguments.queries or [], columns, kept_names(out)) as queries,
         ):
-            verdict = check_folder(inputs, out, arguments.k, effort, columns, queries)
+            verdict = check_folder(
+                inputs, out, arguments.k, effort, columns, queries, arguments.trusted_order
+            )
     _print_verdict(verdict, arguments.quick)
 
 

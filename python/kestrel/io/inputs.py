@@ -8,6 +8,7 @@ import numpy as np
 
 from kestrel._native import Input
 from kestrel.errors import InputError
+from kestrel.io import columns
 from kestrel.io.lake import copies
 from kestrel.io.source import Reading, Source, keeps_any, open_files
 
@@ -31,51 +32,88 @@ def opened(
     `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
     """
     keep = [keep] if isinstance(keep, str) else keep
-    vector_column = vector_column if isinstance(vector_column, str) else ",".join(vector_column)
-    reading = Reading(id_column, vector_column, round_float64, metric)
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
         if ids is not None:
             raise InputError("files carry their own ids; leave `ids` out")
-        with copies.of_inputs(paths, (id_column, vector_column), keep) as local_paths:
+        reading = Reading(id_column, _joined(vector_column), round_float64, metric)
+        with copies.of_inputs(paths, reading[:2], keep) as local_paths:
+            if len(local_paths) > len(paths):  # A glob or a bucket's folder has been listed.
+                reading = reading._replace(trusted_order="none")
             yield open_files(local_paths, reading, keep)
         return
-    options = reading._asdict()
+    options = {"id_column": id_column, "vector_column": vector_column}
+    yield _in_memory(points, ids, keep, options | {"round_float64": round_float64, "metric": metric})
+
+
+def _in_memory(points, ids, keep, options: dict) -> Source:
+    """`options` are the keywords of `from_memory`."""
+    id_column, vector_column = options["id_column"], options["vector_column"]
+    if isinstance(points, np.ndarray) and points.dtype.names and points.ndim == 1:
+        points = _table_of_fields(points)
     if not _is_arrow(points) and isinstance(keep, list | tuple):
         if keep:
             raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
-        yield Source(from_memory(points, ids, **options))
-        return
+        return Source(from_memory(points, ids, **options))
     import pyarrow as pa
 
     from kestrel.io.kept import KeptColumns, is_key
 
     is_numbered = has_key = False
+    given_ids, features = ids, ()
     has_own_ids = ids is None and _is_arrow(points)
     is_series = has_own_ids and hasattr(points, "iloc") and points.ndim == 1
     if _is_arrow(points):
-        table = points = _table(points, vector_column)
+        table = points = _table(points, _joined(vector_column))
+        own_id = _own_id(table, id_column, vector_column)
         if ids is None:
-            has_key = id_column in table.column_names and is_key(table[id_column].type)
-            is_numbered = has_key or not (id_column in table.column_names or _lost_index(table, id_column))
+            has_key = table.column_names.count(own_id) == 1 and is_key(table[own_id].type)
+            is_numbered = has_key or not (own_id in table.column_names or _lost_index(table, id_column))
             ids = np.arange(len(table), dtype=np.uint64) if has_key else None
-        if vector_column == "vector" and vector_column not in table.column_names:
-            # Every other column is then a feature.
-            points = table.drop_columns(
-                [name for name in keep if name in table.column_names and name != id_column]
-            )
+        if vector_column == "vector":
+            # Without that column, every one that is not kept is a feature.
+            others = {_find(table, name) for name in keep if columns.fold(name) != "vector"} - {own_id}
+            points = table.select([at for at, name in enumerate(table.column_names) if name not in others])
+        chosen = _vector_columns(points, own_id, vector_column)
+        features = () if isinstance(chosen, str) else tuple(chosen)
     else:
         table = _with_indexes(pa.table(keep)) if hasattr(keep, "iloc") else pa.table(keep)
-        keep = table.column_names
+        keep, own_id = table.column_names, id_column
     points = from_memory(points, ids, **options)
-    if not has_own_ids and id_column == "id" and "id" in keep and "id" in table.column_names:
-        _refuse_other_ids(points, table["id"])
+    if not has_own_ids and id_column == "id" and "id" in keep and own_id in table.column_names:
+        _refuse_other_ids(points, table[own_id])
     kept = (
         KeptColumns.of_table(points, table, id_column, keep, has_key)
         if has_key or keeps_any(keep, id_column)
         else None
     )
-    yield Source(points, kept, is_numbered, is_series and not is_numbered)
+    was_numbered = (is_series and not is_numbered) or (has_own_ids and own_id != id_column)
+
+    def with_features(names: tuple[str, ...]) -> Source:
+        return _in_memory(table, given_ids, keep, options | {"vector_column": names})
+
+    return Source(points, kept, is_numbered, lambda: was_numbered, features, with_features)
+
+
+def _joined(vector_column) -> str:
+    return vector_column if isinstance(vector_column, str) else ",".join(map(str, vector_column))
+
+
+def _table_of_fields(records: np.ndarray):
+    """A structured array as a table, in which a field of several values is a column of lists."""
+    import pyarrow as pa
+
+    def column(name: str):
+        _refuse_masked(records[name], repr(name))
+        values = np.ascontiguousarray(records[name], records[name].dtype.newbyteorder("="))
+        try:
+            if values.ndim == 2:
+                return pa.FixedSizeListArray.from_arrays(values.reshape(-1), values.shape[1])
+            return pa.array(values)
+        except pa.ArrowException:
+            raise InputError(f"field {name!r} is {records.dtype[name]}; cast it, or leave it out") from None
+
+    return pa.table({name: column(name) for name in records.dtype.names})
 
 
 def _refuse_other_ids(points: Input, column) -> None:
@@ -205,7 +243,8 @@ def _lost_index(table, name: str) -> range | None:
     """For a table without that column: the pandas index of its name, if the metadata has one."""
     from kestrel.io.lake.pinning import range_indexes
 
-    return range_indexes(table.schema).get(name)
+    indexes = range_indexes(table.schema)
+    return indexes.get(columns.find(name, indexes, "the input"))
 
 
 def _refuse_lost_index(table, id_column: str) -> None:
@@ -216,8 +255,9 @@ def _refuse_lost_index(table, id_column: str) -> None:
         )
 
 
-def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool):
-    table = _table(source, vector_column)
+def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
+    table = _table(source, _joined(vector_column))
+    id_column = _own_id(table, id_column, vector_column)
 
     def column(name: str, role: str):
         if name not in table.column_names:
@@ -235,22 +275,53 @@ def _from_arrow(source, ids, id_column: str, vector_column: str, may_round: bool
         ids = column(id_column, "id")
         if ids.null_count:
             raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
-    if vector_column in table.column_names or (vector_column != "vector" and "," not in vector_column):
-        return _matrix_of_lists(column(vector_column, "vector"), vector_column), ids
-    names = vector_column.split(",")
-    if vector_column == "vector":
-        # pandas stores a frame's index as further columns.
-        index = (table.schema.pandas_metadata or {}).get("index_columns", [])
-        index = [*index, *(field.name for field in table.schema if field.metadata == _MADE_INDEX)]
-        names = [name for name in table.column_names if name != id_column and name not in index]
+    if isinstance(names := _vector_columns(table, id_column, vector_column), str):
+        return _matrix_of_lists(column(names, "vector"), names), ids
     return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
 
 
-def _matrix_of_features(columns: list[tuple], may_round: bool) -> np.ndarray:
+def _find(table, name: str, asked=()) -> str:
+    return columns.find(name, table.column_names, "the input", asked)
+
+
+def _named(vector_column) -> list[str]:
+    return vector_column.split(",") if isinstance(vector_column, str) else list(map(str, vector_column))
+
+
+def _own_id(table, id_column: str, vector_column) -> str:
+    """The table's spelling of `id_column`. A column that the caller named as a feature is not taken for it."""
+    return _find(table, id_column, _named(vector_column))
+
+
+def _vector_columns(table, id_column: str, vector_column) -> str | list[str]:
+    """The table's name for its column of lists, or else its names for the features."""
+    import pyarrow as pa
+
+    types = dict(zip(table.column_names, table.schema.types, strict=True))
+    if isinstance(vector_column, str) and vector_column in types:
+        return vector_column
+    asked = _named(vector_column)
+    names = [_find(table, name, [*asked, id_column]) for name in asked]
+    if len(names) == 1 and hasattr(types.get(names[0]), "value_type"):
+        return names[0]
+    if vector_column != "vector":
+        return names[0] if isinstance(vector_column, str) and len(names) == 1 else names
+    # pandas stores a frame's index as further columns. Floats under a blank heading are more likely a feature.
+    index = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    index += [field.name for field in table.schema if field.metadata == _MADE_INDEX]
+    index += [
+        name for name in types if columns.is_saved_index(name) and not pa.types.is_floating(types[name])
+    ]
+    names = [name for name in table.column_names if name != id_column and name not in index]
+    columns.refuse_ids_among(names)
+    return names
+
+
+def _matrix_of_features(features: list[tuple], may_round: bool) -> np.ndarray:
     import pyarrow as pa
 
     kinds = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean
-    for name, values in columns:
+    for name, values in features:
         if not any(is_kind(values.type) for is_kind in kinds):
             raise InputError(
                 f"the input has no column 'vector', and {name!r} is {values.type}, not a number; "
@@ -260,9 +331,9 @@ def _matrix_of_features(columns: list[tuple], may_round: bool) -> np.ndarray:
             raise InputError(
                 f"row {_first(values.is_null())} has a null {name!r}; drop the row or fill it in"
             )
-    if not columns:
+    if not features:
         raise InputError("the input has no column but its ids; add the vectors")
-    return np.hstack([_float_matrix(values.to_numpy()[:, None], may_round) for _, values in columns])
+    return np.hstack([_float_matrix(values.to_numpy()[:, None], may_round) for _, values in features])
 
 
 def _matrix_of_lists(vectors, name: str) -> np.ndarray:

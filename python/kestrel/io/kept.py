@@ -21,10 +21,11 @@ from kestrel import _native
 from kestrel.core.parallel import FILES_AT_ONCE, in_parallel
 from kestrel.errors import InputError, WrongResultError
 from kestrel.io import keys
+from kestrel.io.columns import find
 from kestrel.io.lake import store
 from kestrel.io.lake.contents import Contents
-from kestrel.io.lake.listing import REQUESTS_AT_ONCE
-from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
+from kestrel.io.lake.listing import REQUESTS_AT_ONCE, matrix_suffix
+from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 
 #: A result's own columns, and those of its outliers.
 RESERVED_NAMES = ("id", "neighbors", "distances", "score", "reason", "k_distance")
@@ -129,6 +130,7 @@ class KeptColumns:
     ) -> "KeptColumns":
         """`table` has a row for each of `points`."""
         names = _names(keep, id_column, has_key)
+        names = {name: find(source, table.column_names, "the input") for name, source in names.items()}
         schema = _chosen(table.schema, names, "the input")
         if len(table) != points.rows:
             raise InputError(f"there are {len(table):,} rows to keep for {points.rows:,} points")
@@ -147,6 +149,14 @@ class KeptColumns:
         if has_key and (repeat := keys.find_repeat(read_keys, len(table))):
             raise InputError(f"{repeat}; {keys.REMEDY}")
         return cls(schema, next(iter(names)) if has_key else None, read)
+
+    def without_key(self) -> "KeptColumns | None":
+        """The other columns, if there are any."""
+        if len(self.schema) == 1:
+            return None
+        return KeptColumns(
+            self.schema.remove(0), None, lambda: (piece.remove_column(1) for piece in self._read())
+        )
 
     def pieces(self, size: int = PIECE_BYTES) -> Iterator[pa.Table]:
         """In the order of the input's rows. Small files are joined, so that no piece but the last is small."""
@@ -283,7 +293,9 @@ def _schema_of_file(file: PinnedFile, names: dict[str, str]) -> pa.Schema:
         raise InputError(f"{file.object.url}: cannot read the columns to keep (only Parquet has columns)")
     live = ParquetRows(file)
     live.require_kept(list(names.values()))
-    return _chosen(live.schema, names, file.object.url)
+    return _chosen(
+        live.schema, {name: live.spelling(source) for name, source in names.items()}, file.object.url
+    )
 
 
 class Aligned:

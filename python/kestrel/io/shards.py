@@ -20,7 +20,7 @@ from kestrel.core.options import JobOptions
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import joint_id_type
 from kestrel.errors import InputError
-from kestrel.io import inputs
+from kestrel.io import file_order, inputs
 from kestrel.io.kept import KeptColumns, is_key, refuse_repeated_keys
 from kestrel.io.lake import listing, pinning, spark, store
 from kestrel.io.lake.contents import Contents
@@ -77,7 +77,7 @@ class _MatrixRows:
 
 
 def _open(file: PinnedFile) -> _MatrixRows | pinning.ParquetRows:
-    suffix = pinning.matrix_suffix(file.object)
+    suffix = listing.matrix_suffix(file.object)
     return _MatrixRows(file, suffix) if suffix else pinning.ParquetRows(file)
 
 
@@ -87,17 +87,21 @@ class _Ids(NamedTuple):
     type: str = "uint64"
     is_numbered: bool = True
     has_key: bool = False
+    #: Whether the file spells their column otherwise than it was asked for.
+    is_respelt: bool = False
 
     @staticmethod
-    def of(rows: pinning.ParquetRows, column: str, url: str) -> _Ids:
-        if not rows.has_ids(column):
+    def of(rows: pinning.ParquetRows, columns: Sequence[str], url: str) -> _Ids:
+        """`columns` names that of the ids, and then those of the vectors."""
+        if not rows.has_ids(columns[0], columns):
             return _Ids()
+        column = rows.spelling(columns[0])
         if is_key(kind := rows.types[column]):
-            return _Ids(has_key=True)
+            return _Ids(has_key=True, is_respelt=column != columns[0])
         kind = kind.value_type if pa.types.is_dictionary(kind) else kind
         if not pa.types.is_integer(kind):
             raise InputError(f"{url}: column {column!r} is {kind}; cast it to an integer or a string")
-        return _Ids(str(kind), is_numbered=False)
+        return _Ids(str(kind), is_numbered=False, is_respelt=column != columns[0])
 
 
 class _Slice(NamedTuple):
@@ -120,8 +124,8 @@ class PinnedInput:
         def measure(file: PinnedFile) -> tuple[PinnedFile, int, _Ids | None]:
             if isinstance(opened := _open(file), _MatrixRows) or not opened.rows:
                 return file, opened.rows, None
-            opened.require(self._columns[1:], "vector")
-            return file, opened.rows, _Ids.of(opened, reading.id_column, file.object.url)
+            opened.require(self._columns[1:], "vector", self._columns)
+            return file, opened.rows, _Ids.of(opened, self._columns, file.object.url)
 
         self._columns, pinned = pinning.column_names(reading[:2]), list(map(pinning.pin, paths))
         #: The paths, each table's with its snapshot.
@@ -143,6 +147,11 @@ class PinnedInput:
             )
         #: Whether it has tables without integer ids, and whether they have a key instead.
         self.is_numbered, self._has_key = next(iter(kinds), (False, False))
+        self._has_respelt_ids = any(each and each.is_respelt for each in ids)
+        if None in ids or (self.is_numbered and not self._has_key):
+            urls = [file.object.url for file in self.files if not file.columns]
+            if inversion := file_order.find_inversion(urls, reading.trusted_order, len(files) == len(paths)):
+                raise inversion.refusal()
         self._file_edges = [0, *itertools.accumulate(counts)]
         if self._has_key:
             refuse_repeated_keys(
@@ -170,6 +179,8 @@ class PinnedInput:
             deleted = None if deleted is None else deleted.tolist()
             digest.update(repr((found, self._columns, stored, deleted, partition)).encode())
         digest.update(repr(self.contents.digests).encode())
+        # Earlier releases numbered such rows, and a result of theirs must not pass for this input's.
+        digest.update(b"respelt ids" * self._has_respelt_ids)
         return digest.hexdigest()
 
     def kept(self, keep: Sequence[str]) -> KeptColumns | None:

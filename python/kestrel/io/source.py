@@ -1,11 +1,12 @@
 """An opened input: its points, and the columns to keep beside them."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, NamedTuple
 
 from kestrel._native import Input
 from kestrel.errors import InputError
+from kestrel.io import columns, file_order
 from kestrel.io.lake import listing, store
 from kestrel.io.lake.contents import Contents
 
@@ -14,12 +15,13 @@ if TYPE_CHECKING:
 
 
 class Reading(NamedTuple):
-    """How files become points, wherever they are read. The fields are the options of the same names."""
+    """How files become points, wherever they are read. All fields but the last are the options of the same names."""
 
     id_column: str = "id"
     vector_column: str = "vector"
     round_float64: bool = False
     metric: str = "euclidean"
+    trusted_order: file_order.Trust = "list"
 
 
 class Source(NamedTuple):
@@ -29,8 +31,20 @@ class Source(NamedTuple):
     kept: "KeptColumns | None" = None
     #: Whether it is a table without integer ids, whose rows were numbered from 0 in their place.
     is_numbered: bool = False
-    #: Whether its ids are the index of a pandas series, in whose place earlier releases numbered the rows.
-    was_numbered: bool = False
+    #: Tells whether earlier releases overlooked its ids or its key, and numbered the rows. They did so for the index
+    #: of a pandas series, and for a column such as `ID`.
+    was_numbered: Callable[[], bool] = lambda: False
+    #: The name of each coordinate. Empty for a matrix or a column of lists.
+    features: tuple[str, ...] = ()
+    #: Opens it again, with these features in this order.
+    with_features: "Callable[[tuple[str, ...]], Source] | None" = None
+    #: The number from which its rows are numbered, if they are.
+    first_id: int = 0
+
+    def matched_to(self, features: Sequence[str], knower: str, owner: str) -> "Source":
+        """The same input, with its features in the order that `knower` has. See `columns.in_order_of`."""
+        ordered = columns.in_order_of(features, self.features, knower, owner)
+        return self if ordered == self.features else self.with_features(ordered)
 
     @property
     def remark(self) -> str | None:
@@ -64,11 +78,15 @@ def open_files(
     files = listing.local_files(paths)
     # The engine words what is wrong with a file that cannot be read.
     contents = Contents(filter(None, (store.head(file) for file in files if os.access(file, os.R_OK))))
-    id_column, vector_column, round_float64, metric = reading
+    id_column, vector_column, round_float64, metric, trusted_order = reading
     points = Input.open(
         files, id_column, vector_column, round_float64, first_id, metric, check_more, contents.blocks
     )
     with_rows = _files_with_rows(points, files)
+    names = [name for name, _ in with_rows]
+    inversion = file_order.find_inversion(names, trusted_order, len(files) == len(paths))
+    if inversion and ((points.is_numbered and not points.has_key) or any(map(_is_matrix, names))):
+        raise inversion.refusal()
     kept, is_numbered = None, points.is_numbered and not first_id
     if points.has_key or keeps_any(keep, id_column):
         from kestrel.io.kept import KeptColumns
@@ -76,7 +94,32 @@ def open_files(
         kept = KeptColumns.of_files(points, with_rows, contents, id_column, keep)
     if is_numbered and not points.has_key and _numbers_are_ids(with_rows, contents):
         is_numbered = False
-    return Source(points, kept, is_numbered)
+    features = tuple(vector_column.split(","))
+    if not 1 < len(features) == points.dim or all(map(_is_matrix, names)):
+        features = ()
+
+    def was_numbered() -> bool:
+        # They refused any other name that a file lacked, and files that differed in their ids.
+        if id_column != "id" or (points.is_numbered and not points.has_key):
+            return False
+        table = next((name for name in names if not _is_matrix(name)), None)
+        return table is not None and _spelling_of_id(table, contents) != "id"
+
+    def with_features(ordered: tuple[str, ...]) -> Source:
+        return open_files(paths, reading._replace(vector_column=",".join(ordered)), keep, first_id)
+
+    return Source(points, kept, is_numbered, was_numbered, features, with_features, first_id)
+
+
+def _is_matrix(path: str) -> bool:
+    return bool((found := store.head(path)) and listing.matrix_suffix(found))
+
+
+def _spelling_of_id(path: str, contents: Contents) -> str:
+    from kestrel.io.lake.pinning import ParquetRows, PinnedFile
+
+    found = store.head(path) or store.Object(path, 0, "")
+    return ParquetRows(PinnedFile(found).checked_by(contents)).spelling("id")
 
 
 def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
@@ -90,10 +133,10 @@ def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
 
 def _numbers_are_ids(with_rows: list[tuple[str, int]], contents: Contents) -> bool:
     """See `ParquetRows.has_index_of_ids`."""
-    from kestrel.io.lake.pinning import ParquetRows, PinnedFile, matrix_suffix
+    from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 
     files = [(store.head(path), first_id) for path, first_id in with_rows]
-    tables = [(file, first_id) for file, first_id in files if file and not matrix_suffix(file)]
+    tables = [(file, first_id) for file, first_id in files if file and not listing.matrix_suffix(file)]
     indexed = [
         ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(first_id)
         for file, first_id in tables

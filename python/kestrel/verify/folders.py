@@ -16,7 +16,8 @@ import pyarrow.parquet as pq
 
 from kestrel.core.options import SCORINGS
 from kestrel.errors import InputError, NotFoundError, WrongResultError
-from kestrel.io import kept_files, keys
+from kestrel.io import file_order, kept_files, keys
+from kestrel.io.columns import find, in_order_of
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
@@ -58,6 +59,8 @@ class _RowGroups:
     id_type: pa.DataType | None
     #: Where rows are numbered in place of ids, the number of the first.
     first_id: int | None = None
+    #: Where rows are numbered, the column that holds their key, if any does.
+    key: str | None = None
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         with _open(self.path) as file:
@@ -92,16 +95,18 @@ class _KeptValues:
         piece, stored = self.piece, _schema(self.piece.path).names
         # A folder's name, such as day=2026-03-01, stands for a column that the file lacks.
         folders = partition_values(str(piece.path))
-        if absent := [name for name in self.names if name not in stored and name not in folders]:
+        names = [find(name, stored, str(piece.path)) for name in self.names]
+        names = [name if name in stored else find(name, folders, str(piece.path)) for name in names]
+        if absent := [name for name in names if name not in stored and name not in folders]:
             raise WrongResultError(f"{piece.path} has no column {absent[0]!r}, which the result keeps")
         ids = piece.columns[:1] if piece.first_id is None else []
-        wanted = list(dict.fromkeys([*ids, *(name for name in self.names if name in stored)]))
+        wanted = list(dict.fromkeys([*ids, *(name for name in names if name in stored)]))
         for batch in dataclasses.replace(piece, columns=wanted).batches():
             # A key may itself be called "id", like the row numbers before it, so columns go by position.
             own = dict(zip(wanted, batch.columns[not ids :], strict=True))
             values = [
                 own[name] if name in own else pa.repeat(pa.scalar(folders[name], pa.string()), len(batch))
-                for name in self.names
+                for name in names
             ]
             yield pa.record_batch([batch.column(0), *values], ["id", *self.names])
 
@@ -158,6 +163,7 @@ def check_folder(
     effort: Effort,
     columns: Sequence[str] = ("id", "vector"),
     queries: Sequence[str | os.PathLike] = (),
+    trusted_order: file_order.Trust = "none",
 ) -> Verdict:
     """Without `k`, the lists' own length is taken for it, unless `out` has a report.
 
@@ -181,12 +187,21 @@ def check_folder(
             f"{out} was made {'with queries; give the same' if claims.has_queries else 'without queries; leave out'} --queries"
         )
     claims = dataclasses.replace(claims, has_queries=bool(queries))
+    if "," in columns[1]:
+        features = in_order_of(
+            report.get("features", ()), columns[1].split(","), "the result", "--vector-column"
+        )
+        columns = columns[0], ",".join(features)
     points, asked = (_pieces(paths, list(columns)) for paths in files)
+    for paths, given, pieces in zip(files, (inputs, queries), (points, asked), strict=True):
+        # Each batch is numbered by itself, so only the order within one matters.
+        if len(report.get("batches", ())) < 2:
+            _refuse_inversion(paths, pieces, trusted_order, len(paths) == len(given))
     if "batches" in report and any(isinstance(p, _RowGroups) and p.first_id is not None for p in points):
-        points = _numbered_as_batches(inputs, columns, len(report["batches"]), claims.metric)
+        points = _numbered_as_batches(inputs, Reading(*columns, True, claims.metric, trusted_order), report)
     _check_id_types(points + asked, results, bool(report))
     for pieces in (points, asked):
-        _refuse_repeated_keys(pieces, columns[0])
+        _refuse_repeated_keys(pieces)
     rows = asked or points
     points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
     verdict = check(points, results, claims, effort, spread_on_threads, asked)
@@ -228,35 +243,51 @@ def _kept_sources(rows: list[Piece], id_column: str, names: list[str], report: d
             raise WrongResultError("the result keeps columns, but the input is not all Parquet, and has none")
         return {}
     schema, sources = _schema(rows[0].path), {}
-    if id_column in schema.names and is_key(schema.field(id_column).type):
-        sources[KEY_NAME if id_column in RESERVED_NAMES else id_column] = id_column
+    key_name = KEY_NAME if id_column in RESERVED_NAMES else id_column
+    # A dataset that was begun before a column `ID` counted as a key goes on without it.
+    if rows[0].key == id_column or (rows[0].key and ("batches" not in report or key_name in names)):
+        sources[key_name] = id_column
     known = {*report.get("kept", ()), *schema.names, *sources}
     return {name: sources.get(name, name) for name in [*(sources if report else ()), *names] if name in known}
 
 
-def _numbered_as_batches(
-    inputs: Sequence[str | os.PathLike], columns: Sequence[str], count: int, metric: str
-) -> list[Piece]:
-    """The pieces of an export's input, with the row numbers that `ingest` gave to each of `count` batches."""
-    if count not in (1, len(inputs)):
+def _numbered_as_batches(inputs: Sequence[str | os.PathLike], reading: Reading, report: dict) -> list[Piece]:
+    """The pieces of an export's input, with the row numbers that `ingest` gave to each of the report's batches."""
+    if (count := len(report["batches"])) not in (1, len(inputs)):
         raise InputError(f"the job numbered the rows of {count} batches; give one file or folder for each")
     pieces = []
     for paths in [inputs] if count == 1 else ([path] for path in inputs):
-        source = open_files(paths, Reading(*columns, round_float64=True, metric=metric))
-        first_id = kept_files.first_row_number(kept_files.with_keys(source.points.validate(), source.kept))
-        pieces += _pieces(local_files(paths), list(columns), first_id=first_id * source.is_numbered)
+        source = open_files(paths, reading)
+        is_keyless = source.was_numbered() and KEY_NAME not in report.get("kept", ())
+        digest = kept_files.with_keys(source.points.validate(), None if is_keyless else source.kept)
+        first_id = kept_files.first_row_number(digest)
+        pieces += _pieces(local_files(paths), list(reading[:2]), first_id=first_id * source.is_numbered)
     return pieces
 
 
-def _refuse_repeated_keys(pieces: list[Piece], id_column: str) -> None:
+def _refuse_inversion(
+    files: list[str], pieces: list[Piece], trust: file_order.Trust, is_each_named: bool
+) -> None:
+    """Refuses the order of files that a job refuses, since only the user can say how their rows were numbered."""
+    filled = {piece.path for piece in pieces if piece.rows}
+    inversion = file_order.find_inversion(
+        (file for file in files if Path(file) in filled), trust, is_each_named
+    )
+    if inversion and any(
+        piece.rows and (isinstance(piece, _MatrixRows) or (piece.first_id is not None and not piece.key))
+        for piece in pieces
+    ):
+        raise inversion.refusal()
+
+
+def _refuse_repeated_keys(pieces: list[Piece]) -> None:
     """An earlier release searched such rows, and made each its own neighbour."""
 
     def read() -> Iterator[tuple[str, pa.Array]]:
         for piece in pieces:
-            is_numbered = isinstance(piece, _RowGroups) and piece.first_id is not None
-            if is_numbered and piece.rows and id_column in _schema(piece.path).names:
+            if isinstance(piece, _RowGroups) and piece.key and piece.rows:
                 yield from (
-                    (str(piece.path), batch[1]) for batch in _KeptValues(piece, [id_column]).batches()
+                    (str(piece.path), batch[1]) for batch in _KeptValues(piece, [piece.key]).batches()
                 )
 
     if repeat := keys.find_repeat(read, sum(piece.rows for piece in pieces)):
@@ -354,13 +385,15 @@ def _parquet_pieces(
 ) -> Iterator[Piece]:
     with _open(path) as file:
         schema = file.schema_arrow
-        # Only an input can be without integer ids.
-        is_numbered = not optional and (
-            is_key(schema.field(columns[0]).type) if columns[0] in schema.names else columns[0] == "id"
-        )
-        columns = columns[is_numbered:]
-        if columns[-1] not in file.schema_arrow.names:
+        if columns[-1] not in schema.names:
             columns = [*columns[:-1], *columns[-1].split(",")]
+        # Only an input can spell its columns otherwise, or be without integer ids.
+        is_numbered, key = False, None
+        if not optional:
+            columns = [find(name, schema.names, "it", columns) for name in columns]
+            key = columns[0] if columns[0] in schema.names and is_key(schema.field(columns[0]).type) else None
+            is_numbered = bool(key) or (columns[0] == "id" and "id" not in schema.names)
+        columns = columns[is_numbered:]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")
         columns = columns + [name for name in optional if name in file.schema_arrow.names]
@@ -374,5 +407,7 @@ def _parquet_pieces(
     for group, size in enumerate(sizes):
         groups, rows = [*groups, group], rows + size
         if rows >= _PIECE_ROWS or group == len(sizes) - 1:
-            yield _RowGroups(path, groups, columns, rows, *((None, first_id) if is_numbered else (id_type,)))
+            yield _RowGroups(
+                path, groups, columns, rows, *((None, first_id, key) if is_numbered else (id_type,))
+            )
             groups, rows, first_id = [], 0, first_id + rows

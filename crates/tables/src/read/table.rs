@@ -70,7 +70,9 @@ impl Table {
             Origin::Memory(bytes) => ParquetMetaDataReader::new().parse_and_finish(bytes)?,
         };
         let schema = metadata.file_metadata().schema_descr();
-        let (id_source, ids, id_type) = match only_leaf(schema, "id", &options.id_column) {
+        let asked: Vec<_> = options.vector_column.split(',').chain([&options.id_column[..]]).collect();
+        let id_column = spelling(schema, "id", &options.id_column, &asked)?;
+        let (id_source, ids, id_type) = match only_leaf(schema, "id", id_column) {
             Err(_) if options.may_number_rows && options.id_column == "id" => {
                 (IdSource::Numbered, None, IdType::UINT64)
             }
@@ -80,12 +82,13 @@ impl Table {
             leaf => {
                 let leaf = leaf?;
                 let id_type = leaf.and_then(|leaf| integer_type(&schema.column(leaf)));
-                (IdSource::Column, leaf, id_type.ok_or_else(|| Problem::IdType(options.id_column.clone()))?)
+                (IdSource::Column, leaf, id_type.ok_or_else(|| Problem::IdType(id_column.into()))?)
             }
         };
         let names = &options.vector_column;
         let has_lists = !names.contains(',') || only_leaf(schema, "vector", names).is_ok();
         let leaf = |name: &str| {
+            let name = spelling(schema, "vector", name, &asked)?;
             let leaf = only_leaf(schema, "vector", name)?;
             let element = if has_lists { element_of_list } else { element_of_feature };
             let problem = if has_lists { Problem::VectorType } else { Problem::FeatureType };
@@ -226,6 +229,32 @@ impl Table {
             Some((id, row)) => Err(Problem::NegativeId { row, id }),
             None => Ok(()),
         }
+    }
+}
+
+/// The file's own spelling of `name`, or `name` if it has none. The rule is that of `kestrel.io.columns.find`:
+/// the exact name wins, and else letter case and outer spaces do not count, unless they tell two `asked` names apart.
+fn spelling<'a>(
+    schema: &'a SchemaDescriptor,
+    role: &'static str,
+    name: &'a str,
+    asked: &[&str],
+) -> Result<&'a str, Problem> {
+    let mut names = schema.root_schema().get_fields().iter().map(|field| field.name());
+    if names.clone().any(|own| own == name) {
+        return Ok(name);
+    }
+    let fold = |text: &str| text.trim_start_matches('\u{feff}').trim().to_lowercase();
+    let folded = fold(name);
+    if asked.iter().any(|&other| other != name && fold(other) == folded) {
+        return Ok(name);
+    }
+    let mut next = || names.find(|own| fold(own) == folded);
+    match (next(), next()) {
+        (Some(first), Some(second)) => {
+            Err(Problem::Ambiguous { role, name: name.into(), found: format!("{first:?} or {second:?}") })
+        }
+        (only, _) => Ok(only.unwrap_or(name)),
     }
 }
 

@@ -28,7 +28,16 @@ _HOLDER_BYTES = 80
 #: How long each holder has to say that it has lost a file.
 _LAST_LOOK_SECONDS = 5.0
 #: What the job's record leaves out of the report.
-_DETAILS = ("timeline", "faults", "kinds", "rounds", "batches", "batch_folders", "duplicate_groups")
+_DETAILS = (
+    "timeline",
+    "faults",
+    "kinds",
+    "rounds",
+    "batches",
+    "batch_folders",
+    "features",
+    "duplicate_groups",
+)
 
 
 def wait_at_the_gate(context: Context) -> None:

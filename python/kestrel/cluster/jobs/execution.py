@@ -249,6 +249,8 @@ class Execution:
             "id_type": _native.common_id_type([batch.id_type for batch in snapshot.batches]),
             "coordinator": self._context.node.name,
         }
+        if features := next((batch.features for batch in snapshot.batches if batch.features), None):
+            report["features"] = list(features)
         result = Result(job.id, job.dataset, job.folder, snapshot.points, job.spec["k"], snapshot.revision)
         writes = commit_writes(job, result, files, report, request_bytes_max(self._context.config))
         labels.store_label(self._detector.store, self._etcd, job.folder, writes)

@@ -9,7 +9,7 @@ from kestrel import _native
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Session
-from kestrel.cluster.storage import catalog, datasets, gate, keys, labels
+from kestrel.cluster.storage import catalog, datasets, features, gate, keys, labels
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
@@ -37,6 +37,8 @@ class _Repeats:
 
     def __init__(self, dataset: str, source: Source, kept: kept_files.KeptFiles, digest: str):
         self._dataset, self._source, self._kept, self._digest = dataset, source, kept, digest
+        #: Whether the rows have ids of their own, which a batch of an earlier release may lack.
+        self.has_ids = not (source.is_numbered or kept.key)
         self._digests: dict[str, str] = {}
 
     def digest_under(self, key: str) -> str:
@@ -57,12 +59,15 @@ class _Repeats:
             return self._digest, [none_added]
         kept, points = self._kept, self._source.points
         alike = [batch for batch in batches if batch.kept == kept.types and batch.points == points.rows]
-        if self._source.was_numbered:
+        if self.has_ids:
             # Rows' numbers have always had the engine's type, so a batch of any other came with its own ids.
             alike = [batch for batch in alike if batch.id_type == ENGINE_ID_TYPE]
-            numbered = alike and kept_files.numbered_digest(points)
-            for batch in (batch for batch in alike if batch.digest == numbered):
-                raise self._conflict(batch, "without their ids")
+            numbered = alike and kept_files.numbered_digest(points, self._source.first_id)
+            for batch in alike:
+                if batch.digest == numbered or (
+                    batch.keyed_digest and batch.keyed_digest == self.digest_under("")
+                ):
+                    raise self._conflict(batch, "without their ids")
             return self._digest, []
         same = [
             batch
@@ -99,6 +104,8 @@ class _Offer(NamedTuple):
     keyed_digest: str
     #: None for rows with ids of their own.
     repeats: _Repeats | None
+    #: See `Source`.
+    features: tuple[str, ...]
 
     def remake(self, file: DurableFile, files: list[DurableFile]) -> _native.Blob | bytes:
         """What this input would have put in one of the `files` of a batch of the same points."""
@@ -128,20 +135,51 @@ def ingest(
     offer = None
     with contextlib.ExitStack() as stack:
         for _ in range(_ATTEMPTS):
+            if not offer:
+                matched = _matched(etcd, dataset, source)
             with Session(etcd, _LEASE_SECONDS) as session:
-                upload = Upload(config, session, dataset, source.points)
+                upload = Upload(config, session, dataset, matched.points)
                 try:
                     # Announced before the slow validation, so that slices sent together learn of each other.
                     upload.announce()
-                    offer = offer or _validated(etcd, dataset, name, source, stack)
+                    offer = offer or _validated(etcd, dataset, name, matched, stack)
                     acknowledgement = _add(config, etcd, offer, upload, progress)
                 except FolderLost:
+                    continue
+                except features.Overtaken:
+                    offer = None
                     continue
             catalog.confirm_sealed(etcd, acknowledgement.batch.folder)
             # Once more, since the catalog may have been replaced while this call or its hosts stood still.
             gate.wait(config, etcd, etcd.patience)
             return acknowledgement
     raise UnavailableError("the ingest kept losing touch with etcd, and added nothing; run it again")
+
+
+def _matched(etcd: Etcd, dataset: str, source: Source) -> Source:
+    """The input as the dataset holds its batches: with the features in their order, and a key only if they have it."""
+    known = features.of_dataset(etcd, dataset).names if source.features else ()
+    matched = source.matched_to(known, f"dataset {dataset}", "this batch")
+    if matched is source and not (source.kept and source.kept.key and source.was_numbered()):
+        return source
+    batches, _ = datasets.batches_so_far(etcd, dataset)
+
+    def with_key_as_stored(each: Source) -> Source:
+        # A dataset that was begun before a column `ID` counted as a key goes on without it.
+        is_keyless = batches and each.kept and each.kept.key and each.kept.key not in batches[0].kept
+        return each._replace(kept=each.kept.without_key()) if is_keyless and each.was_numbered() else each
+
+    # A batch without names was stored as it came. In another order its repeat would pass for new points.
+    unnamed = [batch for batch in batches if not batch.features and batch.points == source.points.rows]
+    if unnamed and matched is not source:
+        with contextlib.ExitStack() as stack:
+            digest = _validated(etcd, dataset, None, with_key_as_stored(source), stack).digest
+        for batch in (batch for batch in unnamed if batch.digest == digest):
+            raise ConflictError(
+                f"these points are already batch {batch.name} of dataset {dataset}, which holds their features in "
+                f"another order than the dataset's; `kestrel drop {dataset} {batch.name}`, and ingest them again"
+            )
+    return with_key_as_stored(matched)
 
 
 def _validated(
@@ -151,13 +189,24 @@ def _validated(
     id_offset = kept_files.first_row_number(digest) if source.is_numbered else 0
     kept = stack.enter_context(kept_files.spooled(source.kept, id_offset))
     repeats, keyed_digest = None, ""
-    if source.is_numbered or kept.key or source.was_numbered:
+    if source.is_numbered or kept.key or source.was_numbered():
         repeats = _Repeats(dataset, source, kept, digest)
-        keyed_digest = "" if source.was_numbered else repeats.digest_under(kept.key)
+        keyed_digest = "" if repeats.has_ids else repeats.digest_under(kept.key)
         digest, _ = repeats.look(etcd)
     source.points.check_unchanged()
     _native.failpoint("ingest.before_upload")
-    return _Offer(dataset, name, digest, source.points, kept, id_offset, points_digest, keyed_digest, repeats)
+    return _Offer(
+        dataset,
+        name,
+        digest,
+        source.points,
+        kept,
+        id_offset,
+        points_digest,
+        keyed_digest,
+        repeats,
+        source.features,
+    )
 
 
 def _add(
@@ -181,7 +230,8 @@ def _add(
                 raise InputError(
                     "the points changed while they were stored; start again once nothing writes to them"
                 )
-        except InputError as error:
+            named = features.for_batch(etcd, dataset, offer.features)
+        except (InputError, features.Overtaken) as error:
             # A refusal says that nothing was added, but an unanswered record may yet land.
             raise unanswered or error from None
         name = offer.name or datasets.default_name(offer.digest)
@@ -201,6 +251,7 @@ def _add(
             metric=points.metric,
             key=offer.kept.key,
             keyed_digest=offer.keyed_digest,
+            features=named.names,
         )
         manifest = Manifest(f"batch {name} of dataset {dataset}", files)
         gate.wait(config, etcd, etcd.patience)
@@ -215,7 +266,7 @@ def _add(
             offer = offer._replace(digest=digest)
             continue
         try:
-            if room.record(etcd, batch, manifest, [*upload.holders_stay(), *no_rival]):
+            if room.record(etcd, batch, manifest, [*upload.holders_stay(), *no_rival, *named.conditions]):
                 labels.store_marks(config.store_client(), etcd, upload.folder, manifest)
                 _native.failpoint("ingest.after_record")
                 return Acknowledgement(batch, is_new=True)

@@ -119,6 +119,8 @@ class Batch(_Record):
     key: str | None = None
     #: Where rows are numbered, with a key or without, `digest` depends on their order. This one does not.
     keyed_digest: str = ""
+    #: The name of each coordinate. Empty if neither its input nor its dataset had any. See `features`.
+    features: tuple[str, ...] = ()
 
     @classmethod
     def is_garbled(cls, value: dict) -> bool:

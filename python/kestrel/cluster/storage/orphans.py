@@ -20,7 +20,7 @@ from kestrel._native import StoreError
 from kestrel.cluster import membership
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
-from kestrel.cluster.storage import catalog, datasets, keys, twins
+from kestrel.cluster.storage import catalog, datasets, features, keys, twins
 from kestrel.cluster.storage.failures import explain, is_loss
 from kestrel.cluster.storage.labels import batch_in, job_in
 from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, Result
@@ -28,6 +28,7 @@ from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.files import sync, sync_folders_above
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+from kestrel.io.columns import line_up
 
 
 @dataclass(frozen=True)
@@ -146,9 +147,11 @@ def _adopt_batch(
         raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
     datasets.drop_exactly(etcd, dataset, conflicts)
     room = datasets.admit(etcd, dataset, batch.name, batch.digest, batch.dim, batch.metric, batch.kept)
-    if isinstance(room, Batch):
+    known = features.of_dataset(etcd, dataset)
+    if isinstance(room, Batch) or not line_up(known.names, batch.features):
         raise _overtaken(manifest)
     when, then = room.clauses(batch, manifest)
+    when += known.conditions if batch.features else []
     _record(etcd, folder, manifest, when, [*then, Put(keys.adopted(dataset), folder)])
     names = ", ".join(conflict.name for conflict in conflicts)
     return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
@@ -332,6 +335,7 @@ def _down(config: Config, members: dict[str, membership.Member]) -> str:
 def _excludes(one: Batch, other: Batch) -> bool:
     """Whether one dataset cannot have both."""
     is_alike = (one.dim, one.metric, one.kept) == (other.dim, other.metric, other.kept)
+    is_alike = is_alike and line_up(one.features, other.features)
     return one.name == other.name or one.digest == other.digest or not is_alike
 
 

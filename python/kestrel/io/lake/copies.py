@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import REPORT_NAME
 from kestrel.errors import InputError, NotFoundError, WrongResultError
+from kestrel.io.file_order import TableFile
 from kestrel.io.lake import integrity, listing, manifest, store
 from kestrel.io.lake.contents import Contents
 
@@ -102,7 +103,9 @@ def _is_plain(path: str | os.PathLike) -> bool:
     return not any(os.path.exists(f"{text}/{log}") for log in ("_delta_log", "metadata/version-hint.text"))
 
 
-def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str], spool: Path) -> list[Path]:
+def _copy_input(
+    pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str], spool: Path
+) -> list[str | Path]:
     import pyarrow.parquet as pq
 
     from kestrel.io.lake import pinning
@@ -116,14 +119,12 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
             return _copy(file.object, target, file.blocks)
         if not (live := pinning.ParquetRows(file)).rows:
             return None
-        ids = [id_column] if live.has_ids(id_column) else []
-        live.require(vector_columns, "vector")
+        ids = [live.spelling(id_column)] if live.has_ids(id_column, vector_columns) else []
+        live.require(vector_columns, "vector", [id_column, *vector_columns])
         # `verify` asks for a key by the name that a result gives it.
         live.require_kept([name for name in keep if name not in ("id", "key") or name in live.schema.names])
-        others = [
-            name for name in [*vector_columns, *keep] if name != id_column and name in live.schema.names
-        ]
-        names = list(dict.fromkeys(ids + others))
+        others = [live.spelling(name) for name in [*vector_columns, *keep] if name != id_column]
+        names = list(dict.fromkeys(ids + [name for name in others if name in live.schema.names]))
         target.parent.mkdir(parents=True, exist_ok=True)
         with contextlib.ExitStack() as stack:
             writer = None
@@ -141,7 +142,7 @@ def _copy_input(pinned: PinnedPath, columns: Sequence[str], keep: Sequence[str],
     files = [file.checked_by(contents) for file in pinned.files]
     if not (copies := list(filter(None, in_parallel(copy, files)))):
         raise InputError(f"{pinned.name} has no rows; give at least one point")
-    return copies
+    return [TableFile(copy) for copy in copies] if pinned.is_table else copies
 
 
 def _copy(found: store.Object, target: Path, blocks: bytes | None = None) -> Path:

@@ -97,6 +97,14 @@ def refuse_repeats(urls: Iterable[str]) -> None:
         seen[file] = url
 
 
+def matrix_suffix(file: store.Object) -> str | None:
+    """The suffix of its format, if it is a matrix. Like the engine, this knows .npy under another name."""
+    suffix = os.path.splitext(file.url)[1].lower()
+    if suffix in SUFFIXES:
+        return suffix if suffix in MATRIX_SUFFIXES else None
+    return ".npy" if store.read(file, 0, 6) == b"\x93NUMPY" else None
+
+
 def partition_values(url: str) -> dict[str, str | None]:
     """The columns that the names of a plain file's folders give, such as `day=2026-03-01`."""
     text = store.locate(url).encode(errors="surrogateescape").decode(errors="backslashreplace")

@@ -19,6 +19,7 @@ import xxhash
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError, NotFoundError
+from kestrel.io.columns import find
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
@@ -97,14 +98,6 @@ def _pin_table(table: tables.TableSnapshot) -> PinnedPath:
     return PinnedPath(table.name, files, is_table=True)
 
 
-def matrix_suffix(file: store.Object) -> str | None:
-    """The suffix of its format, if it is a matrix. Like the engine, this knows .npy under another name."""
-    suffix = os.path.splitext(file.url)[1].lower()
-    if suffix in listing.SUFFIXES:
-        return suffix if suffix in listing.MATRIX_SUFFIXES else None
-    return ".npy" if store.read(file, 0, 6) == b"\x93NUMPY" else None
-
-
 class ParquetRows:
     """The live rows of a pinned Parquet file, under the names that its table gives the columns.
 
@@ -125,6 +118,7 @@ class ParquetRows:
             if self._edges[-1] != self._file.metadata.num_rows:
                 raise OSError("its row groups do not add up")
         found = _fields(self._file.schema_arrow, pinned.columns)
+        self._names = list(found)
         self._stored = {name: fields[0] for name, fields in found.items() if len(fields) == 1}
         self._ambiguous = {name: fields for name, fields in found.items() if len(fields) > 1}
         partition = pinned.partition
@@ -141,29 +135,36 @@ class ParquetRows:
         #: Those columns, and its partition's.
         self.schema = pa.schema(self.types | {name: value.type for name, value in self._constants.items()})
 
-    def require(self, names: Sequence[str], role: str) -> None:
+    def spelling(self, name: str, asked: Sequence[str] = ()) -> str:
+        """What the file, its table or its partition calls that column. See `columns.find`."""
+        own = find(name, self._names, self._url, asked)
+        return own if own in self._names else find(name, self._constants, self._url, asked)
+
+    def require(self, names: Sequence[str], role: str, asked: Sequence[str] = ()) -> None:
         """Raises `InputError` unless the file holds these columns, which the option for `role` named."""
+        names = [self.spelling(name, asked) for name in names]
         self.refuse_ambiguous(names)
         if absent := [name for name in names if name not in self.types]:
             raise InputError(
                 f"{self._url} has no column {absent[0]!r}, only {list(self.types)}; set --{role}-column"
             )
 
-    def has_ids(self, name: str) -> bool:
+    def has_ids(self, name: str, asked: Sequence[str] = ()) -> bool:
         """False if its rows are to be numbered, as they are only if the column `id` is neither in it nor in its table."""
-        self.refuse_ambiguous([name])
-        if name != "id" or name in self.types:
-            self.require([name], "id")
+        self.refuse_ambiguous([own := self.spelling(name, asked)])
+        if name != "id" or own in self.types:
+            self.require([name], "id", asked)
             return True
-        if name in (self._pinned.columns or ()):
+        if own in (self._pinned.columns or ()):
             raise InputError(
-                f"{self._url} lacks its table's column 'id', which is a partition or was added later; "
+                f"{self._url} lacks its table's column {own!r}, which is a partition or was added later; "
                 "rewrite the file, or set --id-column"
             )
         return False
 
     def require_kept(self, names: Sequence[str]) -> None:
         """The same for columns to keep, which may also be its partition's, and whose values must be readable."""
+        names = list(map(self.spelling, names))
         self.refuse_ambiguous(names)
         if absent := [name for name in names if name not in self.schema.names]:
             raise InputError(
@@ -209,7 +210,8 @@ class ParquetRows:
         Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
         """
         self.refuse_ambiguous(["id"])
-        ids = range_indexes(self._file.schema_arrow).get("id")
+        indexes = range_indexes(self._file.schema_arrow)
+        ids = indexes.get(find("id", indexes, self._url))
         if ids is not None and ids != range(first_id, first_id + self.rows):
             raise InputError(
                 f"{self._url} has its ids as a pandas index that was not stored; write it with index=True"
@@ -232,7 +234,8 @@ class ParquetRows:
     ) -> Iterator[pa.RecordBatch]:
         """These columns of the live rows from `start` up to `stop`. Only their row groups are read, each from its beginning."""
         is_to_end, start, stop = stop == self.rows, self.position(start), self.position(stop - 1) + 1
-        stored = list(dict.fromkeys(self._stored[name].name for name in names if name in self._stored))
+        own = list(map(self.spelling, names))
+        stored = list(dict.fromkeys(self._stored[name].name for name in own if name in self._stored))
         for group, (at, end) in enumerate(itertools.pairwise(self._edges)):
             if max(at, start) >= min(end, stop):
                 continue
@@ -241,7 +244,9 @@ class ParquetRows:
                 for batch in self._file.iter_batches(rows, [group], stored, use_threads=False):
                     first, last = max(at, start), min(at + len(batch), stop)
                     if first < last:
-                        yield self._live(batch.slice(first - at, last - first), names, first)
+                        yield self._live(batch.slice(first - at, last - first), own, first).rename_columns(
+                            names
+                        )
                     if (at := at + len(batch)) >= stop and not is_to_end:
                         return
                 # The library passes over a page whose header is damaged, and every later row then moves up.
@@ -252,7 +257,7 @@ class ParquetRows:
         """Of the bytes in which the file holds any of these columns."""
         digest, stored = (
             xxhash.xxh3_128(),
-            [self._stored[name].name for name in names if name in self._stored],
+            [self._stored[name].name for name in map(self.spelling, names) if name in self._stored],
         )
         for group in range(self._file.num_row_groups):
             for chunk in self._chunks(group, stored):

@@ -1,0 +1,100 @@
+"""Which column of a table a name stands for, which columns are features, and how two inputs' features line up."""
+
+import re
+from collections.abc import Iterable, Sequence
+
+from kestrel.errors import InputError
+
+#: The names that pandas and Polars make up for an index that was saved without one.
+_SAVED_INDEX = re.compile(r"__index_level_\d+__|unnamed: ?0(\.\d+)?|")
+#: The names of things that get numbered. They tell `userid` from `paid`, and `card_number` from `atomic_number`.
+_NUMBERED = (
+    "row|record|line|serial|obs|sample|item|product|order|event|session|device|"
+    "user|customer|client|member|account|card|merchant|transaction|txn"
+)
+#: Names that usually hold an id or a row's number, as `_words` spells them.
+_LIKE_AN_ID = re.compile(
+    rf"""(   (.*_)?(id|ids|uid|uuid|guid|idx|pk|identifier)
+           | id_\D.*
+           | index | row | level_\d+
+           | ({_NUMBERED})_?(id|no|nr|num|number|key|index)
+         )(_(x|y|left|right|[1-9]))?   # What a join or a repeated header appends.
+    """,
+    re.VERBOSE,
+)
+#: A message lists this many names at most.
+_NAMES_SHOWN = 8
+
+
+def fold(name: str) -> str:
+    """A name without its letter case, outer spaces or byte order mark."""
+    return name.lstrip("\ufeff").strip().lower()
+
+
+def find(name: str, among: Iterable[str], owner: str, asked: Iterable[str] = ()) -> str:
+    """Returns the spelling that `name` has `among` the columns of `owner`, or `name` if it is not there.
+
+    The exact name wins. Else names are compared as `fold` gives them, unless that would confuse `name` with another
+    that is `asked` for. Raises `InputError` if several then match. The engine's reader of Parquet has the same rule.
+    """
+    among, folded = list(among), fold(name)
+    if name in among or any(other != name and fold(other) == folded for other in asked):
+        return name
+    found = [own for own in among if fold(own) == folded]
+    if len(found) > 1:
+        raise InputError(
+            f"{owner} may have column {name!r} as {found[0]!r} or {found[1]!r}; name the right one, or rename them"
+        )
+    return found[0] if found else name
+
+
+def is_saved_index(name: str) -> bool:
+    """Whether a library gives this name to an index that it has saved."""
+    return bool(_SAVED_INDEX.fullmatch(fold(name)))
+
+
+def refuse_ids_among(features: Sequence[str]) -> None:
+    """Raises `InputError` if any of these columns, which the user did not choose, looks like an id or an index."""
+    if suspects := [name for name in features if is_saved_index(name) or _LIKE_AN_ID.fullmatch(_words(name))]:
+        raise InputError(
+            f"the input has {_listed(suspects)}, which may be an id or an index and not a feature; drop it, "
+            "name it in id_column or keep, or list all the features in vector_column"
+        )
+
+
+def in_order_of(known: Sequence[str], own: Sequence[str], knower: str, owner: str) -> tuple[str, ...]:
+    """Returns the features that `owner` has, as it spells them, in the order in which `knower` has them.
+
+    Raises `InputError` unless both have the same. If either has no names, features go by position.
+    """
+    if not known or not own or tuple(known) == tuple(own):
+        return tuple(own)
+    ordered = tuple(find(name, own, owner, known) for name in known)
+    if sorted(ordered) == sorted(own):
+        return ordered
+    absent = [name for name, found in zip(known, ordered, strict=True) if found not in own]
+    extra = [name for name in own if name not in ordered]
+    sides = (knower, absent), (owner, extra)
+    only = " and ".join(f"only {side} has {_listed(names)}" for side, names in sides if names)
+    raise InputError(
+        f"features are matched by name, and {only or 'one is named twice'}; give {owner} the features of {knower}"
+    )
+
+
+def line_up(first: Sequence[str], second: Sequence[str]) -> bool:
+    """Whether vectors with these features can be compared as they are."""
+    try:
+        return in_order_of(first, second, "one", "another") == tuple(second)
+    except InputError:
+        return False
+
+
+def _words(name: str) -> str:
+    """Spells `CardID`, `cardId` and `card id` alike, as `card_id`."""
+    spaced = re.sub(r"(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z]{2})(?=Id\b)", " ", name)
+    return "_".join(re.findall(r"[^\W_]+", spaced.lower()))
+
+
+def _listed(names: Sequence[str]) -> str:
+    more = f" and {len(names) - _NAMES_SHOWN:,} more" if len(names) > _NAMES_SHOWN else ""
+    return ", ".join(map(repr, names[:_NAMES_SHOWN])) + more
