@@ -42,6 +42,36 @@ def as_workers_read(path, **reading) -> pa.Table:
     return pa.concat_tables(shards).sort_by("id")
 
 
+@pytest.mark.parametrize("metric", ["euclidean", "cosine"])
+def test_queries_are_matched_by_name(contain, metric):
+    queries = FRAME[100:][["age", "amount", "risk", "hour"]].rename(columns={"age": "AGE", "hour": " Hour"})
+    expected = answer(VALUES[:100], queries=VALUES[100:], metric=metric)
+    assert answer(contain(FRAME[:100]), queries=contain(queries), metric=metric) == expected
+
+
+def test_reordered_queries_keep_their_keys_and_columns():
+    queries = FRAME[100:][NAMES[::-1]].assign(ID=[f"q{n}" for n in range(20)], city="Oslo")
+    found = kestrel.knn(FRAME[:100], 3, queries=queries, keep="city")
+    assert found.report["digest"] == answer(VALUES[:100], queries=VALUES[100:])
+    assert found.kept.to_pydict() == {"key": list(queries["ID"]), "city": ["Oslo"] * 20}
+
+
+def test_queries_with_other_features_are_refused_by_name(contain):
+    with pytest.raises(InputError, match="only `points` has 'age' and only `queries` has 'years'"):
+        answer(contain(FRAME), queries=contain(FRAME.rename(columns={"age": "years"})))
+
+
+def test_a_matrix_goes_by_position():
+    assert answer(FRAME, queries=VALUES) == answer(VALUES, queries=FRAME) == answer(VALUES, queries=VALUES)
+
+
+def test_features_that_differ_only_in_case_are_told_apart():
+    frame = FRAME.set_axis(["x", "X", "y", "z"], axis=1)
+    assert answer(frame, queries=frame[["X", "z", "x", "y"]]) == answer(VALUES, queries=VALUES)
+    with pytest.raises(InputError, match="no column 'X'"):
+        answer(frame.drop(columns="X"), vector_column=["x", "X"])
+
+
 @pytest.mark.parametrize("name", ["ID", "Id", " id", "\ufeffid"])
 def test_ids_are_found_in_any_spelling(contain, name):
     assert answer(contain(FRAME.assign(**{name: IDS}))) == answer(VALUES, ids=IDS)
@@ -90,21 +120,11 @@ def test_an_ordinary_name_stays_a_feature(name):
 def test_a_saved_index_is_left_out(tmp_path):
     text = FRAME.set_axis(IDS).to_csv()
     FRAME.set_axis(IDS).to_parquet(tmp_path / "a.parquet")
-    read_again = [
-        pd.read_csv(io.StringIO(text)),
-        pl.read_csv(text.encode()),
-        pl.read_parquet(tmp_path / "a.parquet"),
-    ]
-    assert {answer(frame, round_float64=True) for frame in [f.pipe(as_float32) for f in read_again]} == {
-        answer(VALUES)
-    }
+    for frame in (pd.read_csv(io.StringIO(text)), pl.read_csv(text.encode())):
+        assert answer(frame) == answer(frame[NAMES].to_numpy())
+    assert answer(pl.read_parquet(tmp_path / "a.parquet")) == answer(VALUES)
     with pytest.raises(InputError, match="Unnamed: 0"):
         answer(FRAME.rename(columns={"amount": "Unnamed: 0"}))
-
-
-def as_float32(frame):
-    table = pa.table(frame)
-    return table.cast(pa.schema(f.with_type(pa.float32()) if f.name in NAMES else f for f in table.schema))
 
 
 def test_a_structured_array_may_hold_vectors():

@@ -50,6 +50,7 @@ def knn(
         From 1 to 1,000.
     queries : as `points`, optional
         Each gets its `min(k, n)` nearest points. Nothing is left out, and their ids may overlap the points'.
+        If both have a column for each feature, they must have the same, in any order.
     metric : "euclidean" or "cosine"
         The cosine distance is one minus the cosine of the angle. A zero vector has none, and is refused.
     include_self : bool
@@ -58,7 +59,8 @@ def knn(
     ids, query_ids : array of shape (n,), optional
         Distinct and not negative. A matrix's rows are numbered from 0 without them.
     id_column, vector_column : str
-        The names of a table's columns. `vector_column` may also be a list, with a column for each feature.
+        The names of a table's columns, in any letter case. `vector_column` may also be a list, with a
+        column for each feature. One that looks like an id or an index is a feature only if it is in that list.
     round_float64 : bool
         Round the points and the queries to float32, and give the exact lists of those. Without it, float64 in memory
         is searched with its own values, and in a file, a value that float32 would change is refused.
@@ -101,13 +103,15 @@ def knn(
     }
     reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
     with contextlib.ExitStack() as stack:
-        source, kept, *_ = stack.enter_context(
+        base = stack.enter_context(
             inputs.opened(points, ids, metric=metric, keep=keep if queries is None else (), **reading)
         )
+        source, kept = base.points, base.kept
         if queries is not None:
-            queries, kept, *_ = stack.enter_context(
+            asked = stack.enter_context(
                 inputs.opened(queries, query_ids, metric=metric, keep=keep, **reading)
             )
+            queries, kept, *_ = asked.matched_to(base.features, "`points`", "`queries`")
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
         if options.scores:
             # Scores are computed from the stored rows.
