@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor, wait
 from types import SimpleNamespace
 
@@ -227,17 +228,45 @@ def test_the_job_runs_by_itself_behind_two_proxies_for_all(two_proxies_for_all, 
     runs_by_itself(start(SimpleNamespace(url=two_proxies_for_all), start_cluster, tmp_path, 2))
 
 
-@pytest.mark.parametrize(("dead", "is_advertised"), [(1, False), (2, True), (2, False)])
-def test_one_member_of_the_users_etcd_is_believed_only_if_at_most_one_address_is_silent(
-    start_cluster, tmp_path, dead, is_advertised
-):
-    with three_members(tmp_path, advertise_truly=is_advertised) as urls:
-        listed = [urls[0], urls[0].replace("127.0.0.1", "localhost")][: 3 - dead]
+def assert_refused_at_the_start(listed: list[str], folder) -> None:
+    """By `up`, and by a host that is started on the settings which that has written."""
+    commands = [["up", folder, "--nodes=2", f"--etcd={','.join(listed)}"]]
+    commands.append(["host", "--name=host0", f"--cluster={folder}/cluster.toml"])
+    command = [sys.executable, "-m", "kestrel"]
+    try:
+        for arguments in commands:
+            done = subprocess.run(
+                [*command, *arguments], capture_output=True, text=True, timeout=120, check=False
+            )
+            assert done.returncode == errors.InputError.exit_code
+            assert "only one member of your etcd can be reached" in done.stderr
+    finally:
+        subprocess.run([*command, "down", folder], check=True)
+
+
+@pytest.mark.parametrize(("live", "dead"), [(1, 0), (2, 1), (1, 2)])
+def test_an_etcd_of_three_of_which_one_can_be_reached_is_refused(tmp_path, live, dead):
+    with three_members(tmp_path, advertise_truly=False) as urls:
+        listed = [urls[0], urls[0].replace("127.0.0.1", "localhost")][:live]
         listed += [f"http://127.0.0.1:{free_port()}" for _ in range(dead)]
-        rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
-        refusal = pytest.raises(errors.UnavailableError, match="no second member")
-        with contextlib.nullcontext() if dead == 1 or is_advertised else refusal:
+        assert_refused_at_the_start(listed, tmp_path / "cluster")
+
+
+def test_the_advertised_members_stand_in_for_listed_addresses_that_are_silent(
+    one_url_of_three, start_cluster, tmp_path
+):
+    listed = [one_url_of_three, *(f"http://127.0.0.1:{free_port()}" for _ in range(2))]
+    rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
+    rig.client.ingest("cards", rig.points(100))
+
+
+def test_one_member_is_not_believed_when_the_way_to_the_second_is_lost(start_cluster, tmp_path):
+    with three_members(tmp_path, advertise_truly=False) as urls:
+        with proxies(tmp_path, urls[1:2]) as second:
+            rig = start(SimpleNamespace(url=f"{urls[0]},{second}"), start_cluster, tmp_path, 2)
             rig.client.ingest("cards", rig.points(100))
+        with pytest.raises(errors.UnavailableError, match="no second member"):
+            rig.client.ingest("cards", rig.points(50, 100))
 
 
 def test_an_etcd_that_is_down_to_one_member_needs_no_second(own, start_cluster, tmp_path):
@@ -248,23 +277,20 @@ def test_an_etcd_that_is_down_to_one_member_needs_no_second(own, start_cluster, 
     assert len(rig.client.run("cards", "night", k=2)) == 100
 
 
-def test_a_proxy_that_gives_itself_as_the_only_member_is_not_believed(start_cluster, tmp_path):
+def test_a_proxy_that_gives_itself_as_the_only_member_is_not_believed(tmp_path):
     with three_members(tmp_path) as urls, proxies(tmp_path, urls[:1]) as proxy:
         listed = [proxy, *(f"http://127.0.0.1:{free_port()}" for _ in range(2))]
-        rig = start(SimpleNamespace(url=",".join(listed)), start_cluster, tmp_path, 2)
-        with pytest.raises(errors.UnavailableError, match="no second member"):
-            rig.client.ingest("cards", rig.points(100))
+        assert_refused_at_the_start(listed, tmp_path / "cluster")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="there may be no way to another member")
 def test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone(start_cluster, tmp_path):
-    with three_members(tmp_path, advertise_truly=False) as urls:
+    with three_members(tmp_path) as urls:
         rig = start(SimpleNamespace(url=urls[0]), start_cluster, tmp_path, 2)
         while rig.etcd.put("filler", 0) < 128:
             pass
         rig.client.ingest("cards", rig.points(100), batch="monday")
         raise_created(rig, SimpleNamespace(database=tmp_path / "m0/member/snap/db"), keys.dataset("cards"))
-        with pytest.raises(errors.UnavailableError):
+        with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
             rig.client.ingest("cards", rig.points(50, 100), batch="tuesday")
 
 

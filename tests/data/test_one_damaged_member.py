@@ -7,7 +7,6 @@ import os
 import re
 import signal
 from collections.abc import Iterator
-from types import SimpleNamespace
 
 import pytest
 from kestrel import cli, errors
@@ -381,9 +380,9 @@ def test_hosts_that_were_silent_at_first_are_asked_again_for_a_second_member(sta
 
         def find(etcd: Etcd):
             with silence:  # Which ends with the first search.
-                return seconders.find(etcd)
+                return seconders(etcd)
 
-        etcd.seconders = SimpleNamespace(find=find, are_needless=seconders.are_needless)
+        etcd.seconders = find
         silence.enter_context(silent_supervisors(rig, *rig.config.hosts))
         ingest_tuesday(rig, etcd)
 

@@ -23,6 +23,10 @@ class Garbled(Unknown):
         )
 
 
+class Unseconded(Unknown):
+    """One member of etcd has answered, and no second one could be reached to confirm what it said."""
+
+
 class Inconsistent(UnavailableError):
     """What a member of etcd holds contradicts itself, or the other members."""
 

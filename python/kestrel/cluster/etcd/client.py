@@ -187,6 +187,13 @@ class Etcd:
             client.member_clients = partial(self.find_members, self)
         return client
 
+    def has_only_voter(self, member: object) -> bool:
+        """Whether that member is all of etcd. A proxy may give itself as the only one, but not under a member's id."""
+        with contextlib.suppress(KestrelError):  # A proxy may not pass the question on.
+            members = self.call(self.client.members, idempotent=True)
+            return [voter for voter, _, is_learner in members if not is_learner] == [member]
+        return False
+
     def from_a_sound_member(
         self, read: Callable[[Self], Answer], damage: tuple[type[KestrelError], ...] = (Garbled,)
     ) -> Answer:

@@ -7,13 +7,14 @@ import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
-from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster.config import Config
+from kestrel.cluster.errors import ConfigError, Unseconded
+from kestrel.cluster.etcd import majority
 from kestrel.cluster.etcd.client import PATIENCE_SECONDS, Etcd
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.errors import KestrelError
+from kestrel.errors import KestrelError, UnavailableError
 
 #: The largest request that the cluster's own etcd takes. A commit needs about 48 bytes for each file.
 OWN_REQUEST_BYTES_MAX = 8 << 20
@@ -21,6 +22,8 @@ OWN_REQUEST_BYTES_MAX = 8 << 20
 OUTSIDE_REQUEST_BYTES_MAX = 3 << 19
 #: How long an address has to say which member it leads to.
 _FIND_SECONDS = 5.0
+#: How long a start waits for the user's own etcd, before it goes on without having counted the members.
+_START_SECONDS = 2.0
 
 
 def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | None = None) -> Etcd:
@@ -38,7 +41,7 @@ def connect(config: Config, patience: float = PATIENCE_SECONDS, fence: Fence | N
         etcd = Etcd(_outside_client(config, urls), config.settings.id, patience)
         etcd.member_clients = cache(lambda: [_outside_client(config, [url]) for url in urls])
         etcd.find_members = partial(_find_members, config)
-        etcd.seconders = _Advertised(len(urls)) if len(urls) > 2 else None
+        etcd.seconders = _advertised
         return etcd
     hosts = config.control_hosts
     first = os.getpid() % min(3, len(hosts))  # Spreads clients over the usual members.
@@ -67,39 +70,36 @@ def _find_members(config: Config, etcd: Etcd) -> list[_native.EtcdClient]:
     return found
 
 
-def _is_only_voter(etcd: Etcd, member: object) -> bool:
-    """A proxy may give itself as the only member, but not under the id of one."""
-    members = etcd.call(etcd.client.members, idempotent=True)
-    return [voter for voter, _, is_learner in members if not is_learner] == [member]
+def _advertised(etcd: Etcd) -> Iterable[Etcd]:
+    """The seconders of the user's own etcd: its members at every address that is listed, or that they advertise."""
+    return etcd.with_every_member().each_member()
 
 
-class _Advertised(NamedTuple):
-    """The seconders of the user's own etcd, of whose addresses so many are `listed`."""
-
-    listed: int
-
-    def are_needless(self, etcd: Etcd, member: object, addresses: int) -> bool:
-        """One fault may silence one address. If all the rest lead to one member, there may be no way to another."""
-        with contextlib.suppress(KestrelError):  # A proxy may not pass the question on.
-            return addresses >= self.listed - 1 or _is_only_voter(etcd, member)
-        return False
-
-    def find(self, etcd: Etcd) -> Iterable[Etcd]:
-        return etcd.with_every_member().each_member()
-
-
-class _Relayed(NamedTuple):
+def _relayed(config: Config, etcd: Etcd) -> Iterable[Etcd]:
     """The seconders of the cluster's own etcd: its members as the hosts reach them, so that one cut stops nothing."""
+    from kestrel.cluster.etcd.gateway import relays
 
-    config: Config
+    return relays(config, etcd)
 
-    def are_needless(self, etcd: Etcd, member: object, addresses: int) -> bool:
-        return _is_only_voter(etcd, member)
 
-    def find(self, etcd: Etcd) -> Iterable[Etcd]:
-        from kestrel.cluster.etcd.gateway import relays
+def require_second_member(config: Config) -> None:
+    """Refuses the user's own etcd if it has several members and only one can be reached, since it could confirm no change.
 
-        return relays(self.config, etcd)
+    An etcd that does not answer at all passes, so that a host may start first and wait for it.
+    """
+    if not config.settings.etcd_endpoints:
+        return
+    etcd = connect(config, _START_SECONDS)
+    try:
+        etcd.txn()
+        majority.seconded(etcd, lambda member: member.txn().succeeded, True, "the cluster")
+    except Unseconded:
+        raise ConfigError(
+            "only one member of your etcd can be reached, and a second must confirm each change: list the members' "
+            f"own addresses as etcd_endpoints in {config.path}, or let this machine reach those that they advertise"
+        ) from None
+    except UnavailableError:
+        return
 
 
 def _outside_client(config: Config, urls: list[str]) -> _native.EtcdClient:
@@ -116,7 +116,7 @@ def connect_to(config: Config, hosts: Sequence[str], patience: float, fence: Fen
     """A client of just those members of the cluster's own etcd that run on `hosts`."""
     etcd = connect_urls(config, [config.hosts[name].etcd_url for name in hosts], patience, fence)
     if len(config.control_hosts) > 1:
-        etcd.seconders = _Relayed(config)
+        etcd.seconders = partial(_relayed, config)
     if len(hosts) > 1:
         each = [name for name in config.hosts if name in hosts]
         etcd.member_clients = cache(lambda: [connect_to(config, [name], 0).client for name in each])

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, Generic, Protocol, Self, TypeVar
 
-from kestrel.cluster.errors import Garbled, Unknown
+from kestrel.cluster.errors import Garbled, Unseconded
 from kestrel.errors import KestrelError, UnavailableError
 
 #: Two members cannot outvote each other, but they can agree, or show that one of them is wrong.
@@ -41,14 +41,8 @@ class Ballot:
         return member == self.member
 
 
-class Seconders(Protocol):
-    """Where to turn if just one member has answered."""
-
-    def are_needless(self, etcd: Any, member: object, addresses: int) -> bool:
-        """Whether no second member is to be expected, given that so many addresses have led to this one."""
-
-    def find(self, etcd: Any) -> Iterable[Any]:
-        """Clients like those of `each_member`, which go by other ways."""
+#: Where to turn if just one member has answered. It gives clients like those of `each_member`, which go by other ways.
+Seconders = Callable[[Any], Iterable[Any]]
 
 
 class _HasMembers(Protocol):
@@ -58,6 +52,8 @@ class _HasMembers(Protocol):
     def each_member(self) -> Iterator[Self]: ...
 
     def txn(self) -> object: ...
+
+    def has_only_voter(self, member: object) -> bool: ...
 
 
 Answer = TypeVar("Answer")
@@ -83,7 +79,7 @@ def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> An
 
 
 def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, subject: str) -> Answer | None:
-    """Like `answer`, but it raises `Unknown` rather than take one member's word where a second is to be expected.
+    """Like `answer`, but it raises `Unseconded` rather than take one member's word where a second is to be expected.
 
     All that a damaged member holds may add up, so nothing but another member can show that it has gone its own way.
     """
@@ -100,14 +96,13 @@ def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, sub
         if len(poll.heard.keys() | poll.garbled) >= _SERVERS_MIN and not poll.is_disputed:
             return own
         etcd.txn()  # If etcd is away, this waits for it, or raises.
-        addresses = len(poll.answered.intersection(listed))
-        if not poll.is_disputed and any(seconders.are_needless(etcd, one, addresses) for one in poll.heard):
+        if not poll.is_disputed and any(map(etcd.has_only_voter, poll.heard)):
             return own
         if number < _ROUNDS_MAX:
-            voters = [*listed, *seconders.find(etcd)]
+            voters = [*listed, *seconders(etcd)]
     if poll.is_disputed:
         return None
-    raise Unknown(
+    raise Unseconded(
         f"no second member of etcd answers, and one alone is not believed about {subject}: "
         "let this machine reach the others (see `kestrel status`), and repeat the command"
     )
@@ -120,9 +115,8 @@ class _Poll(Generic[Etcd, Answer]):
         self._read, self._own = read, own
         self._arrived, self._asking = queue.SimpleQueue(), set()
         self.heard: dict[object, Answer] = {}
-        #: The members that could not read a record, and the voters that have given an answer.
+        #: The members that could not read a record.
         self.garbled: set[object] = set()
-        self.answered: set[Etcd] = set()
         self.is_disputed = False
 
     def round(self, voters: list[Etcd], seconds: float) -> Answer | None:
@@ -145,7 +139,6 @@ class _Poll(Generic[Etcd, Answer]):
                     if any(other != member and said == found for other, said in self.heard.items()):
                         return found
                     self.heard[member] = found
-                    self.answered.add(voter)
                     self.is_disputed |= found != self._own
         return None
 

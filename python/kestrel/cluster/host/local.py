@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from kestrel.cluster.config import HOST_PORTS, NODE_PORTS, Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect
+from kestrel.cluster.etcd.connection import require_second_member
 from kestrel.cluster.etcd.disk import EtcdDisk
 from kestrel.cluster.etcd.server import find_binary
 from kestrel.cluster.host import credentials, ray_launch
@@ -50,6 +51,7 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
             raise ConfigError(f"no host of {config.path} has etcd's data: {remedy}")
     for registry in registries.values():
         credentials.check(registry)
+    require_second_member(config)
     was_down = not any(any(registry.running()) for registry in registries.values())
     if was_down:
         _check_ports(config)

@@ -23,7 +23,7 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import connect, corruption, gateway, write_offs
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
-from kestrel.cluster.etcd.connection import connect_to
+from kestrel.cluster.etcd.connection import connect_to, require_second_member
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials, markers
@@ -79,6 +79,7 @@ class HostSupervisor:
         registry = self._registry
         if registry.lock() is None:
             raise ConflictError(f"{registry.host.name} is already running here")
+        require_second_member(self._config)
         if "ca.pem" in credentials.check(registry):
             # What outlived the last supervisor would go on admitting the old credential.
             for name in ("etcd", *(self._nodes if self._with_nodes else ())):
