@@ -6,11 +6,12 @@ import mmap
 import os
 import re
 import signal
+import time
 from collections.abc import Iterator
 
 import pytest
 from kestrel import cli, errors
-from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to
+from kestrel.cluster.etcd import Etcd, Get, Put, connect, connect_to, corruption
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.jobs import client, question, records
 from kestrel.cluster.storage import catalog, datasets, ingest, keys
@@ -18,6 +19,7 @@ from kestrel.core.options import JobOptions
 from kestrel.core.system import Process
 from kestrel.io import inputs
 
+from tests.cluster.test_etcd_members import kept_aside, voters
 from tests.data.conftest import Rig
 
 REFUSED, UNAVAILABLE = 4, 7
@@ -398,11 +400,25 @@ def test_a_client_that_can_hear_of_no_second_member_says_so(start_rig):
         ingest_tuesday(rig, connect_to(rig.config, ["host1"], patience=120))
 
 
-@pytest.mark.xfail(strict=True, raises=errors.UnavailableError, reason="a revision has no checksum")
-def test_an_ingest_succeeds_although_its_member_has_damaged_a_revision_that_it_compares(start_rig):
+@pytest.mark.parametrize("finder", ["ingest", "listing"])
+def test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison(start_rig, finder):
     rig = three_members_and_a_batch(start_rig)
-    raise_revision(rig, "host1", keys.dataset("cards"))
+    raise_revision(
+        rig, "host1", keys.dataset("cards") if finder == "ingest" else keys.batch("cards", "monday")
+    )
+    last_compared = (rig.cluster.dir / "host1/etcd/data/agreed.json").stat().st_mtime
+    if finder == "ingest":
+        with pytest.raises(errors.UnavailableError, match="etcd is damaged"):
+            ingest_tuesday(rig, asking_first(rig, "host1"))
+    else:
+        datasets.list_batches(asking_first(rig, "host1"), "cards")
+
+    rig.until(lambda: kept_aside(rig.cluster, "host1"))
+    assert time.time() < last_compared + corruption._PERIOD_SECONDS
+    rig.cluster.wait_for(lambda status: len(voters(status)) == 3)
     ingest_tuesday(rig, asking_first(rig, "host1"))
+    assert len(rig.client.run("cards", "night", k=2)) == 150
+    assert not kept_aside(rig.cluster, "host0") and not kept_aside(rig.cluster, "host2")
 
 
 @pytest.mark.parametrize("command", ["drop", "cancel", "delete"])

@@ -28,6 +28,8 @@ Answer = TypeVar("Answer")
 PATIENCE_SECONDS = 10.0
 #: How long to keep trying one server, when there are others to ask.
 _ONE_MEMBER_SECONDS = 2.0
+#: Whoever finds that two members differ writes this key, and their hosts then compare them. See `corruption`.
+DISAGREEMENT = "etcd-disagreement"
 
 
 class Entry(NamedTuple):
@@ -199,15 +201,24 @@ class Etcd:
     ) -> Answer:
         """What `read` gives here, or if it raises one of `damage`, on the first member where it raises nothing.
 
-        A damaged member answers until it is replaced, which takes minutes.
+        A damaged member answers until it is replaced.
         """
         try:
             return read(self)
         except damage:
             for member in self.each_member():
                 with contextlib.suppress(KestrelError):
-                    return read(member)
+                    found = read(member)
+                    member.report_disagreement()
+                    return found
             raise
+
+    def report_disagreement(self) -> None:
+        """Asks for the members to be compared now. It tries once, since they are also compared periodically."""
+        once = copy.copy(self)
+        once.patience, once.member_clients, once.ballot = 0, tuple, None
+        with contextlib.suppress(KestrelError):
+            once.put(DISAGREEMENT, True)
 
     @property
     def is_outlived(self) -> bool:

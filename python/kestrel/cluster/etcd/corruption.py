@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 from kestrel.cluster import web
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd.client import Get
+from kestrel.cluster.etcd.client import DISAGREEMENT, Get
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import EtcdDisk
@@ -32,7 +32,8 @@ log = logging.getLogger(__name__)
 
 #: Where a host supervisor serves `answer`.
 FILL_PATH = "/etcd-fill"
-#: Between two comparisons that agree. There is also one whenever a member has started, left, returned or been replaced.
+#: Between two comparisons that agree. There is also one whenever a member has started, left, returned or been replaced,
+#: and whenever a client has found that two members differ.
 _PERIOD_SECONDS = 120
 #: Between two looks at who answers, and after a comparison that differed or failed.
 _RETRY_SECONDS = 10
@@ -76,6 +77,8 @@ class CorruptionCheck:
         self._pid, self._due = 0, 0.0
         #: The ids of the members in the last comparison, if they all agreed, and until when that will do.
         self._agreement: tuple[set[int], float] = set(), 0.0
+        #: The revision of the last report of a disagreement that this member was seen to have.
+        self._reported = 0
         #: Since when every comparison has found this member alone.
         self._alone_since: float | None = None
 
@@ -86,9 +89,9 @@ class CorruptionCheck:
             return
         compared, until = self._agreement if process.pid == self._pid else (set(), 0.0)
         self._pid, self._due = process.pid, time.monotonic() + _RETRY_SECONDS
-        progress = self._progress()
+        is_reported, progress = self._has_new_report(), self._progress()
         present = {each.member_id for each in progress.values()}
-        if present == compared and time.monotonic() < until:
+        if not is_reported and present == compared and time.monotonic() < until:
             return
         self._agreement = set(), 0.0
         if found := self._compare(progress):
@@ -99,6 +102,14 @@ class CorruptionCheck:
             self._settle(found, process)
         else:
             self._alone_since = None
+
+    def _has_new_report(self) -> bool:
+        """Whether a client has reported a disagreement since the last look. Any number of reports cost one comparison."""
+        last = self._reported
+        with contextlib.suppress(UnavailableError, Rejected):
+            (found,) = self._own.txn(then=[Get(DISAGREEMENT, keys_only=True)], fast=True).reads
+            self._reported = found[0].modified if found else 0
+        return self._reported != last
 
     def _settle(self, found: _Comparison, process: Process) -> None:
         """Nothing is done on one comparison: either step leaves etcd with no member to spare, or with none."""

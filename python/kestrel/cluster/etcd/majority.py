@@ -55,6 +55,8 @@ class _HasMembers(Protocol):
 
     def has_only_voter(self, member: object) -> bool: ...
 
+    def report_disagreement(self) -> None: ...
+
 
 Answer = TypeVar("Answer")
 #: The client of etcd, which imports this module.
@@ -67,7 +69,7 @@ def answer(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> An
     A member has no say if it is silent, or if `read` raises. `read` must go through the log.
     Without an `own`, only two members can decide.
     """
-    voters, poll = list(etcd.each_member()), _Poll(read, own)
+    voters, poll = list(etcd.each_member()), _Poll(etcd, read, own)
     if len(voters) < _SERVERS_MIN:
         return own
     for _ in range(_ROUNDS_MAX):
@@ -85,7 +87,7 @@ def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, sub
     """
     if not (seconders := etcd.seconders):
         return answer(etcd, read, own)
-    listed, poll = list(etcd.each_member()), _Poll(read, own)
+    listed, poll = list(etcd.each_member()), _Poll(etcd, read, own)
     voters = listed
     for number in range(1, _ROUNDS_MAX + 1):
         if (
@@ -111,8 +113,8 @@ def seconded(etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None, sub
 class _Poll(Generic[Etcd, Answer]):
     """The latest answer of each member. One that comes too late for its round counts in the next."""
 
-    def __init__(self, read: Callable[[Etcd], Answer], own: Answer | None) -> None:
-        self._read, self._own = read, own
+    def __init__(self, etcd: Etcd, read: Callable[[Etcd], Answer], own: Answer | None) -> None:
+        self._etcd, self._read, self._own = etcd, read, own
         self._arrived, self._asking = queue.SimpleQueue(), set()
         self.heard: dict[object, Answer] = {}
         #: The members that could not read a record.
@@ -136,7 +138,10 @@ class _Poll(Generic[Etcd, Answer]):
                 if isinstance(found, Garbled):
                     self.garbled.add(member)
                 elif found is not None:
-                    if any(other != member and said == found for other, said in self.heard.items()):
+                    others = [said for other, said in self.heard.items() if other != member]
+                    if any(said is not None and said != found for said in (self._own, *others)):
+                        self._etcd.report_disagreement()
+                    if found in others:
                         return found
                     self.heard[member] = found
                     self.is_disputed |= found != self._own
