@@ -16,6 +16,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from .checker import READS
 from .history import History, Op, Outcome
 from .points import Points, Rows, kept_columns
 
@@ -181,6 +182,10 @@ class Client:
             return self.history.add(op)
         op.end, op.stderr = self.history.now(), done.stderr[-2000:]
         op.outcome = OUTCOMES.get(done.returncode, Outcome.CRASHED)
+        if kind in READS and done.returncode == 5 and "there is no job" in done.stderr:
+            op.outcome = (
+                Outcome.NOT_COMMITTED
+            )  # So the checker objects if the job was seen to have committed.
         if done.returncode > 0 and ("Traceback" in done.stderr or not done.stderr):
             op.outcome = Outcome.CRASHED
         op.got = parse(done.stdout) if op.ok else {"exit": done.returncode}

@@ -178,6 +178,14 @@ def test_unknown_names_are_refused(cluster):
     refusal(cluster, errors.NotFoundError, "plan", "nothing")
     refusal(cluster, errors.NotFoundError, "cancel", "never")
     refusal(cluster, errors.NotFoundError, "delete", "never")
+    for command in (
+        "export never out",
+        "outliers never",
+        "neighbors never 1",
+        "verify never",
+        "report never",
+    ):
+        assert "there is no job never" in refusal(cluster, errors.NotFoundError, *command.split())
     refusal(cluster, errors.InputError, "run", "cards", "--job=../up")
 
 

@@ -1,10 +1,21 @@
 """What can go wrong between a process and its cluster."""
 
-from kestrel.errors import InputError, KestrelError, UnavailableError
+from kestrel.errors import InputError, KestrelError, NotCommittedError, NotFoundError, UnavailableError
 
 
 class ConfigError(InputError):
     """The cluster file or the secrets are missing or wrong."""
+
+
+class NoSuchJob(NotFoundError, NotCommittedError):
+    """No job has this id. To a reader who waits for a job that is yet to be submitted, it has not committed either."""
+
+    exit_code = NotFoundError.exit_code
+
+    @classmethod
+    def of(cls, job: str) -> "NoSuchJob":
+        """`job` is the id that was asked for."""
+        return cls(f"there is no job {job}; `kestrel jobs` lists them")
 
 
 class Unknown(UnavailableError):

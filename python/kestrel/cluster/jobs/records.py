@@ -14,11 +14,10 @@ from __future__ import annotations
 from dataclasses import asdict, dataclass, field, replace
 
 from kestrel.cluster import schema
-from kestrel.cluster.errors import Garbled
+from kestrel.cluster.errors import Garbled, NoSuchJob
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Get, Modified, Put
 from kestrel.cluster.storage.keys import JOBS, pin
 from kestrel.core.options import JobOptions
-from kestrel.errors import NotFoundError
 
 PROGRESS = "progress/"
 FORECASTS = "forecasts/"
@@ -124,7 +123,7 @@ def find(etcd: Etcd, job_id: str) -> Job:
     """The job's record. Raises `NotFoundError` if there is none."""
     entry = etcd.get(JOBS + job_id)
     if entry is None:
-        raise NotFoundError(f"there is no job {job_id}; `kestrel jobs` lists them")
+        raise NoSuchJob.of(job_id)
     return Job.decode(entry)
 
 

@@ -10,7 +10,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
-from kestrel.cluster.errors import Garbled, Inconsistent
+from kestrel.cluster.errors import Garbled, Inconsistent, NoSuchJob
 from kestrel.cluster.etcd import Absent, Clause, Delete, Entry, Etcd, Exists, Get, Outcome, Put, majority
 from kestrel.cluster.storage import keys
 from kestrel.cluster.storage.manifest import (
@@ -305,7 +305,10 @@ def committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
 
 
 def _committed(etcd: Etcd, job: str) -> tuple[Result, dict]:
-    record, report = read(etcd, [Get(keys.result(job)), Get(keys.report(job))]).reads
+    gets = [Get(keys.result(job)), Get(keys.report(job)), Get(keys.JOBS + job, keys_only=True)]
+    record, report, submitted = read(etcd, gets).reads
+    if not record and not submitted:
+        raise NoSuchJob.of(job)
     if not record:
         raise NotCommittedError(f"job {job} is not committed; `kestrel jobs` shows its state")
     if not report:
