@@ -20,5 +20,9 @@ The nightly script pauses for 30, 90 and 180 s. That covers damage which nobody 
 
 **Test.** `test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison`, in `tests/data/test_one_damaged_member.py`. It replaces the test that was expected to fail, which wanted the first ingest to succeed.
 That ingest still exits with 7. The member is then replaced, the ingest is repeated, and a job has all the points.
+The other tests of that file need the damage to last, so they hold the comparison at the failpoint `etcd.before_compare`.
+
+`test_no_job_begins_on_a_member_that_has_missed_a_batch` failed once on a busy machine, and the new report was the first suspect. It failed alike before this change, given a pause of 4 s:
+a node that asked the damaged member reported the batch as an orphan, and `run` rightly refused before the vote that the test is about. Its nodes now do no maintenance.
 
 **What stays.** Until it is replaced, the member can fail a command or hold up a job. Nothing is acknowledged or committed on its word alone. The user's own etcd is not compared or mended by Kestrel.

@@ -8,6 +8,8 @@ import re
 import signal
 import time
 from collections.abc import Iterator
+from functools import partial
+from pathlib import Path
 
 import pytest
 from kestrel import cli, errors
@@ -32,7 +34,13 @@ def damage(rig, host: str, good: bytes, bad: bytes) -> None:
     overwrite(rig, host, good, bad)
 
 
+def keep_damaged_members(rig) -> Path:
+    """Until the path is unlinked, a report of damage does not have a member replaced in the middle of a test."""
+    return rig.arm("etcd.before_compare", "always hold")
+
+
 def overwrite(rig, host: str, good: bytes, bad: bytes) -> None:
+    keep_damaged_members(rig)
     overwrite_file(rig.cluster.dir / host / DATABASE, good, bad)
 
 
@@ -413,6 +421,7 @@ def test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_c
     else:
         datasets.list_batches(asking_first(rig, "host1"), "cards")
 
+    keep_damaged_members(rig).unlink()
     rig.until(lambda: kept_aside(rig.cluster, "host1"))
     assert time.time() < last_compared + corruption._PERIOD_SECONDS
     rig.cluster.wait_for(lambda status: len(voters(status)) == 3)
@@ -505,7 +514,8 @@ def test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left(star
 @pytest.mark.parametrize("reached", ["all", "one"])
 def test_no_job_begins_on_a_member_that_has_missed_a_batch(start_rig, reached):
     """Its comparison failed there alone. All that it holds adds up, but from then on its revisions are its own."""
-    rig, _, _ = waiting_job(start_rig)
+    # A node that asked that member would report the batch as an orphan, and the job would not even be queued.
+    rig, _, _ = waiting_job(partial(start_rig, maintenance_seconds=3600))
     rig.client.ingest("cards-2", rig.points(100), batch="monday")
     raise_revision(rig, "host1", keys.dataset("cards-2"))
     with inputs.opened(rig.points(50, 100), None) as source:

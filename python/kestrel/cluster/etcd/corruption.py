@@ -14,6 +14,7 @@ import logging
 import time
 from typing import NamedTuple
 
+from kestrel import _native
 from kestrel.cluster import web
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import DISAGREEMENT, Get
@@ -109,7 +110,9 @@ class CorruptionCheck:
         with contextlib.suppress(UnavailableError, Rejected):
             (found,) = self._own.txn(then=[Get(DISAGREEMENT, keys_only=True)], fast=True).reads
             self._reported = found[0].modified if found else 0
-        return self._reported != last
+        if is_new := self._reported != last:
+            _native.failpoint("etcd.before_compare")
+        return is_new
 
     def _settle(self, found: _Comparison, process: Process) -> None:
         """Nothing is done on one comparison: either step leaves etcd with no member to spare, or with none."""
