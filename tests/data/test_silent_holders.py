@@ -6,10 +6,10 @@ import json
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import replace
 
-import pytest
 from kestrel.cluster import membership, web
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.cluster.storage import health, inventory, keys, orphan_copies
@@ -202,12 +202,24 @@ def test_a_flood_of_requests_shares_a_few_inventories(start_rig, monkeypatch):
     assert first.result() == "1" and "1" not in {call.result() for call in later} and len(begun) < 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the scrub reads a file through")
-def test_status_knows_at_once_of_a_flipped_bit(start_rig):
-    rig = with_a_batch(start_rig, maintenance_seconds=1000)
-    name, holders = min(rig.listed().items())
-    rig.flip_a_bit(holders[0], name)
-    assert status_of_a_whole_cluster(rig)["short_of_copies"]
+def test_status_knows_of_every_flipped_bit_that_is_older_than_the_oldest_scrub(start_rig):
+    """A round takes a pass for each file, and repair is held up so that the losses stay in sight."""
+    rig = with_a_batch(start_rig, scrub_mib_per_second=0.3)
+    rig.arm("repair.before_copy", "always enospc")
+    holder = last_holder(rig)
+    held = [name for name, nodes in rig.listed().items() if holder in nodes]
+    for name in held:
+        rig.flip_a_bit(holder, name)
+    flipped = time.monotonic()
+
+    def status_that_covers_the_flips() -> dict | None:
+        elapsed, status = time.monotonic() - flipped, status_of_a_whole_cluster(rig)
+        ages = [node["scrub_age_seconds"] for node in status["nodes"]]
+        return status if None not in ages and status["oldest_scrub_seconds"] < elapsed else None
+
+    assert rig.until(status_that_covers_the_flips)["short_of_copies"] == len(held)
+    assert "\nscrub   the oldest check of a copy is at most " in rig.kestrel("status").stdout
+    assert any(line.startswith("kestrel_oldest_scrub_seconds ") for line in cluster_metrics(rig))
 
 
 def test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent(start_rig, monkeypatch):

@@ -47,7 +47,7 @@ mod _native {
     #[pymodule_export]
     use crate::store::{
         Blob, DiskWatch, StoreClient, StoreError, StoreFolder, StoreServer, StoredFile, failpoint,
-        inode_identity,
+        inode_identity, read_uncached,
     };
     #[pymodule_export]
     use crate::worker::Worker;

@@ -404,6 +404,12 @@ pub fn inode_identity(py: Python<'_>, path: PathBuf) -> PyResult<u128> {
     Ok(age.map_or(metadata.ino().into(), |age| age.as_nanos()))
 }
 
+/// The whole of a small file as its disk has it, whatever the page cache holds.
+#[pyfunction]
+pub fn read_uncached(py: Python<'_>, path: PathBuf) -> PyResult<Vec<u8>> {
+    on_disk(py, || kestrel_store::read_uncached(&path))
+}
+
 /// Lets a test hold, fail or kill Python code at a named place.
 #[pyfunction]
 pub fn failpoint(py: Python<'_>, name: &str) -> PyResult<()> {

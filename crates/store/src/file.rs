@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 
 use crate::frame::Frame;
-use crate::index::{Index, PREFIX_BYTES, TAIL_BYTES, read_at};
+use crate::index::{Index, PREFIX_BYTES, ReadAt, TAIL_BYTES, read_at};
+use crate::uncached::Uncached;
 use crate::{ErrorKind, Folder, Name, Result, Sections, Stat, StoreError, failpoint};
 
 /// About 30 MB: a thousand files of a thousand sections.
@@ -35,7 +36,7 @@ impl IndexCache {
         if let Some(found) = self.0.lock().unwrap().by_tail.get(&tail) {
             return Ok(found.clone());
         }
-        let (index, stat) = Index::read(file, length)?;
+        let (index, stat) = Index::read(|offset, count| read_at(file, offset, count), length)?;
         let index = Arc::new(index);
         let mut cached = self.0.lock().unwrap();
         if cached.weight > CACHED_ENTRIES_MAX {
@@ -58,12 +59,16 @@ pub(crate) struct StoredFile {
 
 impl StoredFile {
     pub fn frame(&self, position: usize) -> Result<Frame> {
+        self.frame_by(|offset, count| read_at(&self.file, offset, count), position)
+    }
+
+    fn frame_by(&self, read_at: impl ReadAt, position: usize) -> Result<Frame> {
         let entry = self.index.entries[position];
         let read = || {
             let _step = self.folder.watch().reading();
             failpoint::hit("store.read")?;
             let start = entry.offset + PREFIX_BYTES as u64;
-            let mut header = Bytes::from(read_at(&self.file, start, entry.stored_bytes() - PREFIX_BYTES)?);
+            let mut header = Bytes::from(read_at(start, entry.stored_bytes() - PREFIX_BYTES)?);
             let body = header.split_off(entry.header_bytes as usize);
             Frame::verified(entry.key, header, body, entry.checksum)
         };
@@ -121,12 +126,25 @@ impl StoredFile {
         }
     }
 
-    /// Reads every batch, and the footer too, whatever the cache says of it.
-    pub fn verify(&self) -> Result<()> {
+    /// Checks what a reader would get, which may not be on the disk yet.
+    pub fn verify_cached(&self) -> Result<()> {
+        self.verify_by(|offset, count| read_at(&self.file, offset, count))
+    }
+
+    /// Checks what the disk holds, which is all that will be left after a reboot.
+    pub fn verify_on_disk(self) -> Result<Stat> {
         let step = self.folder.watch().reading();
-        Index::read(&self.file, self.file.metadata()?.len()).map_err(|error| self.failed(error))?;
+        let uncached = Uncached::new(&self.file).map_err(|error| self.failed(error.into()))?;
         drop(step);
-        self.frames(None).try_for_each(|frame| frame.map(drop))
+        self.verify_by(|offset, count| uncached.read_at(offset, count)).map(|()| self.stat)
+    }
+
+    /// Reads every batch, and the footer too, whatever the [`IndexCache`] says of it.
+    fn verify_by(&self, read_at: impl ReadAt) -> Result<()> {
+        let step = self.folder.watch().reading();
+        Index::read(&read_at, self.file.metadata()?.len()).map_err(|error| self.failed(error))?;
+        drop(step);
+        self.index.select(None).try_for_each(|position| self.frame_by(&read_at, position).map(drop))
     }
 
     fn failed(&self, error: StoreError) -> StoreError {

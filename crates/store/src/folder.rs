@@ -160,10 +160,9 @@ impl Folder {
         self.open_file(name, None)?.sections(key)
     }
 
-    /// Scrubs a file: reads all of it, and quarantines it if it is corrupt.
+    /// Scrubs a file: reads all of it from the disk, never from memory, and quarantines it if it is corrupt.
     pub fn verify(&self, name: &Name) -> Result<Stat> {
-        let stored = self.open_file(name, None)?;
-        stored.verify().map(|()| stored.stat)
+        self.open_file(name, None)?.verify_on_disk()
     }
 
     /// Returns the files that are absent or bad, once all the others are durable.
@@ -314,13 +313,13 @@ impl Folder {
     /// then the answer is false.
     pub(crate) fn insert(&self, draft: &Path, name: &Name, stat: Stat) -> Result<bool> {
         let path = self.path(name);
-        if self.holder(name, stat)?.is_some_and(|holder| holder.verify().is_ok()) {
+        if self.holder(name, stat)?.is_some_and(|holder| holder.verify_on_disk().is_ok()) {
             return Ok(false);
         }
         let (step, lock) = (self.watch().writing(), self.lock()?);
         if path.exists() {
             drop((step, lock));
-            return self.open_file(name, Some(stat.checksum))?.verify().map(|()| false);
+            return self.open_file(name, Some(stat.checksum))?.verify_on_disk().map(|_| false);
         }
         with_parent(&path, || fs::rename(draft, &path))?;
         Ok(true)

@@ -173,18 +173,18 @@ impl Index {
     }
 
     /// Reads the index of a file of `length` bytes, trusting none of them until the checksum agrees.
-    pub fn read(file: &File, length: u64) -> Result<(Self, Stat)> {
-        let head = read_at(file, 0, MAGIC.len() + PREFIX_BYTES)?;
+    pub fn read(read_at: impl ReadAt, length: u64) -> Result<(Self, Stat)> {
+        let head = read_at(0, MAGIC.len() + PREFIX_BYTES)?;
         let schema_bytes = length_at(&head, MAGIC.len() + 4, SCHEMA_BYTES_MAX)?;
-        let schema_message = read_at(file, head.len() as u64, schema_bytes)?;
+        let schema_message = read_at(head.len() as u64, schema_bytes)?;
         let footer_end = length.checked_sub(10).ok_or_else(damaged)?;
-        let trailer = read_at(file, footer_end, 10)?;
+        let trailer = read_at(footer_end, 10)?;
         if head != [*MAGIC, prefix(schema_bytes)].concat() || trailer[4..] != MAGIC[..6] {
             return Err(damaged());
         }
         let footer_bytes = length_at(&trailer, 0, FOOTER_BYTES_MAX)?;
         let footer_start = footer_end.checked_sub(footer_bytes as u64).ok_or_else(damaged)?;
-        let footer = read_at(file, footer_start, footer_bytes)?;
+        let footer = read_at(footer_start, footer_bytes)?;
         let footer = arrow_ipc::root_as_footer(&footer).map_err(|_| damaged())?;
         match (Self::parse(schema_message.into(), footer), metadata(footer, "kestrel.version")) {
             (Some(parsed), Some(FORMAT_VERSION)) => Ok(parsed),
@@ -217,6 +217,10 @@ impl Index {
 pub(crate) fn prefix(header_bytes: usize) -> [u8; PREFIX_BYTES] {
     ((header_bytes as u64) << 32 | 0xffff_ffff).to_le_bytes()
 }
+
+/// Gives so many bytes of a file, from an offset.
+pub(crate) trait ReadAt: Fn(u64, usize) -> Result<Vec<u8>> {}
+impl<F: Fn(u64, usize) -> Result<Vec<u8>>> ReadAt for F {}
 
 /// Reads into fresh memory without first clearing it.
 pub(crate) fn read_at(file: &File, offset: u64, length: usize) -> Result<Vec<u8>> {

@@ -19,6 +19,7 @@ mod index;
 mod lookup;
 mod name;
 mod sync;
+mod uncached;
 mod watch;
 
 pub use draft::{BlobWriter, Durability, Sealed};
@@ -29,4 +30,5 @@ pub use frame::{Sections, section_bytes};
 pub use index::{Checksum, Stat};
 pub use lookup::{IDS_READ_MAX, ROWS_READ_MAX, Row};
 pub use name::Name;
+pub use uncached::read_uncached;
 pub use watch::{Stepping, Watch};

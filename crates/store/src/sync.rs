@@ -57,7 +57,7 @@ pub(crate) fn sync_published(stored: StoredFile, may_be_torn: bool) -> Result<()
         MODE_SYNCED => Ok(()),
         MODE_FRESH => {
             if may_be_torn {
-                stored.verify()?;
+                stored.verify_cached()?;
             }
             sync_data(&stored).inspect_err(|_| stored.folder.quarantine(&stored.name, &stored.file))
         }

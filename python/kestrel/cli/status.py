@@ -73,6 +73,9 @@ def _lines(state: dict):
         yield f"        part of {owner} is on no host that is up"
     if count := len(state["orphans"]):
         yield f"        {count:,} folder{'s' * (count > 1)} unknown to the catalog, set aside: see `kestrel orphans`"
+    if (age := state["oldest_scrub_seconds"]) is not None:
+        oldest = next(node["name"] for node in nodes if node["scrub_age_seconds"] == age)
+        yield f"scrub   the oldest check of a copy is at most {format_seconds(age)} old, on {oldest}"
 
     if shown := [node for node in nodes if len(nodes) <= NODE_ROWS_MAX or not node["worker_pid"]]:
         yield ""

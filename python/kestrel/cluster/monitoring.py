@@ -43,12 +43,15 @@ def cluster_state(config: Config, etcd: Etcd) -> dict:
     silent = asking.result() | {name for name, files in inventories.items() if files is None}
     for node in state["nodes"]:
         node["draining"] = node["name"] in draining
+        node["scrub_age_seconds"] = inventory.scrub_age_seconds(inventories, node["name"])
         if node["name"] in silent:
             node["state"] = "silent"
     # In this order, so that an orphan that is adopted meanwhile is counted by one of them.
     lone = lone_files(client, etcd, {name: member for name, member in members.items() if name not in silent})
     short = short_of_copies(etcd, members, silent, files_on_disks(config, etcd, inventories))
+    scrub_ages = (node["scrub_age_seconds"] for node in state["nodes"])
     return state | {
+        "oldest_scrub_seconds": max((age for age in scrub_ages if age is not None), default=None),
         "short_of_copies": len(short) + len(lone),
         "without_a_live_copy": sorted({file.owner for file in short if not file.live}),
         "orphans": orphans.folders(etcd),
@@ -135,6 +138,11 @@ def cluster_metrics(config: Config, etcd: Etcd) -> str:
     )
     page.add(
         "orphans", "Folders that the catalog does not know, which wait for a person.", len(state["orphans"])
+    )
+    page.add(
+        "oldest_scrub_seconds",
+        "The longest that a copy on a node that is up can have gone unread.",
+        state["oldest_scrub_seconds"],
     )
     jobs = state["jobs"]
     for job in jobs:

@@ -48,12 +48,20 @@ class Disk:
         """In bytes; 0 if it is not here."""
         return sum(file.bytes for file in self._folder.list(file_or_folder))
 
+    def oldest_file_age(self) -> float:
+        """The seconds since the oldest file was written, of the folders that can be listed."""
+        ages = [0.0]
+        for folder in self.folders():
+            with contextlib.suppress(_native.StoreError):
+                ages += [file.age_seconds for file in self._folder.list(folder)]
+        return max(ages)
+
     def read(self, file: str) -> bytes:
         """A whole file, checked against its own checksum."""
         return self._folder.get(file)
 
     def examine(self, folder: str, file: DurableFile) -> State:
-        """Reads every byte."""
+        """Reads every byte from the disk itself."""
         try:
             found = self._folder.verify(file.path(folder))
         except _native.StoreError as error:

@@ -1,7 +1,7 @@
 """Each node says which files its disk has now. The catalog hears of a loss only when the node next looks.
 
 An inventory reads names alone, and changes nothing, so either credential may ask for one. Damage inside a file is left
-to the scrub.
+to the scrub, whose age the inventory also tells.
 """
 
 import contextlib
@@ -15,6 +15,7 @@ from kestrel.cluster import web
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.storage.manifest import pack, unpack
 from kestrel.cluster.storage.proof import DiskProof
+from kestrel.cluster.storage.scrub import Bookmark
 from kestrel.errors import KestrelError, UnavailableError
 
 #: Where a node serves its inventory.
@@ -23,6 +24,8 @@ PATH = "/inventory"
 _PATIENCE_SECONDS = 5.0
 #: However often it is asked, a node rests for this long between two inventories.
 _REST_SECONDS = 0.1
+#: The entry that holds the age of the scrub. No folder has such a name, so earlier releases pass over it.
+_SCRUB_AGE = ".scrub-age"
 #: The names of each node's files, by folder, or None if it gives none.
 Inventories = dict[str, dict[str, set[str]] | None]
 
@@ -63,7 +66,14 @@ class Inventory:
         for folder in os.listdir(self._files):
             with contextlib.suppress(OSError):  # It has just been collected, or else its files do not count.
                 names[folder] = os.listdir(self._files / folder)
+        if bookmark := Bookmark.load(self._files.parent):
+            names[_SCRUB_AGE] = [f"{bookmark.age_seconds():.3f}"]
         return pack(names)
+
+
+def scrub_age_seconds(inventories: Inventories, node: str) -> float | None:
+    """The longest that any copy on the node can have gone unread. None if it has not said."""
+    return next(map(float, (inventories.get(node) or {}).get(_SCRUB_AGE, ())), None)
 
 
 def ask(config: Config, nodes: Collection[str]) -> Inventories:

@@ -20,7 +20,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from kestrel._native import StoreClient, StoreError
+from kestrel._native import StoreClient, StoreError, read_uncached
 from kestrel.cluster import membership
 from kestrel.cluster.config import Node
 from kestrel.cluster.etcd import Absent, Clause, Entry, Etcd, Get, Put
@@ -282,8 +282,9 @@ class Labels:
         return None
 
     def _read(self, folder: str) -> bytes:
+        """From the disk itself, since a label is needed only after the worst has happened."""
         with contextlib.suppress(OSError):
-            return self._label_path(folder).read_bytes()
+            return read_uncached(self._label_path(folder))
         return b""
 
     def _write(self, path: Path, text: str) -> None:

@@ -19,6 +19,7 @@ from kestrel.cluster.storage.labels import Labels
 from kestrel.cluster.storage.orphan_copies import OrphanRepair
 from kestrel.cluster.storage.repair import Absences, Repair
 from kestrel.cluster.storage.rescue import Rescue
+from kestrel.cluster.storage.scrub import Scrub
 from kestrel.core.background import keep_running
 from kestrel.errors import UnavailableError
 from kestrel.runtime.member import Member
@@ -132,9 +133,8 @@ class _Maintenance:
         self._closed = threading.Event()
         keep_running("labels", self._save_labels, self._closed, pause=_LABELS_PAUSE_SECONDS)
         self._loaded: dict[str, object] = {}
-        #: Each a durable file, or the path of an orphan's, with its size.
-        self._unscrubbed: list[tuple[Holding | str, int]] = []
-        self._scrub_credit = 0.0
+        #: Its items are durable files, and the paths of orphans' files.
+        self._round: Scrub[Holding | str] = Scrub(context.node.dir, self._disk.oldest_file_age)
         self._stuck = _Backoff()
         # On a thread of its own, since a failing disk may take long over each file.
         self._rescue = Rescue(context.etcd)
@@ -223,17 +223,14 @@ class _Maintenance:
 
         A bad file of an orphan is `OrphanRepair`'s, which finds it missing, or named in this node's report.
         """
-        if not self._unscrubbed:
-            files = [(holding, holding.file.size) for holding in held]
-            files += [file for folder in orphans for file in self._disk.sizes(folder).items()]
-            # Shuffled, so that a node that restarts often still gets round to every file.
-            self._unscrubbed = random.sample(files, len(files))
-            self._scrub_credit = 0.0
-        self._scrub_credit += budget
+
+        def files() -> dict[str, tuple[int, Holding | str]]:
+            sizes = (each for folder in orphans for each in self._disk.sizes(folder).items())
+            found = {path: (size, path) for path, size in sizes}
+            return found | {each.file.path(each.folder): (each.file.size, each) for each in held}
+
         corrupt = []
-        while self._unscrubbed and self._scrub_credit >= self._unscrubbed[-1][1]:
-            item, size = self._unscrubbed.pop()
-            self._scrub_credit -= size
+        for item in self._round.due(files, budget):
             if isinstance(item, str):
                 self._labels.note_scrub(item, self._disk.is_unreadable(item))
             elif self._disk.examine(item.folder, item.file) != State.GOOD:

@@ -1,0 +1,91 @@
+"""The scrub's way round a node's files: in the order of their names, and after a restart from where it had got to."""
+
+import contextlib
+import json
+import logging
+import os
+import time
+import zlib
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Generic, NamedTuple, TypeVar
+
+log = logging.getLogger(__name__)
+
+_BOOKMARK_FILE = "scrub"
+#: The bookmark is rewritten in place at this length, which needs no room on a full disk.
+_BOOKMARK_BYTES = 4096
+
+_Item = TypeVar("_Item")
+
+
+class Bookmark(NamedTuple):
+    """How far a node's scrub has got. The times are by that node's clock, and only `age_seconds` depends on them."""
+
+    #: Every copy on the disk has been read through, or written, since this time.
+    covered_since: float
+    round_began: float
+    #: The last file that this round has read. Empty between rounds.
+    last_path: str = ""
+
+    def age_seconds(self) -> float:
+        """The longest that any copy can have gone unread. It stays under the length of two rounds."""
+        return max(0.0, time.time() - self.covered_since)
+
+    @classmethod
+    def load(cls, node_dir: Path) -> "Bookmark | None":
+        """None if there is none or it is damaged, which only makes the scrub begin its round again."""
+        with contextlib.suppress(OSError, ValueError, TypeError):
+            checksum, _, fields = (node_dir / _BOOKMARK_FILE).read_bytes().rstrip().partition(b" ")
+            if int(checksum) == zlib.crc32(fields):
+                return cls(*json.loads(fields))
+        return None
+
+    def save(self, node_dir: Path) -> None:
+        """It is not synced, so a power cut may have the last few files read again."""
+        fields = json.dumps(self).encode()
+        try:
+            with open(os.open(node_dir / _BOOKMARK_FILE, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+                file.write((b"%d %s" % (zlib.crc32(fields), fields)).ljust(_BOOKMARK_BYTES))
+        except OSError as error:
+            log.warning("cannot note how far the scrub has got: %s", error)
+
+
+class Scrub(Generic[_Item]):
+    """Says which files to read next. `oldest_file_age` stands in for a bookmark on a disk that has none."""
+
+    def __init__(self, node_dir: Path, oldest_file_age: Callable[[], float]) -> None:
+        self._dir, self._oldest_file_age = node_dir, oldest_file_age
+        self._bookmark = Bookmark.load(node_dir)
+        #: The path, size and item of each file that this round has yet to read, the next one last.
+        self._unread: list[tuple[str, int, _Item]] = []
+        self._credit_bytes = 0.0
+
+    def due(
+        self, files: Callable[[], Mapping[str, tuple[int, _Item]]], budget_bytes: float
+    ) -> Iterator[_Item]:
+        """Yields the next files, each of which the caller reads before it asks for another.
+
+        `files` gives the size and the item of every file, by its path. A round keeps to those that there were when it
+        began or resumed, so that new ones cannot keep it from ending.
+        """
+        now = time.time()
+        bookmark = self._bookmark or Bookmark(now - self._oldest_file_age(), now)
+        if budget_bytes:
+            if not self._unread:
+                bookmark = bookmark if bookmark.last_path else bookmark._replace(round_began=now)
+                ahead = ((path, *file) for path, file in files().items() if path > bookmark.last_path)
+                self._unread = sorted(ahead, key=lambda file: file[0], reverse=True)
+            # A file is paid for after it is read, or a node that restarts often would never afford a large one.
+            self._credit_bytes = min(self._credit_bytes, 0.0) + budget_bytes
+            while self._unread and self._credit_bytes > 0:
+                path, size, item = self._unread[-1]
+                yield item
+                self._unread.pop()
+                self._credit_bytes -= size
+                bookmark = bookmark._replace(last_path=path)
+            if not self._unread:
+                bookmark = Bookmark(covered_since=bookmark.round_began, round_began=bookmark.round_began)
+        if bookmark != self._bookmark:
+            self._bookmark = bookmark
+            bookmark.save(self._dir)
