@@ -3,7 +3,7 @@
 import importlib
 
 from kestrel import errors as errors
-from kestrel.core import extras
+from kestrel.core import extras, forks
 
 # Each public name and its module. They load on first use, so that the command starts without NumPy.
 _HOMES = {
@@ -24,6 +24,7 @@ __all__ = [name for name in _HOMES if not name.startswith("_")]
 def __getattr__(name: str):
     if name not in _HOMES:
         raise AttributeError(f"module 'kestrel' has no attribute {name!r}")
+    forks.wait_for_imports_at_forks()
     if name == "knn_on_ray":
         extras.require("ray", "kestrel.knn_on_ray")
     return getattr(importlib.import_module(_HOMES[name]), name)

@@ -115,6 +115,33 @@ if not os.fork():
 forked.set()
 os._exit(abs(os.waitstatus_to_exitcode(os.wait()[1])))
 """
+#: Forks halfway through an import of the first job. NumPy cannot be loaded twice, and other modules log as they load.
+IN_A_LIBRARY = """
+import os, signal, sys, threading, time
+import kestrel
+
+importing, forking = threading.Event(), threading.Event()
+
+def hold(event, arguments):
+    if event == "import" and arguments[0] == "MODULE" and not importing.is_set():
+        importing.set()
+        forking.wait()
+        time.sleep(0.1)
+        __import__("logging").getLogger("library")
+
+def run():
+    assert kestrel.knn([[0], [1], [3]], 1).neighbors.tolist() == [[1], [0], [1]]
+
+sys.addaudithook(hold)
+threading.Thread(target=run).start()
+importing.wait()
+forking.set()
+if not os.fork():
+    signal.alarm(30)
+    run()
+    os._exit(0)
+os._exit(bool(os.wait()[1]))
+"""
 
 
 def run_until_silent(script: str) -> int:
@@ -147,8 +174,10 @@ def test_a_fork_may_wait_for_a_job_in_a_hook_of_the_callers_own():
     assert run_until_silent(BETWEEN_JOBS) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="Python's lock on a module outlives its thread")
 def test_a_child_that_is_forked_while_a_job_imports_can_run_its_own():
-    if (status := run_until_silent(WHILE_IMPORTING)) == signal.SIGALRM:
-        raise TimeoutError
-    assert status == 0
+    assert run_until_silent(WHILE_IMPORTING) == 0
+
+
+@pytest.mark.parametrize("module", ["numpy._core.numeric", "pyarrow.compute", "kestrel.runtime.local"])
+def test_a_fork_waits_until_the_first_job_has_imported_a_library_whole(module):
+    assert run_until_silent(IN_A_LIBRARY.replace("MODULE", module)) == 0
