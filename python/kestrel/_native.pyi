@@ -7,14 +7,53 @@ A stored file's name is 1 to 8 segments of ``[A-Za-z0-9._-]``, none starting wit
 from builtins import list as _list
 from collections.abc import Callable, Sequence
 from os import PathLike
-from typing import Any, TypeAlias
+from typing import Any, Self, TypeAlias, final, type_check_only
 
 _Peer: TypeAlias = tuple[str, str]  # a node's name, and host:port
 _File: TypeAlias = tuple[str, str]  # a name, and a checksum
+_Entry: TypeAlias = tuple[str, str, int, int, int]  # key, value, revisions of creation and last change, lease
+_Clause: TypeAlias = tuple[str, str, bool, str, int]  # verb, key, whether it is a prefix, text, number
 
+__all__ = [
+    "HASHED_BLOCK_BYTES",
+    "TASK_FORMAT",
+    "Blob",
+    "DiskWatch",
+    "EtcdClient",
+    "EtcdError",
+    "Index",
+    "Input",
+    "Schedule",
+    "StoreClient",
+    "StoreError",
+    "StoreFolder",
+    "StoreServer",
+    "StoredFile",
+    "Worker",
+    "__version__",
+    "attach_columns",
+    "attach_columns_in_place",
+    "can_plan",
+    "cast_ids",
+    "cast_ids_in_place",
+    "common_id_type",
+    "count_rows",
+    "failpoint",
+    "hash_blocks",
+    "hash_keys",
+    "inode_identity",
+    "kernels",
+    "new_authority",
+    "new_identity",
+    "read_uncached",
+    "release_freed_memory",
+    "run_local",
+    "shard_digest",
+    "usable_cores",
+]
+
+__version__: str
 TASK_FORMAT: int
-
-def __getattr__(name: str) -> Any: ...
 
 class StoreError(OSError):
     """When several peers were tried, ``kind`` is a loss only if every one of them reported one.
@@ -26,38 +65,43 @@ class StoreError(OSError):
 
     kind: str
 
+@final
 class Blob:
     def __len__(self) -> int: ...
     def __bytes__(self) -> bytes: ...
+    @type_check_only  # Python 3.11 has the protocol, but not the method.
     def __buffer__(self, flags: int, /) -> memoryview: ...
 
+@final
 class StoredFile:
     name: str
     bytes: int
     checksum: str
     age_seconds: float  # by the holder's clock; only listings set it
 
+@final
 class StoreFolder:
     """A node's files, straight from its disk. Several processes may open one folder."""
 
-    def __init__(self, path: str | PathLike[str], stall_seconds: float | None = None) -> None:
+    def __new__(cls, path: str | PathLike[str], stall_seconds: float | None = None) -> Self:
         """With ``stall_seconds``, a call fails once the disk has been stuck for that long."""
     def put(self, name: str, data: bytes) -> StoredFile:
         """Return once the file is fsynced. Putting the same bytes again is harmless."""
     def get(self, name: str, checksum: str | None = None) -> bytes: ...
     def get_uncopied(self, name: str, checksum: str) -> Blob: ...
-    def list(self, prefix: str = "") -> _list[StoredFile]: ...
+    def list(self, prefix: str = ...) -> _list[StoredFile]: ...
     def folders(self) -> _list[str]: ...
     def delete(self, name_or_prefix: str) -> None: ...
     def verify(self, name: str) -> StoredFile:
-        """Read every byte. A corrupt file is quarantined, and is missing from then on."""
+        """Read every byte from the disk, never from memory. A corrupt file is quarantined, and is missing from then on."""
     def space(self) -> tuple[int, int]:
         """Free and total bytes."""
 
+@final
 class DiskWatch:
     """The unfinished steps of this process on the disk of one folder."""
 
-    def __init__(self, path: str | PathLike[str]) -> None: ...
+    def __new__(cls, path: str | PathLike[str]) -> Self: ...
     def step(self, work: Any) -> Any:
         """Call ``work`` as one such step."""
     def stalled_seconds(self) -> float:
@@ -66,10 +110,14 @@ class DiskWatch:
 def inode_identity(path: str | PathLike[str]) -> int:
     """Tells a file or folder from one that later takes its name."""
 
+def read_uncached(path: str | PathLike[str]) -> bytes:
+    """The whole of a small file as its disk has it, whatever the page cache holds."""
+
+@final
 class StoreClient:
     """Calls to nodes, over one lazy connection to each."""
 
-    def __init__(self, *, cluster: str, token: str, ca_pem: str, slack: int = 1) -> None:
+    def __new__(cls, *, cluster: str, token: str, ca_pem: str, slack: int = 1) -> Self:
         """``slack`` stretches every time limit, for machines that run more nodes than they have cores."""
     def impatient(self, *, silence: float = 4.0, timeout: float | None = None) -> StoreClient:
         """The same connections, giving up on a peer after that much silence, or that long in all."""
@@ -101,12 +149,13 @@ class StoreClient:
     ) -> _list[tuple[int, _list[int], _list[float]]]:
         """The id, neighbours and distances at each of these ascending rows of a result file."""
 
+@final
 class StoreServer:
     """Arrow Flight over TLS. Until ``set_serving(True)`` it offers only copy, delete, verify and space."""
 
     port: int
-    def __init__(
-        self,
+    def __new__(
+        cls,
         path: str | PathLike[str],
         *,
         listen: str,
@@ -119,7 +168,7 @@ class StoreServer:
         key_pem: str,
         threads: int = 2,
         neighbours: dict[str, str] = ...,
-    ) -> None: ...
+    ) -> Self: ...
     def set_serving(self, serving: bool) -> None: ...
     def salvage(self) -> None:
         """Until the next ``set_serving``, change nothing, and serve only files whose checksum the caller names."""
@@ -128,18 +177,20 @@ class StoreServer:
     def counters(self) -> dict[str, int]: ...
     def stop(self) -> None: ...
 
+@final
 class Worker:
     """Runs tasks against the stores. Call ``run`` from two threads at once."""
 
-    def __init__(
-        self,
+    def __new__(
+        cls,
         path: str | PathLike[str],
         *,
         node: str,
         client: StoreClient,
         threads: int,
+        host_cores: Sequence[int] = ...,
         load_shard: Callable[[int], Blob] | None = None,
-    ) -> None:
+    ) -> Self:
         """With ``load_shard``, shards come from it by number. Its ``InputError`` fails the job."""
     def run(self, assignment_json: str) -> str:
         """Return a receipt as JSON, even for a failure."""
@@ -149,22 +200,77 @@ class Worker:
     def has_advanced(self) -> bool: ...
     def hand_over(self, folder: str) -> str: ...
     def collect(self, folder: str, attempt: int) -> str | None: ...
+    def lend(self, folder: str, threads: int, time: float) -> None: ...
     def computing_seconds(self) -> float: ...
     def release(self, folder: str | None) -> None: ...
     def trim(self, at_once: bool) -> None: ...
     def give_up_on(self, node: str, address: str, is_down: bool) -> None:
         """Fail the calls that wait for that node; if it is only slow, just those sending it a second copy."""
 
+@final
 class Schedule:
     """A job's state machine. Its setup, events and actions are JSON: see ``crates/scheduler``."""
 
-    def __init__(self, setup: str, now: float) -> None: ...
+    def __new__(cls, setup: str, now: float) -> Self: ...
     def step(self, now: float, events: list[str]) -> tuple[list[tuple[str, int, str]], str]:
         """The tasks to start, as (node, attempt, assignment), and a list of the other actions."""
     def round(self) -> int: ...
     def progress(self) -> str: ...
     def plan(self) -> str | None: ...
     def report(self, seconds: float) -> str: ...
+
+class EtcdError(Exception):
+    """Its arguments are a kind and a reason. The kinds are ``unavailable``, ``unknown``, ``denied`` and ``rejected``."""
+
+@final
+class EtcdClient:
+    """Sends each request once, to a member that has a leader. See ``kestrel.cluster.etcd``."""
+
+    def __new__(cls, urls: Sequence[str], tls: tuple[str, str, str] | None) -> Self:
+        """``tls`` is the authority, a certificate and its key, in PEM."""
+    @property
+    def cluster_id(self) -> int:
+        """Of the etcd cluster that last answered, or 0 if none has."""
+    def txn(
+        self, when: Sequence[_Clause], then: Sequence[_Clause], otherwise: Sequence[_Clause]
+    ) -> tuple[bool, int, int, _list[_list[_Entry]]]:
+        """Whether the comparisons held, the revision, the member that answered, and what each read found."""
+    def lease(self, seconds: int, period: float) -> Lease: ...
+    def revoke(self, lease: int) -> None: ...
+    def watch(self, prefix: str, after: int) -> Watch: ...
+    def alarms(self) -> _list[str]: ...
+    def declare_corrupt(self) -> None: ...
+    def members(self) -> _list[tuple[int, str, bool]]:
+        """The id and peer address of each, and whether it is a learner."""
+    def client_urls(self) -> _list[_list[str]]: ...
+    def add_learner(self, peer_url: str) -> None: ...
+    def promote(self, id: int) -> None: ...
+    def remove(self, id: int) -> None: ...
+    def status(self, seconds: float) -> tuple[int, int, int] | None:
+        """The first member's id, its leader's or 0, and the index that it has applied. Needs no quorum."""
+
+@type_check_only
+@final
+class Lease:
+    """Renewed in the background until it is lost, abandoned or collected."""
+
+    @property
+    def id(self) -> int: ...
+    @property
+    def lost(self) -> bool: ...
+    def abandon(self) -> None: ...
+
+@type_check_only
+@final
+class Watch:
+    def next(self, seconds: float) -> _list[tuple[bool, _Entry]]:
+        """The next changes, each with whether it is a deletion; none if ``seconds`` pass first."""
+
+def new_authority() -> tuple[str, str]:
+    """A certificate and its key, in PEM."""
+
+def new_identity(authority_key: str, names: Sequence[str]) -> tuple[str, str]:
+    """A certificate for these names or addresses, and its key, in PEM."""
 
 def failpoint(name: str) -> None:
     """Do nothing, unless a test has armed ``name``. See docs/failpoints.md."""
@@ -176,6 +282,7 @@ def cast_ids_in_place(path: PathLike[str], id_type: str) -> None: ...
 def count_rows(path: PathLike[str]) -> int: ...
 def common_id_type(names: Sequence[str]) -> str: ...
 
+@final
 class Input:
     """The rows of some Parquet or .npy files, or of an array. See ``kestrel.io.inputs``."""
 
@@ -189,8 +296,8 @@ class Input:
     @staticmethod
     def open(
         paths: Sequence[str | PathLike[str]],
-        id_column: str = "id",
-        vector_column: str = "vector",
+        id_column: str = ...,
+        vector_column: str = ...,
         round_float64: bool = False,
         first_id: int = 0,
         metric: str = "euclidean",
@@ -216,8 +323,9 @@ HASHED_BLOCK_BYTES: int
 def hash_blocks(bytes: bytes) -> bytes: ...
 def hash_keys(bytes: Any, offsets: Any) -> bytearray: ...
 
+@final
 class Index:
-    def __init__(self, points: Input, threads: int) -> None: ...
+    def __new__(cls, points: Input, threads: int) -> Self: ...
     def nearest(self, queries: Input, k: int, threads: int) -> tuple[bytearray, bytearray]: ...
 
 def run_local(
