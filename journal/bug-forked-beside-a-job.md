@@ -27,4 +27,4 @@ Keeping forks out of mimalloc in the same way would have put an atomic write int
 Children of `spawn`, a cluster's nodes and Ray's workers keep mimalloc. They pay for reading one flag in each allocation.
 
 **Not covered.** The threads of other libraries, such as Arrow's, can be caught in the same ways. So can a thread that is building one of the engine's tables on first use.
-A child also waits for ever for a module that another thread was importing, which is Python's own lock. `test_a_child_that_is_forked_while_a_job_imports_can_run_its_own` shows that, and is expected to fail.
+A fork during an import has [an entry of its own](bug-forked-during-an-import.md).

@@ -12,7 +12,7 @@ A copy may be newer than the inventory, or may have been given up since the cata
 An inventory writes nothing, so the read-only credential changes nothing by it, and the node still strikes the copy in its own time. It does not wait for a whole proof either, since a sync on a busy disk would make healthy nodes silent.
 A node takes one inventory at a time, rests for 0.1 s after it, and gives it to all who were waiting. Those requests have their own turns at its server. A node of an earlier release has no such page, and counts as it did.
 
-**What stays.** Damage inside a file counts until the scrub or a reader finds it. To know sooner, `status` would have to read every copy through. `test_status_knows_at_once_of_a_flipped_bit` shows that, and is expected to fail.
+**What stays.** Damage inside a file counts until the scrub or a reader finds it. To know sooner, `status` would have to read every copy through. It shows [the age of the oldest check](bug-scrub-read-the-cache.md) instead.
 A disk that takes no writes but still gives reads counts until its proof fails, or has been stuck for `disk_stall_seconds`. Its copies can be read for that long.
 
 **Why no fix is possible for a flipped bit.** The promise is that `status` never shows none short while a file has one good copy. A bit that flips on a disk changes no name, size or time, and tells nobody.
