@@ -40,7 +40,7 @@ def test_unpadded_numbers_in_a_bucket_are_refused_by_their_urls(tmp_path, s3):
         pq.write_table(rows(10 * number, 10 * number + 10).drop_columns("id"), folder / f"{number}.parquet")
     url = s3.upload(folder, "unpadded")
     for read in (kestrel.knn, lambda path: PinnedInput([path], Reading())):
-        with pytest.raises(InputError, match=f"{url}/11.parquet comes before {url}/2.parquet"):
+        with pytest.raises(InputError, match=f"{url}/10.parquet comes before {url}/2.parquet"):
             read(url)
     found = kestrel.knn([f"{url}/?.parquet", f"{url}/??.parquet"])
     assert found.report["digest"] == kestrel.knn(VECTORS[:120]).report["digest"]

@@ -56,7 +56,7 @@ def test_a_command_does_not_take_the_order_of_a_shell_for_a_choice(tmp_path, cap
         ["verify", folder, natural],
     ):
         assert cli.main(refused) == InputError.exit_code
-        assert "part_11.npy comes before" in capsys.readouterr().err
+        assert "part_10.npy comes before" in capsys.readouterr().err
     assert cli.main(["knn", folder, listed, "--as-listed"]) == 0
     assert cli.main(["verify", *sorted(paths), listed, "--as-listed"]) == 0
 

@@ -29,7 +29,7 @@ class TableFile(str):
 
 
 class Inversion(NamedTuple):
-    """Two files in a row, of which the first has the longer and greater number, as `part_10` before `part_2`."""
+    """Two files, of which the earlier has the longer and greater number, as `part_10` before `part_2`."""
 
     first: str
     second: str
@@ -47,10 +47,14 @@ def find_inversion(files: Iterable[str], trust: Trust, is_each_named: bool) -> I
     """Returns the first place at which sorting by name may have put a greater number before a smaller one."""
     if trust == "any" or (trust == "list" and is_each_named):
         return None
-    paths = (file for file in files if not isinstance(file, TableFile))
-    for first, second in itertools.pairwise(paths):
-        pairs = zip(_WORD.findall(first), _WORD.findall(second), strict=False)
-        one, other = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
-        if one.isdecimal() and other.isdecimal() and len(one) > len(other) and int(one) > int(other):
-            return Inversion(first, second)
+    paths = [file for file in files if not isinstance(file, TableFile)]
+    for before, second in itertools.pairwise(paths):
+        if _is_inverted(before, second):
+            return Inversion(next(first for first in paths if _is_inverted(first, second)), second)
     return None
+
+
+def _is_inverted(first: str, second: str) -> bool:
+    pairs = zip(_WORD.findall(first), _WORD.findall(second), strict=False)
+    one, other = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
+    return one.isdecimal() and other.isdecimal() and len(one) > len(other) and int(one) > int(other)
