@@ -49,7 +49,7 @@ columns in the winner's order and stores them again. A matrix goes by position, 
 
 Nothing stored says what their features were. Refusing named batches would stop every feed, so the next one is taken as it comes, as it would have been, and decides the names.
 
-A batch is known by a digest of its rows as they are read, and this change reads some inputs otherwise. The first design overlooked that: a repeated ingest would have added them twice.
+A batch is known by a digest of its rows as they are read, and this change reads some inputs otherwise. Without the checks below, a repeated ingest would add them twice.
 
 | The repeat has | It is |
 |---|---|
@@ -65,7 +65,7 @@ All three were run against a cluster that 08b52fe had stored.
 | Option | Outcome |
 |---|---|
 | Sort by number | It silently renumbers the rows of everyone who matched results to `sorted(glob(...))`. Either order may be meant. |
-| Refuse wherever natural order differs | The digits in UUIDs would refuse most folders that Spark has appended to. |
+| Refuse wherever natural order differs | The digits in UUIDs could refuse any folder that Spark has appended to. |
 | **Refuse where two names first differ in a number, and the longer and greater comes first** | Chosen. UUIDs and long hashes count as words. |
 
 The first plan trusted any list of files. But a shell turns `part_*.npy` into such a list, sorted by name. So only a Python list is trusted, and a command needs `--as-listed`.
