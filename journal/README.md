@@ -151,6 +151,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 ### Wrong answers
 
 - [Members that were only cut off went on with the old catalog](bug-cut-off-members-acknowledge.md)
+- [A retry answered from a batch that had been dropped](bug-retry-answered-from-a-dropped-batch.md)
+- [One member of the user's etcd was believed if few were listed](bug-one-listed-member-believed.md)
 - [A damaged member of etcd was served for ever](bug-damaged-etcd-member.md)
 - [A damaged leader of etcd could outvote the good member](bug-damaged-leader-outvotes.md)
 - [One damaged record in etcd could change a job's answer](bug-damaged-record-believed.md)
@@ -313,6 +315,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 - [A member of etcd could move to a host that the others did not know](bug-appended-hosts-and-etcd.md)
 - [A backup that was taken under an alarm could not be restored](bug-backup-under-an-alarm.md)
+- [A member of etcd that was seen to differ went on for minutes](bug-damaged-member-found-late.md)
 - [The nodes of a cut-off host could succeed each other as coordinator](bug-cut-off-host-kept-the-seat.md)
 - [The order of a dictionary passed for a change of values](bug-dictionary-order-conflict.md)
 - [Narrow dictionaries inside a kept column failed the job](bug-narrow-dictionaries.md)

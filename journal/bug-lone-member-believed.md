@@ -33,7 +33,7 @@ Control hosts serve one more page, `/catalog-of-member`. One of an earlier relea
 
 **What is left.** The user's own etcd, if `--etcd` lists fewer than three members: one address, two of which one is silent, or several that lead to one member.
 Kestrel cannot tell that from an etcd that is well and offers no other way in, and the member's replies are the same as those of a sound one with another history.
-To refuse would stop every such cluster, at once or on one fault. `test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone` is expected to fail.
+To refuse would stop every such cluster, at once or on one fault. `test_a_batch_is_not_acknowledged_by_the_only_listed_member_alone` is expected to fail. [That has since been mended](bug-one-listed-member-believed.md).
 
 ## A second member was needed where there was none, and was sought only once
 

@@ -23,7 +23,7 @@ Once, by hand, a job was submitted after the coordinator's member had missed a b
 
 **Cost.** One more read on each member for each of those commands. A member that is down or frozen costs no time while the other two answer. If only one answers, the command ends 2 to 5 s later, and if none does, up to 15 s.
 
-**What is left.** Since then, [a second member is needed](bug-lone-member-believed.md). One test is expected to fail.
+**What is left.** Since then, [a second member is needed](bug-lone-member-believed.md). One test was expected to fail, until [the member was found sooner](bug-damaged-member-found-late.md).
 
 | Test | Why it stays |
 |---|---|
