@@ -6,7 +6,7 @@ from kestrel.errors import InputError
 
 #: The modules that each extra of `pyproject.toml` installs.
 _MODULES = {
-    "cloud": ["obstore", "botocore"],
+    "cloud": ["obstore", "boto3"],
     "ray": ["ray"],
     "cluster": ["ray", "prometheus_client"],
 }
