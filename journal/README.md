@@ -222,6 +222,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 
 - [`status` counted the copies of a host that had just been lost](bug-status-trusted-a-lease.md)
 - [`status` counted files that had gone from under a running node](bug-status-counted-vanished-files.md)
+- [The scrub read the page cache, and never saw a disk decay](bug-scrub-read-the-cache.md)
 - [`status` showed healthy nodes as silent on a crowded machine](bug-crowded-nodes-shown-silent.md)
 - [A job committed copies on a host that had just been lost](bug-commit-counted-a-silent-holder.md)
 - [The copies of orphans were neither counted nor repaired](bug-status-vouched-for-orphans.md)
@@ -337,6 +338,7 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [So did the empty marker that an earlier release left on its spare host](bug-foreign-empty-marker.md)
 - [A forked process hung on its first call to a cluster](bug-forked-client.md)
 - [A child that was forked beside a running job could hang or crash](bug-forked-beside-a-job.md)
+- [A child that was forked during an import hung on its first job](bug-forked-during-an-import.md)
 - [The port on which etcd is founded could be taken first](bug-founding-port-taken.md)
 - [The promise check's paced gate could starve a process](bug-gate-starved-a-process.md)
 - [Five fault tests had become less strict](bug-fault-tests-less-strict.md)
