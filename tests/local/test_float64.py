@@ -180,6 +180,21 @@ def test_integers_that_float32_would_change_are_exact(dtype, offset):
     np.testing.assert_array_equal(rows, brute(points, 5)[0])
 
 
+@pytest.mark.parametrize(
+    "held", [np.array, np.ndarray.tolist, lambda rows: pd.DataFrame({"t": rows[:, 0], "x": 0.5})]
+)
+def test_integers_that_float64_would_change_are_refused(held):
+    nanoseconds = 2**60 + np.array([[0], [3], [1]])
+    for search in kestrel.knn, kestrel.KNeighborsTransformer().fit:
+        with pytest.raises(InputError, match="holds int64"):
+            search(held(nanoseconds))
+
+
+def test_larger_integers_are_exact_if_float64_holds_them():
+    points = 2**60 + 256 * np.random.default_rng(4).integers(50, size=(300, 2))
+    assert_lists(kestrel.knn(points, 5), brute(points, 5))
+
+
 def test_float32_and_float64_mix(tmp_path):
     narrow = BUILDING.astype(np.float32)
     np.save(tmp_path / "narrow.npy", narrow)

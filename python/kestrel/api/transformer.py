@@ -86,7 +86,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         _check_count(self.n_neighbors)
         if self.metric not in METRICS:
             raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
-        self._fit_X = validate_data(self, X, dtype=[np.float64, np.float32], copy=True)
+        self._fit_X = self._validated(X, copy=True)
         self.effective_metric_ = self.metric
         self._build_index()
         self.n_samples_fit_ = self._n_features_out = len(self._fit_X)
@@ -105,9 +105,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         check_is_fitted(self)
         k = _check_count(self.n_neighbors if n_neighbors is None else n_neighbors)
         is_own = X is None
-        queries = (
-            self._fit_X if is_own else validate_data(self, X, dtype=[np.float64, np.float32], reset=False)
-        )
+        queries = self._fit_X if is_own else self._validated(X, reset=False)
         if k + is_own > self.n_samples_fit_:
             raise InputError(
                 f"{k + is_own} neighbours are needed, counting each point itself, but n_samples = "
@@ -115,7 +113,8 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
             )
         rows, distances = self._index.nearest(self._input(queries), k + is_own, self._threads())
         rows = np.frombuffer(rows, np.int64).reshape(len(queries), -1)
-        distances = np.frombuffer(distances).reshape(rows.shape).astype(queries.dtype, copy=False)
+        distance_type = np.float32 if queries.dtype == np.float32 else np.float64
+        distances = np.frombuffer(distances).reshape(rows.shape).astype(distance_type, copy=False)
         if is_own:
             is_other = rows != np.arange(len(rows))[:, None]
             is_other[is_other.all(axis=1), -1] = False  # Earlier copies of these points crowded them out.
@@ -130,6 +129,15 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         graph = sparse.csr_array if get_config().get("sparse_interface") == "sparray" else sparse.csr_matrix
         starts = np.arange(0, rows.size + 1, rows.shape[1])
         return graph((weights.ravel(), rows.ravel(), starts), shape=(len(rows), self.n_samples_fit_))
+
+    def _validated(self, X, **options: bool) -> np.ndarray:
+        """`X` as a matrix of its own type, so that an integer which float64 would change is seen, and refused."""
+        matrix = validate_data(self, X, dtype="numeric", **options)
+        # A frame of mixed types has become float64 by now, so its columns of integers are checked by themselves.
+        for name, dtype in zip(getattr(X, "columns", ()), getattr(X, "dtypes", ()), strict=False):
+            if "int64" in str(dtype).lower():
+                inputs.to_arrays(np.asarray(X[name]).reshape(len(matrix), -1), may_round=self.round_float64)
+        return matrix
 
     def _build_index(self) -> None:
         self._index = _native.Index(self._input(self._fit_X), self._threads())

@@ -171,10 +171,13 @@ def _float_matrix(points, may_round: bool) -> np.ndarray:
         raise InputError("the input has no rows; give at least one point")
     if matrix.dtype.kind in "iu" and (matrix.min(initial=0) < -(2**53) or matrix.max(initial=0) > 2**53):
         # By way of float64 these would be rounded twice.
-        rounded = matrix.astype(np.float32)
-        if not may_round and (rounded.astype(object) != matrix.astype(object)).any():
-            raise InputError(f"the input holds {matrix.dtype}; cast it to float32, or allow rounding")
-        matrix = rounded
+        floats = matrix.astype(np.float32 if may_round else np.float64)
+        if not may_round and (floats.astype(object) != matrix.astype(object)).any():
+            raise InputError(
+                f"the input holds {matrix.dtype} beyond 2^53 that even float64 would change; "
+                "subtract a common offset, cast it to float32, or allow rounding"
+            )
+        matrix = floats
     if matrix.dtype.kind not in "bfiu" or matrix.dtype.itemsize > 8:
         raise InputError(f"the input holds {matrix.dtype}; cast it to float32")
     return np.ascontiguousarray(matrix, np.float32 if np.can_cast(matrix.dtype, np.float32) else np.float64)
