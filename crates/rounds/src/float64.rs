@@ -15,6 +15,16 @@ const BLOCK_ROWS_MAX: u64 = 1 << 30;
 /// A job that insists on too little memory still takes this many points or queries at a time.
 const BLOCK_ROWS_MIN: u64 = 1 << 10;
 
+/// Up to this many dimensions, filling fresh memory with lists costs as much as finding them. In more, a search of all
+/// the points at once can use each pair for both its ends.
+const SMALL_BATCH_DIM_MAX: usize = 12;
+
+/// In few dimensions, a batch has one row group for each thread, so that the next batch reuses its memory.
+fn small_batch_rows(spec: &JobSpec) -> u64 {
+    let rows = group_rows(spec.list_length()) * rayon::current_num_threads();
+    if spec.dim <= SMALL_BATCH_DIM_MAX { rows as u64 } else { u64::MAX }
+}
+
 /// Finds and stores every list. Points that do not fit in half the task's memory are indexed a block at a time.
 pub fn search_float64(
     spec: &JobSpec,
@@ -62,6 +72,7 @@ pub fn search_float64(
     };
     let whole = (blocks.len() == 1).then(|| index_of(0..points.rows())).transpose()?;
     if let Some(index) = whole.as_ref().filter(|_| is_own) {
+        let batch_rows = batch_rows.min(small_batch_rows(spec));
         for first in (0..index.distinct()).step_by(batch_rows as usize) {
             let batch = first..index.distinct().min(first + batch_rows as usize);
             let lists = context.search(|stop| index.neighbours_of_distinct(batch.clone(), wanted, stop))?;

@@ -32,6 +32,12 @@ impl Copies {
         Self { leaders: (0..count as u32).filter(|&row| is_leader[row as usize]).collect(), next }
     }
 
+    /// Whether a leader has no copy.
+    #[inline]
+    pub fn is_alone(&self, leader: u32) -> bool {
+        self.next.get(leader as usize).is_none_or(|&next| next == LAST)
+    }
+
     /// A leader and its copies, ascending by id.
     #[inline]
     pub fn of(&self, leader: u32) -> impl Iterator<Item = u32> {

@@ -65,15 +65,27 @@ impl<'a> Ranking<'a> {
         }
     }
 
-    #[inline]
+    /// Candidates come nearly in order, so most go straight to the end of the list, or past it.
+    #[inline(always)]
     fn insert(&mut self, leader: u32, squared: f64) {
+        if squared > self.bound() {
+            return;
+        }
+        if self.index.copies.is_alone(leader) && self.squared.last().is_none_or(|&last| last < squared) {
+            self.rows.push(leader);
+            self.squared.push(squared);
+        } else {
+            self.insert_copies(leader, squared);
+        }
+    }
+
+    fn insert_copies(&mut self, leader: u32, squared: f64) {
         for row in self.index.copies.of(leader) {
             if !self.admits(squared, || self.id(row)) {
                 return;
             }
             self.rows.truncate(self.k - 1);
             self.squared.truncate(self.k - 1);
-            // Candidates come nearly in order, so the search starts from the far end.
             let precedes = |&at: &usize| {
                 squared < self.squared[at]
                     || squared == self.squared[at] && self.id(row) < self.id(self.rows[at])
