@@ -143,10 +143,12 @@ class Config:
         if path.is_dir():
             path /= "cluster.toml"
         try:
-            return _parse(path, tomllib.loads(path.read_text()))
+            return _parse(path, tomllib.loads(path.read_text(encoding="utf-8-sig")))
         except OSError as error:
             remedy = "`kestrel up` or `kestrel init` writes one"
             raise ConfigError(f"cannot read {path}: {error.strerror}; {remedy}") from None
+        except UnicodeDecodeError:
+            raise ConfigError(f"{path} is not in UTF-8, as TOML must be: save it in that encoding") from None
         except KeyError as error:
             raise ConfigError(f"{path} is not a cluster file: {error} is missing") from None
         except (TypeError, ValueError) as error:
@@ -222,7 +224,9 @@ class Config:
 
 
 def _parse(path: Path, top: dict) -> Config:
-    if (found := top.pop("format")) != FORMAT:
+    if isinstance(found := top.pop("format"), str):
+        raise ConfigError(f'{path} has format = "{found}", which is text: write the number without quotes')
+    if found != FORMAT:
         raise ConfigError(
             f"{path} has format {found}, and this Kestrel reads {FORMAT}: install one that matches"
         )

@@ -46,7 +46,7 @@ def sync_folders_above(path: Path) -> None:
 def write_durably(path: Path, text: str) -> None:
     """After a power cut, `path` holds all of the old text or all of the new."""
     draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(draft, "w") as file:
+    with open(draft, "w", encoding="utf-8") as file:
         file.write(text)
         file.flush()
         os.fsync(file.fileno())
