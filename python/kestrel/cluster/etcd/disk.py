@@ -4,6 +4,7 @@ import contextlib
 import functools
 import json
 import logging
+import mmap
 import re
 import shutil
 import time
@@ -15,6 +16,7 @@ from kestrel.cluster import web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.etcd.fence import Fence
 from kestrel.cluster.etcd.quorum import Report
+from kestrel.cluster.etcd.version import Version
 from kestrel.core.files import sync, write_durably
 from kestrel.errors import KestrelError
 
@@ -75,6 +77,16 @@ class EtcdDisk:
         """Durably notes the generation, the members, whether this one votes, a restore's `without`, and the cluster."""
         (data := data or self.data).mkdir(mode=0o700, parents=True, exist_ok=True)
         write_durably(data / NOTE, json.dumps([*report[:3], report.without, self._cluster_id]))
+
+    def cluster_version(self) -> Version | None:
+        """The version that all members had reached, by this database. Its freed pages may name earlier ones."""
+        with (
+            contextlib.suppress(OSError, ValueError),
+            open(self.data / "member/snap/db", "rb") as file,
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as database,
+        ):
+            return Version(3, max(map(int, re.findall(rb"clusterVersion3\.(\d+)\.0", database))))
+        return None
 
     def is_vouched_for(self) -> bool:
         """Whether an operator has just said that this disk is no old copy, and that no restore has replaced it."""

@@ -25,7 +25,7 @@ from kestrel.cluster.etcd.disk import EtcdDisk, ask_hosts
 from kestrel.cluster.etcd.fence import RESTORED
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED
 from kestrel.cluster.etcd.quorum import VOTERS, Report
-from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
+from kestrel.cluster.etcd.server import ALONE, SERVER_ENV, find_binary, server_command
 from kestrel.cluster.processes import ProcessRegistry, as_flags
 from kestrel.core.files import sync
 from kestrel.errors import ConflictError, InputError, UnavailableError
@@ -109,8 +109,7 @@ def _private_etcd(registry: ProcessRegistry, options: dict, is_restored: bool) -
     reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
     reservation.bind(("127.0.0.1", 0))
     url = f"https://127.0.0.1:{reservation.getsockname()[1]}"
-    alone = {"listen-client-urls": url, "listen-peer-urls": "https://127.0.0.1:0"}
-    command = server_command(registry, options | alone | {"heartbeat-interval": 10, "election-timeout": 100})
+    command = server_command(registry, options | ALONE | {"listen-client-urls": url})
     with (
         reservation,
         registry.open_log("etcd") as log,

@@ -3,6 +3,7 @@
 A member without a quorum answers no request, and a note kept beside it always trails its last write.
 """
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -10,7 +11,9 @@ from google.protobuf.empty_pb2 import Empty
 from google.protobuf.message import DecodeError
 from google.protobuf.unknown_fields import UnknownFieldSet
 
-_ENTRY, _SNAPSHOT = 2, 5
+_METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5
+#: A file's metadata is its second record, and both are short.
+_HEAD_BYTES = 256
 
 
 def last_position(wal: Path) -> tuple[int, int]:
@@ -40,6 +43,16 @@ def last_fill(wal: Path, after: int) -> int | None:
         if not any(wal.glob(f"{0:016x}-*.wal")):
             return None
     return max((at for _, at in snapshots if at > after), default=0)
+
+
+def member_id(wal: Path) -> int | None:
+    """The id of the member that wrote this log, if that can be read."""
+    with contextlib.suppress(OSError, ValueError, LookupError, TypeError, DecodeError):
+        with max(wal.glob("*.wal")).open("rb") as file:
+            fields = _fields(_records(file.read(_HEAD_BYTES))[1])
+        if fields[1] == _METADATA:
+            return _fields(fields[3])[1]
+    return None
 
 
 def _backwards(wal: Path) -> Iterator[tuple[int, int, int]]:

@@ -5,7 +5,7 @@ import json
 import ssl
 import time
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 from kestrel.cluster import web
@@ -16,6 +16,7 @@ from kestrel.cluster.etcd.client import Etcd, Modified, Put
 from kestrel.cluster.etcd.connection import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.quorum import VOTERS
+from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import InputError, UnavailableError
 
@@ -45,13 +46,27 @@ def members(config: Config, etcd: Etcd) -> dict[str, EtcdMember]:
     return _by_host(config, etcd.call(etcd.client.members, idempotent=True))
 
 
-def members_known_to(registry: ProcessRegistry, name: str) -> dict[str, EtcdMember]:
+def _ask_peer(registry: ProcessRegistry, name: str, page: str) -> Any:
     """Asks that host at its port for peers, the only one that answers without a quorum."""
     authority, *identity = registry.certificate_files("etcd-peer")
     tls = ssl.create_default_context(cafile=authority)
     tls.load_cert_chain(*identity)
     direct = build_opener(ProxyHandler({}), HTTPSHandler(context=tls))
-    listed = json.load(direct.open(f"{registry.config.hosts[name].etcd_peer_url}/members", timeout=2))
+    return json.load(direct.open(f"{registry.config.hosts[name].etcd_peer_url}/{page}", timeout=2))
+
+
+def cluster_version(registry: ProcessRegistry, hosts: Iterable[str]) -> Version | None:
+    """The version that all members have reached, from the first of `hosts` that answers and knows."""
+    for name in hosts:
+        with contextlib.suppress(OSError):
+            if version := Version.first_in(_ask_peer(registry, name, "version")["etcdcluster"]):
+                return version
+    return None
+
+
+def members_known_to(registry: ProcessRegistry, name: str) -> dict[str, EtcdMember]:
+    """The list that the member on that host has, even without a quorum."""
+    listed = _ask_peer(registry, name, "members")
     return _by_host(registry.config, ((m["id"], m["peerURLs"][0], m.get("isLearner", False)) for m in listed))
 
 

@@ -50,6 +50,8 @@ class Report(NamedTuple):
     word_stamp: int = 0
     #: The host's time, in the unit of that stamp. Set on the same request.
     clock: int = 0
+    #: Why etcd last failed to start here, in its own words if it had any. Empty once it serves.
+    failure: str = ""
 
 
 def latest_generation(reports: dict[str, Report]) -> int:

@@ -2,14 +2,25 @@
 
 import os
 import shutil
+import subprocess
 import sys
 
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd.connection import OWN_REQUEST_BYTES_MAX
+from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry, as_flags
 
 SERVER_ENV = {"GOMAXPROCS": "4", "NO_PROXY": "*", "no_proxy": "*"}
+#: The options of a server that has no peers and a port that nobody knows, and that elects itself at once.
+ALONE: dict[str, object] = {
+    "listen-client-urls": "https://127.0.0.1:0",
+    "listen-peer-urls": "https://127.0.0.1:0",
+    "heartbeat-interval": 10,
+    "election-timeout": 100,
+}
+#: How long the server has to print its version.
+_VERSION_SECONDS = 30
 _SERVER_FLAGS = (
     "--logger=zap",
     "--log-level=warn",
@@ -24,8 +35,6 @@ _SERVER_FLAGS = (
     "--auto-compaction-retention=10m",
     f"--max-request-bytes={OWN_REQUEST_BYTES_MAX}",
     "--snapshot-count=10000",
-    # Its alarm stops every member, so it is rare, and only for damage that `corruption` could not pin on one.
-    "--experimental-corrupt-check-time=6h",
 )
 
 
@@ -43,6 +52,30 @@ def find_binary(config: Config, *tools: str) -> str:
     raise ConfigError(f"cannot find {name}: {remedy}")
 
 
+def server_version(config: Config, *flags: str) -> Version:
+    """Runs the server only to ask. Raises `ConfigError`, with its words, if it cannot run or rejects `flags`."""
+    binary = find_binary(config)
+    try:
+        done = subprocess.run(
+            [binary, *flags, "--version"], capture_output=True, timeout=_VERSION_SECONDS, check=False
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise ConfigError(f"cannot run {binary}: {getattr(error, 'strerror', 'it hangs')}") from None
+    if done.returncode or not (version := Version.first_in(done.stdout.decode(errors="replace"))):
+        said = (done.stderr or done.stdout).decode(errors="replace").strip().partition("\n")[0]
+        raise ConfigError(f"cannot run {binary}: {said or f'it ends with status {done.returncode}'}")
+    return version
+
+
+def server_flags(config: Config) -> list[str]:
+    """The flags that every member gets. Raises `ConfigError` unless the installed server runs and takes them."""
+    version = server_version(config)
+    # Its alarm stops every member, so it is rare, and only for damage that `corruption` could not pin on one.
+    flags = [*_SERVER_FLAGS, f"--{'experimental-' * (version < (3, 6))}corrupt-check-time=6h"]
+    server_version(config, *flags)
+    return flags
+
+
 def server_command(registry: ProcessRegistry, options: dict[str, object]) -> list[str]:
     """The command that runs this host's member. `options` add to the usual ones, or override them."""
     host = registry.host
@@ -56,4 +89,4 @@ def server_command(registry: ProcessRegistry, options: dict[str, object]) -> lis
     }
     for name, path in zip(("trusted-ca", "cert", "key"), registry.certificate_files("etcd"), strict=True):
         usual |= {f"{name}-file": path, f"peer-{name}-file": path}
-    return [find_binary(registry.config), *_SERVER_FLAGS, *as_flags(usual | options)]
+    return [find_binary(registry.config), *server_flags(registry.config), *as_flags(usual | options)]

@@ -3,20 +3,30 @@
 While the others have a quorum, a returning member first has them commit an entry without it. After that both
 hold every committed write, so nothing that its disk may have forgotten matters, and it resumes. If the disk is
 empty, broken or known to be old, the member is removed, comes back as a learner, and votes once it has caught up.
+An etcd that fails for any other reason keeps its seat and its data, and is tried again. See `diagnosis`.
 """
 
 import contextlib
 import logging
 import threading
 import time
+from collections.abc import Iterable
 
-from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import quorum, write_offs
+from kestrel.cluster.errors import ConfigError, Rejected
+from kestrel.cluster.etcd import diagnosis, quorum, write_offs
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host, ask_hosts, encode
-from kestrel.cluster.etcd.members import DESIRED_MEMBERS, REACHED, has_leader, members, members_known_to
+from kestrel.cluster.etcd.log import member_id
+from kestrel.cluster.etcd.members import (
+    DESIRED_MEMBERS,
+    REACHED,
+    cluster_version,
+    has_leader,
+    members,
+    members_known_to,
+)
 from kestrel.cluster.etcd.quorum import Report
-from kestrel.cluster.etcd.server import SERVER_ENV, find_binary, server_command
+from kestrel.cluster.etcd.server import SERVER_ENV, server_command, server_flags, server_version
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.parallel import in_parallel
 from kestrel.core.system import Process
@@ -26,8 +36,10 @@ log = logging.getLogger(__name__)
 
 #: A new member asks its peers for their versions with no time limit, and so can hang.
 _JOIN_SECONDS_MAX = 60
-#: After this many failed starts in a row, the fault is taken to be the disk's.
+#: After this many failed starts in a row, the others no longer count on this member for a cold start.
 _FAILURES_MAX = 2
+#: The longest pause between two starts on the same data, and between two on an empty disk, which may set 128 MB aside.
+_RESUME_PAUSE_SECONDS_MAX, _JOIN_PAUSE_SECONDS_MAX = 16, 1024
 #: How long a member that is vouched for gives the other hosts to hear of that.
 _HEARING_SECONDS = 15
 #: Files are dated by a coarser clock. No restore fits into this.
@@ -63,8 +75,11 @@ class EtcdSupervisor:
             registry.host.name,
             stop,
         )
-        find_binary(self._config)
         self._disk = EtcdDisk(self._config, self._me)
+        if (
+            self._disk.report().is_blank
+        ):  # Any other host stays up, for its nodes and for those who wait to hear it.
+            server_flags(self._config)
         #: Shared with whoever else in this process must know whether it has caught up.
         self.fence = self._disk.fence
         #: The newest restore on these disks that is known to be this cluster's. See `host.markers`.
@@ -78,6 +93,8 @@ class EtcdSupervisor:
         #: The index of the log that the member was last seen to have applied. 0 until it has served.
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
+        #: Why the last start failed, and how many in a row have ended as they do on damaged files.
+        self._failure, self._crashes = "", 0
         self._waiting, self._watches_waited = "", 0
         #: When the member could first have started on an operator's word. None while it cannot.
         self._vouched_since: float | None = None
@@ -104,6 +121,7 @@ class EtcdSupervisor:
             is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
+            failure=self._failure,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
             word_stamp=self._disk.word_stamp() if is_asked else 0,
             clock=time.time_ns() if is_asked else 0,
@@ -126,10 +144,16 @@ class EtcdSupervisor:
 
     def step(self) -> None:
         """Starts the member if it may, and returns when it has stopped."""
-        if process := self._registry.find("etcd"):
-            return self._tend(process)  # A former supervisor's.
+        if process := self._registry.find("etcd"):  # A former supervisor's.
+            return self._tend(process, diagnosis.log_length(self._registry.log_path("etcd")))
+        try:
+            self._start_if_allowed()
+        except ConfigError as error:
+            self._count_failure(diagnosis.LastWords(str(error)), _RESUME_PAUSE_SECONDS_MAX)
+
+    def _start_if_allowed(self) -> None:
         if self._disk.incoming.exists():
-            self._failures = self._reached = 0
+            self._failures = self._crashes = self._reached = 0
             self._disk.take_incoming()
         if (own := self._report()).without is not None:
             self._disk.fence.advance(own.generation)
@@ -147,7 +171,7 @@ class EtcdSupervisor:
             return  # The reports may describe it, and not the data.
         if quorum.is_superseded(own, latest):
             self._disk.set_aside("is from before a restore")
-            self._failures = self._reached = 0
+            self._failures = self._crashes = self._reached = 0
         elif not desired:
             self._start_without_quorum(reports)
         elif desired["generation"] == latest:
@@ -181,6 +205,7 @@ class EtcdSupervisor:
             pair = {host for host, member in known.items() if not member.is_learner}
             # Until it steps down, a leader remembers how much the lost disk held, and would not send that again.
             if pair - {*last} == {self._me} and not has_leader(self._config, last[0]):
+                self._require_fit_to_join(last)
                 return self._start_empty("refill", reports[last[0]].generation, list(known))
         self._waiting = reason
         self._stop.wait(0.2)
@@ -212,20 +237,42 @@ class EtcdSupervisor:
             report, reached = self._report(exact=True), others.get(REACHED + self._me)
             self._disk.save(report)  # A disk that is merely full stops here, and keeps its member.
             is_old = reached and not mine.is_learner and report.position[1] < reached.value
-            # etcd itself exits if its leader remembers more of this disk than the disk does.
-            if report.generation and not is_old and self._failures < _FAILURES_MAX:
+            is_former = member_id(self._disk.data / "member" / "wal") not in (None, mine.id)
+            if report.generation and not (is_old or is_former) and not self._is_broken(report, current):
                 self._start("resume", [self._me])
             else:
+                self._require_fit_to_join(current)
                 log.warning("this member's disk is empty, old or broken: it leaves etcd, to join it anew")
                 others.call(others.client.remove, mine.id)
         elif self._me not in desired["hosts"]:
             self._disk.set_aside("is a former member's")
+            self._failure = ""
             self._stop.wait(1.5)
         elif len(current) < len(desired["hosts"]) and not any(m.is_learner for m in current.values()):
+            self._require_fit_to_join(current)
             others.call(others.client.add_learner, self._registry.host.etcd_peer_url)
             self._start_empty("join", desired["generation"], [*current, self._me])
 
+    def _is_broken(self, report: Report, hosts: Iterable[str]) -> bool:
+        """Whether etcd keeps failing because of this data, as when its leader remembers more of it than it does."""
+        # A learner that was cut short as it joined may fail in any way, and has nothing of its own to lose.
+        if (self._crashes if report.is_voter else self._failures) < _FAILURES_MAX:
+            return False
+        if server_version(self._config) != cluster_version(self._registry, hosts):
+            return False  # Another version may crash on sound data.
+        diagnosis.require_trial_run(self._registry, self._disk)
+        return True
+
+    def _require_fit_to_join(self, hosts: Iterable[str]) -> None:
+        """Raises `ConfigError` if etcd could not start here even on an empty disk. Call it before any change."""
+        server_flags(self._config)
+        diagnosis.require_free_ports(self._registry.host)
+        own, theirs = server_version(self._config), cluster_version(self._registry, hosts)
+        if theirs and own < theirs:
+            raise ConfigError(f"it is etcd {own}, and cannot join members that have reached {theirs}")
+
     def _start_empty(self, why: str, generation: int, hosts: list[str]) -> None:
+        self._crashes = 0
         self._disk.set_aside("is old or broken")
         self._disk.save(Report(generation, hosts))
         self._start(why, hosts)
@@ -237,9 +284,11 @@ class EtcdSupervisor:
         options = {"data-dir": self._disk.data, "initial-cluster": peers, "initial-cluster-state": "existing"}
         if not self._stop.is_set():
             command = server_command(self._registry, options)
-            self._tend(self._registry.start("etcd", command, SERVER_ENV, start_new_session=True))
+            diagnosis.require_upgrade_path(self._disk, server_version(self._config))
+            log_start = diagnosis.log_length(self._registry.log_path("etcd"))
+            self._tend(self._registry.start("etcd", command, SERVER_ENV, start_new_session=True), log_start)
 
-    def _tend(self, process: Process) -> None:
+    def _tend(self, process: Process, log_start: int) -> None:
         started, self._waiting = time.monotonic(), ""
         while not self._stop.is_set() and not process.wait(0.4 if self._has_served else 0.05):
             with contextlib.suppress(UnavailableError, Rejected, OSError):
@@ -247,11 +296,20 @@ class EtcdSupervisor:
                     self._observe(report)
                 elif time.monotonic() - started > _JOIN_SECONDS_MAX:
                     process.kill()
-        if not self._stop.is_set():
-            log.warning("etcd has stopped; see %s", self._registry.log_path("etcd"))
-        self._failures, self._has_served = 0 if self._has_served else self._failures + 1, False
-        # Ever rarer, since each new start may set 128 MB aside.
-        self._retry_at = started + 2 ** min(self._failures, 10)
+        if self._stop.is_set():
+            return
+        log.warning("etcd has stopped; see %s", path := self._registry.log_path("etcd"))
+        if self._has_served:
+            self._has_served, self._failures, self._crashes, self._retry_at = False, 0, 0, started + 1
+        else:
+            pause_max = _RESUME_PAUSE_SECONDS_MAX if self._report().is_voter else _JOIN_PAUSE_SECONDS_MAX
+            self._count_failure(diagnosis.last_words(path, log_start), pause_max)
+
+    def _count_failure(self, words: diagnosis.LastWords, pause_max: float) -> None:
+        log.warning("etcd cannot start: %s", words.text)
+        self._failure, self._failures = words.text, self._failures + 1
+        self._crashes = self._crashes + 1 if words.suggest_damage else 0
+        self._retry_at = time.monotonic() + min(2**self._failures, pause_max)
 
     def _observe(self, report: Report) -> None:
         """Keeps the note of the members up to date, and promotes a learner."""
@@ -267,7 +325,7 @@ class EtcdSupervisor:
                 return
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
         if report.is_voter and (status := etcd.client.status(1.0)):
-            self._reached, self._has_served = status[2], True
+            self._reached, self._has_served, self._failure = status[2], True, ""
             self._disk.forget_vouching()
         hosts = sorted({*current, *desired["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):

@@ -7,7 +7,7 @@ import threading
 
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.etcd import Etcd, connect_to
-from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.disk import ask_host, ask_hosts
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
 from kestrel.cluster.membership import HEAD_KEY, FailingNode
 from kestrel.cluster.processes import ProcessRegistry
@@ -73,8 +73,10 @@ def _host(registry: ProcessRegistry) -> dict:
 def why_no_quorum(config: Config) -> str | None:
     """What the hosts say that etcd is waiting for, if they say anything."""
     with contextlib.suppress(KestrelError):
-        if reasons := [report.waiting for report in ask_hosts(config).values() if report.waiting]:
-            return f"etcd has no quorum: {reasons[0]}"
+        reports = ask_hosts(config)
+        failures = [f"it cannot start on {host}: {r.failure}" for host, r in reports.items() if r.failure]
+        if reasons := failures + [report.waiting for report in reports.values() if report.waiting][:1]:
+            return f"etcd has no quorum: {'; '.join(reasons)}"
     return None
 
 
@@ -90,6 +92,10 @@ def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
             member.get(DESIRED_MEMBERS, fast=True)  # One whose disk is stuck gives its status, but no read.
             row.update(healthy=bool(leader_id) and row["voter"], leader=own_id == leader_id)
 
+    def ask_why(host: Host, row: dict) -> None:
+        if report := ask_host(config, host.name):
+            row.update(failure=report.failure or None)
+
     rows, threads = [], []
     current = members(config, etcd)
     for name in sorted({*current, *etcd.get(DESIRED_MEMBERS, fast=True).value["hosts"]}):
@@ -100,9 +106,10 @@ def etcd_members(config: Config, etcd: Etcd) -> list[dict]:
                 "pid": _pid(ProcessRegistry(config, host.name), "etcd"),
                 "dir": str(host.dir / "etcd"),
             }
-            rows.append({**place, "voter": is_voter, "leader": False, "healthy": False})
-            threads.append(threading.Thread(target=examine, args=(host, rows[-1])))
-            threads[-1].start()
+            rows.append({**place, "voter": is_voter, "leader": False, "healthy": False, "failure": None})
+            for question in (examine, ask_why):
+                threads.append(threading.Thread(target=question, args=(host, rows[-1])))
+                threads[-1].start()
     for thread in threads:
         thread.join()
     return rows
