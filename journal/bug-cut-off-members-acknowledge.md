@@ -149,3 +149,5 @@ So touching the file again now also speaks for the hosts that have started since
 **Cost.** Where files are dated by another machine's clock that is more than 5 s off, a true word catches up nobody, and the dead host needs `etcd write-off`.
 
 **What is left.** A file that comes back just as a slow clock passes its date, or while the member is away and its clock does, is just what a `touch` at that time leaves. That test's second case is expected to fail.
+
+The file has since been replaced by a command, which closes this: see [vouching.md](vouching.md).

@@ -3,16 +3,12 @@
 The tests up to that of the emptied disk share one cluster, and that one changes it.
 """
 
-import os
 import shutil
-import time
 
 import kestrel
 import pytest
 from kestrel.cluster.etcd import connect, connect_to
-from kestrel.cluster.etcd.disk import _VOUCHED_SECONDS, ask_hosts
-from kestrel.cluster.etcd.quorum import Report
-from kestrel.cluster.etcd.supervisor import _Words
+from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.write_offs import LEFT_OUT, WRITTEN_OFF, NoteFile
 from kestrel.cluster.host.supervisor import request_node
 from kestrel.cluster.jobs import client as jobs
@@ -234,70 +230,36 @@ def test_after_a_power_cut_that_one_host_does_not_survive_it_is_enough_to_vouch(
     take_away(cluster, dead)
     start_hosts(cluster, *others)
     wait_until_waiting(cluster, others, dead)
-    for host in members:
-        (cluster.dir / host / "etcd/disk-is-current").touch()
+    cluster.kestrel("etcd", "vouch", *members)
     wait_for_nodes_on(cluster, others)
     cluster.kestrel("export", "night", tmp_path / "out")
     assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 0
 
 
-@pytest.mark.parametrize("clocks", ["right", "slow"])
-def test_a_word_from_before_the_restore_does_not_speak_for_a_host_that_has_forgotten_it(
-    start_cluster, tmp_path, clocks
-):
-    """The word was true when it was given, and so was `--without`. To a slow clock, it comes into force later."""
-    cluster = start_cluster(5, lease_seconds=4)
-    wait_until_none_is_written_off(cluster)
-    ingest(cluster, "saved", 200)
-    cluster.kestrel("backup", tmp_path / "backup")
-    crash(cluster, *OLD)
-    for host in OLD:
-        (cluster.dir / host / "etcd/disk-is-current").touch()
-    cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
-    wait_for_nodes_on(cluster, NEW)
-    ingest(cluster, "after", 100)
-    take_away(cluster, *NEW)
-    cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    cluster.wipe("node3")
-    start_hosts(cluster, "host3")
-    until(lambda: ask_hosts(cluster.config, ["host3"]))
-    if clocks == "slow":
-        ahead = time.time() + _VOUCHED_SECONDS + 15
-        for host in OLD:
-            os.utime(cluster.dir / host / "etcd/disk-is-current", (ahead, ahead))
-    start_hosts(cluster, *OLD)
-    wait_for_nodes_on(cluster, [*OLD, "host3"])
-    reply = cluster.kestrel("batches", "d", check=False)
-    assert reply.returncode == 7, reply.stdout
-    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
-
-
 def restore_after_a_word(start_cluster, tmp_path):
-    """Returns the cluster, with only host3 still on, and a time at which a word for the old members was true."""
+    """Returns the cluster, with only host3 still on. The word was true when it was given, and so was `--without`."""
     cluster = start_cluster(5, lease_seconds=4)
     wait_until_none_is_written_off(cluster)
     ingest(cluster, "saved", 200)
     cluster.kestrel("backup", tmp_path / "backup")
     crash(cluster, *OLD)
-    given = time.time()
+    for host in OLD:  # One at a time, so that none can start on the word.
+        start_hosts(cluster, host)
+        wait_until_waiting(cluster, [host], "may hold its newest data")
+        cluster.kestrel("etcd", "vouch", host)
+        assert ask_hosts(cluster.config, [host], exact=True)[host].is_trusted
+        crash(cluster, host)
     cluster.kestrel("restore", tmp_path / "backup", "--name", NEW[0], "--without", *OLD)
     wait_for_nodes_on(cluster, NEW)
     ingest(cluster, "after", 100)
     take_away(cluster, "host4")
     cluster.env["XDG_STATE_HOME"] = str(tmp_path / "newcomer")
-    return cluster, given
-
-
-def date_the_words(cluster, when: float) -> None:
-    for host in OLD:
-        (draft := cluster.dir / host / "etcd/draft").touch()
-        os.utime(draft, (when, when))
-        draft.rename(draft.with_name("disk-is-current"))
+    return cluster
 
 
 def start_the_old_members_beside_host3(cluster) -> None:
     start_hosts(cluster, *OLD)
-    wait_until_waiting(cluster, [*OLD, "host3"], "disk-is-current")
+    wait_until_waiting(cluster, [*OLD, "host3"], "kestrel etcd vouch")
 
 
 def assert_that_the_old_catalog_does_not_answer(cluster) -> None:
@@ -306,60 +268,31 @@ def assert_that_the_old_catalog_does_not_answer(cluster) -> None:
     assert reply.returncode == 7 and OUT_OF_REACH in reply.stderr, reply.stdout
 
 
-@pytest.mark.parametrize("first_seen", ["none", "a later one"])
-def test_an_old_word_that_is_put_back_is_not_a_new_one(start_cluster, tmp_path, first_seen):
-    cluster, given = restore_after_a_word(start_cluster, tmp_path)
-    take_away(cluster, "host3")
-    cluster.wipe("node3")
-    start_hosts(cluster, "host3")
-    if first_seen != "none":
-        date_the_words(cluster, given + 10 * _VOUCHED_SECONDS)
-    start_the_old_members_beside_host3(cluster)
-    date_the_words(cluster, given)
-    assert_that_the_old_catalog_does_not_answer(cluster)
-
-
-_AT_ITS_DATE = pytest.mark.xfail(strict=False, raises=AssertionError, reason="a new word looks the same")
-
-
-@pytest.mark.parametrize("ahead", [_VOUCHED_SECONDS // 2, pytest.param(0, marks=_AT_ITS_DATE)])
-def test_an_old_word_that_is_put_back_is_not_new_to_a_slow_clock(start_cluster, tmp_path, ahead):
-    """The file's date is so far `ahead` of that clock. The failure shows if host3 has heard the members in time."""
-    cluster, _ = restore_after_a_word(start_cluster, tmp_path)
+def test_a_word_outlives_no_restart_and_speaks_for_no_host_that_starts_later(start_cluster, tmp_path):
+    """host3 has forgotten the restore. The file by which an earlier release took a word appears, freshly dated."""
+    cluster = restore_after_a_word(start_cluster, tmp_path)
     take_away(cluster, "host3")
     cluster.wipe("node3")
     start_hosts(cluster, "host3")
     start_the_old_members_beside_host3(cluster)
-    date_the_words(cluster, time.time() + ahead)
+    for host in OLD:
+        (cluster.dir / host / "etcd/disk-is-current").touch()
+    assert cluster.kestrel("batches", "d", check=False).returncode == 7
+    reports = ask_hosts(cluster.config, OLD, exact=True)
+    assert [report.is_trusted or report.is_running for report in reports.values()] == [False] * 3
+
+    crash(cluster, "host3")
+    cluster.kestrel("etcd", "vouch", *OLD)
+    start_hosts(cluster, "host3")
     assert_that_the_old_catalog_does_not_answer(cluster)
-
-
-@pytest.mark.parametrize(
-    ("answers", "is_new"),
-    [
-        ([(1000, 0), (1001, 1001), (1100, 1001)], True),
-        ([(5000, 0), (1000, 0), (1002, 1001)], True),
-        ([(0, 0), (0, 1001)], True),
-        ([(0, 1001), (0, 0), (0, 1001)], False),
-        ([(1000, 0), (1001, 1060), (1060, 1060)], False),
-        ([(1000, 0), (1100, 0), (1101, 1060)], False),
-    ],
-    ids=["given", "clock set back", "no clock", "no clock, put back", "before its date", "after its date"],
-)
-def test_a_word_is_new_only_if_it_appears_at_its_date(answers, is_new):
-    """Each answer has the host's time and the word's, in seconds."""
-    first, *later = (Report(clock=clock * 10**9, word_stamp=stamp * 10**9) for clock, stamp in answers)
-    words = _Words(first)
-    for answer in later:
-        words.hear(answer)
-    assert words.is_new == is_new
+    assert try_ingest(cluster, tmp_path, OUT_OF_REACH).returncode == 7
 
 
 def test_a_new_word_does_not_speak_for_a_host_that_lost_the_restores_marker_while_it_ran(
     start_cluster, tmp_path
 ):
     """The word is false, and the supervisor of host3 has seen that for itself."""
-    cluster, _ = restore_after_a_word(start_cluster, tmp_path)
+    cluster = restore_after_a_word(start_cluster, tmp_path)
     folders = [cluster.dir / "host3", cluster.config.nodes_on("host3")[0].dir]
     with paused(cluster, ["host3"]):
         ProcessRegistry(cluster.config, "host3").kill("etcd")
@@ -367,7 +300,7 @@ def test_a_new_word_does_not_speak_for_a_host_that_lost_the_restores_marker_whil
         for marker in [marker for folder in folders for marker in folder.glob("restored-*")]:
             marker.unlink()
     start_the_old_members_beside_host3(cluster)
-    date_the_words(cluster, time.time())
+    cluster.kestrel("etcd", "vouch", *OLD)
     assert_that_the_old_catalog_does_not_answer(cluster)
 
 

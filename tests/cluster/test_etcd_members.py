@@ -1,16 +1,20 @@
 """Members of etcd that return with an old disk, an empty one, or never."""
 
+import json
 import shutil
 import signal
 import time
 
 import pytest
+from kestrel.cluster import web
+from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import Delete, connect, connect_to
+from kestrel.cluster.etcd import Delete, connect, connect_to, vouching
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.log import last_position
 from kestrel.cluster.etcd.members import REACHED, members
 from kestrel.cluster.processes import ProcessRegistry
+from kestrel.errors import AccessDeniedError
 
 
 def voters(status):
@@ -115,9 +119,16 @@ def test_two_that_restart_go_on_without_the_third_when_an_operator_vouches(start
     etcd.put("test", "kept")
     wait_until_applied(cluster, "host0", "host1")
     cluster.down()
-    for host in ("host0", "host1"):
-        (cluster.dir / host / "etcd/disk-is-current").touch()
-        start_hosts(cluster, host)
+    pair = ["host0", "host1"]
+    start_hosts(cluster, *pair)
+    wait_until_waiting(cluster, pair, "waits for host2")
+    for refused, code in ((["host2"], 7), (["nobody"], 3), (["--cluster", cluster.dir / "read-only"], 11)):
+        assert cluster.kestrel("etcd", "vouch", *pair, *refused, check=False).returncode == code
+    reader, host = Config.load(cluster.dir / "read-only"), cluster.config.hosts["host0"]
+    with pytest.raises(AccessDeniedError):
+        web.fetch(reader, (host.ip, host.port), vouching.PATH, json.dumps(vouching.Word(pair, 0)))
+    assert not any(report.is_trusted for report in ask_hosts(cluster.config, exact=True).values())
+    cluster.kestrel("etcd", "vouch", *pair)
     assert etcd.get("test").value == "kept"
 
 

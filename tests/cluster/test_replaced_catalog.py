@@ -86,12 +86,16 @@ def test_old_members_wait_for_the_hosts_that_may_hold_a_newer_catalog(restored):
     assert batches(restored) == ["after", "saved"]
 
 
-def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(restored):
+def test_whoever_saw_the_restored_catalog_refuses_the_old_one_after_a_restart(restored, tmp_path):
     """The operator wrongly vouches for the old disks, so the old catalog does run."""
     crash(restored, *NEW, "host5")
-    for host in OLD:
-        (restored.dir / host / "etcd/disk-is-current").touch()
     start_hosts(restored, *OLD)
+    wait_until_waiting(restored, OLD, "kestrel etcd vouch")
+    assert (
+        restored.kestrel("etcd", "vouch", *OLD, check=False).returncode == 4
+    )  # This user has seen the restore.
+    newcomer = restored.env | {"XDG_STATE_HOME": str(tmp_path)}
+    assert restored.popen("etcd", "vouch", *OLD, env=newcomer, stdout=None, stderr=None).wait() == 0
     old = connect_to(restored.config, OLD, patience=120)
     until(lambda: not old.get(NODES + "node5"))
 
@@ -160,9 +164,9 @@ def test_after_a_power_cut_a_dead_spare_host_holds_up_the_members_until_a_person
     wait_until_waiting(cluster, OLD, "host4, where a restore")
     said = cluster.kestrel("status", check=False).stderr
     print(said)
-    assert "disk-is-current` on host0 and host1 and host2" in said
-    for host in OLD:
-        (cluster.dir / host / "etcd/disk-is-current").touch()
+    assert "`kestrel etcd vouch host0 host1 host2`" in said
+    until(lambda: ask_hosts(cluster.config, ["host3"]))
+    cluster.kestrel("etcd", "vouch", *OLD)
     cluster.wait_for(lambda status: sum(bool(node["worker_pid"]) for node in status["nodes"]) == 4)
     ingest(cluster, "after", 100)
     assert batches(cluster) == ["after", "before"]

@@ -85,6 +85,15 @@ def register(commands) -> None:
         "If they are only cut off, two catalogs may then both acknowledge.",
     )
     parser.add_argument("hosts", nargs="+", metavar="HOST")
+    parser = add_cluster_command(
+        actions,
+        "vouch",
+        _vouch,
+        "let members that have restarted go on without the hosts that they wait for",
+        "Your word that the disks of these hosts are no old copies, and that no restore has replaced their catalog. "
+        "It holds for the hosts that are running now, until each restarts. If it is false, writes can be lost.",
+    )
+    parser.add_argument("hosts", nargs="+", metavar="HOST")
     parser = actions.add_parser("ctl", help="run etcdctl against all members, with the cluster's credential")
     add_cluster_option(parser)
     parser.add_argument("arguments", nargs=argparse.REMAINDER, metavar="ARGUMENT")
@@ -157,6 +166,13 @@ def _write_off_control_hosts(arguments: argparse.Namespace) -> None:
     config = _config(arguments)
     write_off(config, etcd.connect(config), arguments.hosts)
     print(f"Batches and commits no longer wait for {', '.join(arguments.hosts)}.")
+
+
+def _vouch(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster.etcd.vouching import vouch
+
+    vouch(_config(arguments), arguments.hosts)
+    print(f"The disks of {', '.join(arguments.hosts)} count as current, until those hosts restart.")
 
 
 def _ctl(arguments: argparse.Namespace) -> int:

@@ -30,7 +30,7 @@ STRANGERS_MAX = 256
 TIMEOUT_SECONDS = 5
 #: How long a client usually waits for each step of a request.
 FETCH_SECONDS = 2
-#: From a request's body to the reply's. No route changes anything, so either token may call any.
+#: From a request's body to the reply's. Either token may call any route but a `privileged` one.
 Route = Callable[[bytes], str]
 
 
@@ -102,6 +102,8 @@ class _Handler(BaseHTTPRequestHandler):
             turns.release()
 
     def _route_for_reader(self, body: bytes) -> tuple[int, str]:
+        if self.path in self.server.privileged:
+            return 403, "this credential can only read: use the cluster's full secrets"
         if not (room := self.server.readers_room.get(self.path)):
             return self._route(body)
         if not room.acquire(timeout=TIMEOUT_SECONDS):
@@ -139,6 +141,7 @@ class _Server(socketserver.TCPServer):
         read_token: str,
         routes: dict,
         shared: Collection[str],
+        privileged: Collection[str],
     ) -> None:
         super().__init__(address, _Handler)
         self.tls, self.routes, self.strangers = tls, routes, _Strangers()
@@ -148,7 +151,7 @@ class _Server(socketserver.TCPServer):
             f"Bearer {read_token}".encode(): self.readers_turns,
             f"Bearer {token}".encode(): threading.Semaphore(REQUESTS_MAX),
         }
-        self.shared = shared
+        self.shared, self.privileged = shared, privileged
         self.shared_turns = {header: threading.Semaphore(REQUESTS_MAX) for header in self.turns}
         self.readers_room = {path: threading.Semaphore(_READERS_AT_WORK_MAX) for path in routes}
 
@@ -176,16 +179,18 @@ def serve(
     address: tuple[str, int],
     routes: dict[str, Route],
     shared: Collection[str] = (),
+    privileged: Collection[str] = (),
 ) -> None:
     """Serves until the process ends.
 
     The `shared` routes make one answer for all who wait. Their requests have turns of their own, and so hold up no other.
+    The `privileged` routes change something, and refuse the readers' token. No route may be both.
     """
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(*registry.certificate_files(name)[1:])
     secrets = registry.config.secrets
     try:
-        server = _Server(address, tls, secrets.token, secrets.read_token, routes, shared)
+        server = _Server(address, tls, secrets.token, secrets.read_token, routes, shared, privileged)
     except OSError as error:
         remedy = f"free the port, or change it in {registry.config.path}"
         raise ConfigError(f"cannot listen on {address[0]}:{address[1]}: {error.strerror}; {remedy}") from None

@@ -27,8 +27,6 @@ PATH = "/etcd-report"
 NOTE = "kestrel.json"
 #: The body of a request that asks also whether the host is sure. An earlier release passes over it, and counts as sure.
 ARE_YOU_SURE = "sure"
-#: How long an operator's word for a disk holds. A forgotten one must not apply to some later failure.
-_VOUCHED_SECONDS = 600
 #: How much of a database is searched for the id of its cluster, which starts every key.
 _SEARCHED_BYTES = 4 << 20
 
@@ -42,7 +40,6 @@ class EtcdDisk:
         self._traces = [node.dir / CATALOG_ID_FILE for node in config.nodes_on(host)]
         self.fence = Fence.of_host(config, host, [node.name for node in config.nodes_on(host)])
         self._cluster_id = config.settings.id
-        self._word = self.folder / "disk-is-current"
 
     def report(self, exact: bool = False) -> Report:
         """As much of the host's report as its disk can tell. Only an `exact` one has a position.
@@ -87,22 +84,6 @@ class EtcdDisk:
         ):
             return Version(3, max(map(int, re.findall(rb"clusterVersion3\.(\d+)\.0", database))))
         return None
-
-    def is_vouched_for(self) -> bool:
-        """Whether an operator has just said that this disk is no old copy, and that no restore has replaced it."""
-        with contextlib.suppress(FileNotFoundError):
-            return abs(time.time() - self._word.stat().st_mtime) < _VOUCHED_SECONDS
-        return False
-
-    def word_stamp(self) -> int:
-        """Changes each time that an operator vouches, and not when the clock is set. 0 if there is no word."""
-        with contextlib.suppress(FileNotFoundError):
-            return self._word.stat().st_mtime_ns
-        return 0
-
-    def forget_vouching(self) -> None:
-        """An operator's word is good for one start."""
-        self._word.unlink(missing_ok=True)
 
     def set_aside(self, why: str) -> None:
         """Takes the data out of use. Its member must not be running."""

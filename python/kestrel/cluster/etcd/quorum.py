@@ -44,12 +44,6 @@ class Report(NamedTuple):
     without: Sequence[str] | None = None
     #: Its disk may have forgotten a restore, and it has not caught up yet. Set only on request. See `exclusion`.
     is_unsure: bool = False
-    #: An operator has just said that no restore has replaced its catalog. Set only on the same request.
-    is_vouched_for: bool = False
-    #: Tells one such word from the next, whether or not it is in force. 0 if there is none. Set on the same request.
-    word_stamp: int = 0
-    #: The host's time, in the unit of that stamp. Set on the same request.
-    clock: int = 0
     #: Why etcd last failed to start here, in its own words if it had any. Empty once it serves.
     failure: str = ""
 
@@ -121,7 +115,7 @@ def starters(
     if allowed and silent and not _cannot_be_replaced(ranked, reports):
         return set(), (
             f"it waits for {', '.join(silent)}, where a restore may have replaced this catalog: start them, or if "
-            f"you are sure that none did, `touch HOST_DIR/etcd/disk-is-current` on {' and '.join(sorted(ranked))}"
+            f"you are sure that none did, `kestrel etcd vouch {' '.join(sorted(ranked))}`"
         )
     return allowed, reason
 

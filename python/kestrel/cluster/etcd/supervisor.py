@@ -7,6 +7,7 @@ An etcd that fails for any other reason keeps its seat and its data, and is trie
 """
 
 import contextlib
+import json
 import logging
 import threading
 import time
@@ -15,7 +16,7 @@ from collections.abc import Iterable
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import diagnosis, quorum, write_offs
 from kestrel.cluster.etcd.connection import connect_to
-from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host, ask_hosts, encode
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_hosts, encode
 from kestrel.cluster.etcd.log import member_id
 from kestrel.cluster.etcd.members import (
     DESIRED_MEMBERS,
@@ -27,8 +28,8 @@ from kestrel.cluster.etcd.members import (
 )
 from kestrel.cluster.etcd.quorum import Report
 from kestrel.cluster.etcd.server import SERVER_ENV, server_command, server_flags, server_version
+from kestrel.cluster.etcd.vouching import Word
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.core.parallel import in_parallel
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 
@@ -40,29 +41,6 @@ _JOIN_SECONDS_MAX = 60
 _FAILURES_MAX = 2
 #: The longest pause between two starts on the same data, and between two on an empty disk, which may set 128 MB aside.
 _RESUME_PAUSE_SECONDS_MAX, _JOIN_PAUSE_SECONDS_MAX = 16, 1024
-#: How long a member that is vouched for gives the other hosts to hear of that.
-_HEARING_SECONDS = 15
-#: Files are dated by a coarser clock. No restore fits into this.
-_STAMP_LAG_NS = 50_000_000
-#: How far a file's date may be from a host's clock, which is read at another moment.
-_STAMP_SLACK_NS = 5_000_000_000
-
-
-class _Words:
-    """Tells whether one host's word was given after its first answer. An old file may come back, as with a disk."""
-
-    def __init__(self, first: Report) -> None:
-        self._since, self._first_stamp, self._last = first.clock, first.word_stamp, first
-        self.is_new = False
-
-    def hear(self, now: Report) -> None:
-        """A word that has just been given is dated between two answers. An earlier release tells no time."""
-        last, self._last = self._last, now
-        if now.word_stamp != last.word_stamp:
-            earliest = max(self._since - _STAMP_LAG_NS, last.clock - _STAMP_SLACK_NS)
-            is_timely = not now.clock or earliest <= now.word_stamp <= now.clock + _STAMP_SLACK_NS
-            self.is_new = is_timely and now.word_stamp != self._first_stamp
-        self._since = min(self._since, now.clock)  # The clock may have been set back.
 
 
 class EtcdSupervisor:
@@ -90,16 +68,12 @@ class EtcdSupervisor:
         self._others = connect_to(self._config, self._other_hosts or [self._me], 0, self._disk.fence)
         #: What the disk held when this host came up, and so what may have been replaced while it was off.
         self._generation_at_start = self._report().generation
-        #: The index of the log that the member was last seen to have applied. 0 until it has served.
+        #: The index of the log that the member was last seen to have applied. 0 until it has served, or is vouched for.
         self._reached = 0
         self._has_served, self._failures, self._retry_at = False, 0, 0.0
         #: Why the last start failed, and how many in a row have ended as they do on damaged files.
         self._failure, self._crashes = "", 0
         self._waiting, self._watches_waited = "", 0
-        #: When the member could first have started on an operator's word. None while it cannot.
-        self._vouched_since: float | None = None
-        #: What each host has said of its word to this process.
-        self._words: dict[str, _Words] = {}
 
     def _report(self, exact: bool = False) -> Report:
         """Stops the host if a node's disk has brought an empty marker since it started, which may be another cluster's."""
@@ -118,16 +92,26 @@ class EtcdSupervisor:
         report, is_asked = self._report(exact=body == b"exact"), body.decode() == ARE_YOU_SURE
         report = report._replace(
             is_running=self._registry.find("etcd") is not None,
-            is_trusted=0 < self._reached <= report.position[1] or self._disk.is_vouched_for(),
+            is_trusted=0 < self._reached <= report.position[1],
             is_failing=self._failures >= _FAILURES_MAX and time.monotonic() < self._retry_at,
             waiting=self._waiting,
             failure=self._failure,
             is_unsure=is_asked and not self.fence.is_sure(report.seen),
-            word_stamp=self._disk.word_stamp() if is_asked else 0,
-            clock=time.time_ns() if is_asked else 0,
-            is_vouched_for=is_asked and self._disk.is_vouched_for(),
         )
         return encode(quorum.as_reported(report, self._generation_at_start))
+
+    def take_word(self, body: bytes) -> str:
+        """An operator says that there was no restore until now, so this host has had none to forget.
+
+        A disk that is vouched for counts as one that has been watched: for as long as its log does not shrink.
+        """
+        word = Word(*json.loads(body))
+        self.fence.advance(word.seen)
+        self.fence.trust_the_start()
+        if self._me in word.hosts and not self._has_served:
+            log.warning("an operator has vouched for this member's disk")
+            self._reached = self._report(exact=True).position[1]
+        return ""
 
     def watch(self) -> None:
         """Stops a member that a restore has superseded, and records how far a current one has come."""
@@ -190,8 +174,6 @@ class EtcdSupervisor:
     def _start_without_quorum(self, reports: dict[str, Report]) -> None:
         retired = write_offs.retired_by_all(self._config, reports) if len(reports) < len(self._hosts) else ()
         allowed, reason = quorum.starters(reports, self._hosts, retired)
-        if self._is_word_spreading(reports, allowed):
-            allowed, reason = set(), "the hosts are taking note that its disks were vouched for"
         if self._me in allowed:
             if (own := self._report()).without is not None:
                 self._disk.save(own._replace(without=None))
@@ -209,27 +191,6 @@ class EtcdSupervisor:
                 return self._start_empty("refill", reports[last[0]].generation, list(known))
         self._waiting = reason
         self._stop.wait(0.2)
-
-    def _is_word_spreading(self, reports: dict[str, Report], allowed: set[str]) -> bool:
-        """An operator who vouches says that there was no restore until then, so a host that was on has none to forget.
-
-        One that started later may have forgotten a restore that came in between, and so the word is nothing to it.
-        The word is gone once the members serve, so they let the others catch up on it first.
-        """
-        answers = {}
-        if len(reports) < len(self._hosts):
-            asked = in_parallel(lambda host: ask_host(self._config, host, ARE_YOU_SURE), list(reports))
-            answers = {host: report for host, report in zip(reports, asked, strict=True) if report}
-        for host, answer in answers.items():
-            self._words.setdefault(host, _Words(answer)).hear(answer)
-        newer = {host for host in answers if self._words[host].is_new}
-        if not any(answers[host].is_vouched_for for host in allowed & newer):
-            self._vouched_since = None
-            return False
-        self.fence.trust_the_start()
-        self._vouched_since = self._vouched_since or time.monotonic()
-        is_late = time.monotonic() > self._vouched_since + _HEARING_SECONDS
-        return not is_late and any(host not in answers or answers[host].is_unsure for host in reports)
 
     def _join(self, desired: dict) -> None:
         others, current, self._waiting = self._others, members(self._config, self._others), ""
@@ -326,7 +287,6 @@ class EtcdSupervisor:
             etcd.call(etcd.client.promote, mine.id)  # etcd refuses until the learner has caught up.
         if report.is_voter and (status := etcd.client.status(1.0)):
             self._reached, self._has_served, self._failure = status[2], True, ""
-            self._disk.forget_vouching()
         hosts = sorted({*current, *desired["hosts"]})
         if (hosts, True) != (report.members, report.is_voter):
             self._disk.save(Report(report.generation, hosts, is_voter=True))

@@ -20,7 +20,7 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, corruption, gateway, write_offs
+from kestrel.cluster.etcd import connect, corruption, gateway, vouching, write_offs
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.connection import connect_to, require_second_member
@@ -130,6 +130,7 @@ class HostSupervisor:
             member = None if settings.etcd_endpoints else EtcdSupervisor(registry, stop)
             if member:
                 routes[etcd_disk.PATH] = member.answer
+                routes[vouching.PATH] = member.take_word
                 routes[gateway.MEMBER_PATH] = lambda body: gateway.answer_from_member(
                     self._config, lambda host: connect_to(self._config, [host], 0), body
                 )
@@ -139,7 +140,8 @@ class HostSupervisor:
                 roll_call = RollCall(self._config, registry.host.name, member.fence)
                 routes[write_offs.PATH] = roll_call.answer
                 keep_running("roll call", roll_call.step, stop, pause=0.5)
-            web.serve(registry, "supervisor", (registry.host.ip, registry.host.port), routes)
+            address = registry.host.ip, registry.host.port
+            web.serve(registry, "supervisor", address, routes, privileged=[vouching.PATH])
             if member:
                 keep_running("etcd", member.step, stop)
                 keep_running("etcd watch", member.watch, stop, pause=2)
