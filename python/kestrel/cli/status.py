@@ -58,7 +58,10 @@ def _lines(state: dict):
         roles = {(True, True): " (leader)", (True, False): ""}
         seats = (m["host"] + roles.get((m["healthy"], m["leader"]), " (NOT WELL)") for m in state["etcd"])
         yield f"etcd    {', '.join(seats)}"
-        if not all(member["healthy"] for member in state["etcd"]):
+        for member in state["etcd"]:
+            if member["failure"]:
+                yield f"        it cannot start on {member['host']}: {member['failure']}"
+        if not all(member["healthy"] or member["failure"] for member in state["etcd"]):
             yield "        if a member's host is gone for good: kestrel etcd replace OLD NEW"
     for alarm in state["etcd_alarms"]:
         yield f"ALARM   etcd refuses every write ({alarm}): {ALARM_REMEDIES.get(alarm, 'see its log')}"

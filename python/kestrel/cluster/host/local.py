@@ -13,7 +13,7 @@ from kestrel.cluster.errors import ConfigError
 from kestrel.cluster.etcd import Delete, Etcd, Get, connect
 from kestrel.cluster.etcd.connection import require_second_member
 from kestrel.cluster.etcd.disk import EtcdDisk
-from kestrel.cluster.etcd.server import find_binary
+from kestrel.cluster.etcd.server import server_flags
 from kestrel.cluster.host import credentials, ray_launch
 from kestrel.cluster.host.layout import is_free
 from kestrel.cluster.host.status import etcd_members, why_no_quorum
@@ -45,7 +45,7 @@ def up(config: Config, only: Sequence[str] = ()) -> None:
     ]
     ray_launch.require_version(config)
     if not config.settings.etcd_endpoints:
-        find_binary(config)
+        server_flags(config)
         if not any(EtcdDisk(config, host.name).report().generation for host in config.control_hosts):
             remedy = "`kestrel restore` a backup, or if the cluster never ran, `kestrel etcd found`"
             raise ConfigError(f"no host of {config.path} has etcd's data: {remedy}")
@@ -141,8 +141,8 @@ def _what_is_missing(
         if late in failing:
             return f"the disk of {late} has failed ({failing[late].fault})"
         return f"{late} has no worker" if late in alive else f"{late} has not joined"
-    if not all(member["healthy"] for member in etcd_members(config, etcd)):
-        return "etcd is short of a member"
+    if unwell := [member for member in etcd_members(config, etcd) if not member["healthy"]]:
+        return "etcd is short of a member" + "".join(f" ({m['failure']})" for m in unwell if m["failure"])
     return None
 
 
