@@ -92,6 +92,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [layout](layout.md) | How is the Python package divided, and what can go? | In layers that a linter holds. Little: `ray start` costs 25 times the memory. | Yes. |
 | [etcd-disks](etcd-disks.md) | What if a member returns with an old disk? | The others commit without it first, or all compare their logs. | Those rules do. Its marks and spare hosts are gone. |
 | [etcd-members](etcd-members.md) | May members found etcd, or move, by themselves? | No. Both are an operator's commands. | Yes. |
+| [vouching](vouching.md) | Where is an operator's word for a disk kept? | In the memory of the supervisors that were running. A file could come back with an old disk. | Yes. |
 | [backup](backup.md) | How does a restore keep newer files? | A folder that the catalog never knew is an orphan, and not garbage. | Yes. |
 | [fencing](fencing.md) | What keeps a replaced catalog from coming back? | A generation in every transaction, and a cold start that hears from every control host. | Yes. |
 | [credentials](credentials.md) | How is a credential revoked? | By replacing the certificate authority too. | Yes. |
@@ -383,6 +384,8 @@ and [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
 - [One stuck disk stopped Ray's head, and so failed a job](bug-stuck-disk-stopped-the-head.md)
 - [A host with a stuck disk won Ray's head, and never started it](bug-stuck-host-won-the-head.md)
 - [One stuck disk under etcd stopped the whole cluster](bug-stuck-etcd-disk.md)
+- [An etcd that could not start was taken for a bad disk](bug-etcd-taken-for-a-bad-disk.md)
+- [A cluster founded on etcd 3.5.16 did not start on 3.6](bug-etcd-3-5-learners.md)
 - [Two tests copied a node's folder while the node changed it](bug-test-copied-a-live-disk.md)
 - [A job of four points was warned of its replication](bug-tiny-job-warned.md)
 - [A host that no other could reach failed jobs of long tasks](bug-unreachable-host-failed-long-jobs.md)
