@@ -44,3 +44,13 @@ def test_unpadded_numbers_in_a_bucket_are_refused_by_their_urls(tmp_path, s3):
             read(url)
     found = kestrel.knn([f"{url}/?.parquet", f"{url}/??.parquet"])
     assert found.report["digest"] == kestrel.knn(VECTORS[:120]).report["digest"]
+
+
+def test_a_job_on_ray_takes_the_ids_of_files_that_spell_them_differently(sandbox):
+    (folder := sandbox.folder / "spelt").mkdir()
+    pq.write_table(rows(500, 700).rename_columns(["ID", "Vector"]), folder / "part_10.parquet")
+    pq.write_table(rows(700, 900).select(["vector", "id"]), folder / "part_2.parquet")
+    url, out = sandbox.s3.upload(folder, folder.name), "s3://lake/of-spelt"
+    expected = kestrel.knn(VECTORS[500:900], ids=np.arange(500, 900)).report["digest"]
+    assert expected in sandbox.run("knn", url, out, "--ray=auto").stdout
+    sandbox.run("verify", url, out)

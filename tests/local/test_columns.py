@@ -77,6 +77,11 @@ def test_ids_are_found_in_any_spelling(contain, name):
     assert answer(contain(FRAME.assign(**{name: IDS}))) == answer(VALUES, ids=IDS)
 
 
+def test_ids_that_are_floats_are_refused_by_their_column():
+    with pytest.raises(InputError, match="column 'ID' holds the ids, but is float"):
+        answer(FRAME.assign(ID=IDS).astype(np.float32))
+
+
 def test_an_index_called_id_in_capitals_gives_the_ids(tmp_path):
     assert answer(FRAME.set_axis(pd.Index(IDS, name="ID"))) == answer(VALUES, ids=IDS)
     ranged = FRAME.set_axis(pd.RangeIndex(5, 125, name="ID"))
@@ -100,6 +105,7 @@ def test_an_index_called_id_in_capitals_gives_the_ids(tmp_path):
         "Card No.",
         "_id",
         "id_x",
+        "SK_ID_CURR",
         "row_nr",
     ],
 )

@@ -15,7 +15,7 @@ _NUMBERED = (
 #: Names that usually hold an id or a row's number, as `_words` spells them.
 _LIKE_AN_ID = re.compile(
     rf"""(   (.*_)?(id|ids|uid|uuid|guid|idx|pk|identifier)
-           | id_\D.*
+           | (.*_)?id_\D.*
            | index | row | level_\d+
            | ({_NUMBERED})_?(id|no|nr|num|number|key|index)
          )(_(x|y|left|right|[1-9]))?   # What a join or a repeated header appends.

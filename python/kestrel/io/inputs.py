@@ -259,6 +259,8 @@ def _refuse_lost_index(table, id_column: str) -> None:
 
 
 def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
+    import pyarrow as pa
+
     table = _table(source, _joined(vector_column))
     id_column = _own_id(table, id_column, vector_column)
 
@@ -278,6 +280,10 @@ def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
         ids = column(id_column, "id")
         if ids.null_count:
             raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
+        if pa.types.is_floating(ids.type):
+            raise InputError(
+                f"column {id_column!r} holds the ids, but is {ids.type}; cast it to integers, or drop it"
+            )
     if isinstance(names := _vector_columns(table, id_column, vector_column), str):
         return _matrix_of_lists(column(names, "vector"), names), ids
     return _matrix_of_features([(name, column(name, "vector")) for name in names], may_round), ids
