@@ -21,6 +21,8 @@ KEYS = {"AWS_ACCESS_KEY_ID": "kestrel", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}
 PROFILE = f"aws_access_key_id = kestrel\naws_secret_access_key = not-a-secret\nregion = {REGION}\n"
 #: A port on which nothing listens, for a setting that another must override.
 NOWHERE = "http://127.0.0.1:1"
+#: A name such as Docker Compose gives a service. boto3 takes no host with an underscore.
+HOST = "private_store"
 #: The variables and the configuration file of each way to name the server, whose URL stands for `{}`.
 SETTINGS = {
     "AWS_ENDPOINT_URL": (KEYS | {"AWS_ENDPOINT_URL": "{}", "AWS_DEFAULT_REGION": REGION}, ""),
@@ -36,6 +38,16 @@ SETTINGS = {
     "services": (
         {"AWS_ENDPOINT_URL_STS": NOWHERE},
         f"[default]\n{PROFILE}endpoint_url = {NOWHERE}\nservices = own\n[services own]\ns3 =\n  endpoint_url = {{}}",
+    ),
+    "the profile's s3 entry": (
+        {"REQUESTS_CA_BUNDLE": ""},
+        f"[default]\n{PROFILE}s3 =\n  endpoint_url = {{}}",
+    ),
+    "a variable that boto3 would not take": (
+        KEYS
+        | {"AWS_ENDPOINT_URL": f"http://{HOST}:{{port}}", "AWS_REGION": REGION}
+        | {"AWS_IGNORE_CONFIGURED_ENDPOINT_URLS": "true"},
+        "",
     ),
 }
 
@@ -73,7 +85,8 @@ def main(setting: str, where: str) -> None:
         os.environ.update(KEYS)
         ray.init(num_cpus=1, include_dashboard=False, object_store_memory=80 << 20)
     (variables, config), url = SETTINGS[setting], server.env["AWS_ENDPOINT_URL"]
-    os.environ.update({name: value.format(url) for name, value in variables.items()})
+    port = url.rpartition(":")[2]
+    os.environ.update({name: value.format(url, port=port) for name, value in variables.items()})
     (home / "config").write_text(config.format(url))
     os.environ["AWS_CONFIG_FILE"] = str(home / "config")
     if where == "ray":

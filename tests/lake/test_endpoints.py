@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from kestrel import errors
 
-from .private_store import KEYS, SETTINGS
+from .private_store import HOST, KEYS, SETTINGS
 from .sandbox import KESTREL, Machine, can_isolate, finish
 
 
@@ -22,6 +22,8 @@ def run_offline(tmp_path):
     machine, pipes = Machine(is_isolated=True), {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
     base = {"PATH": os.environ["PATH"], "HOME": str(tmp_path), "PYTHONPATH": str(Path(__file__).parents[2])}
     base |= {"AWS_EC2_METADATA_DISABLED": "true"}
+    (hosts := tmp_path / "hosts").write_text(f"{Path('/etc/hosts').read_text()}\n127.0.0.1 {HOST}\n")
+    finish(machine.popen(["mount", "--bind", hosts, "/etc/hosts"], base, **pipes))
     yield lambda command, env: finish(machine.popen(command, base | env, **pipes), check=False)
     machine.destroy()
 
@@ -47,3 +49,13 @@ def test_faulty_settings_are_refused_and_not_taken_to_mean_amazon(run_offline, t
     done = run_offline([*KESTREL, "knn", "s3://lake/cards", tmp_path / "out"], env)
     assert (done.returncode, done.stderr.count("\n")) == (errors.InputError.exit_code, 1), done.stderr
     assert words in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("name", "value"), [("AWS_ENDPOINT_URL_S3", ""), ("AWS_ENDPOINT_URL", ""), ("AWS_ENDPOINT", "store:9000")]
+)
+def test_a_variable_that_holds_no_url_is_refused(run_offline, tmp_path, name, value):
+    """A script that copies it from an unset variable leaves it empty, and did not mean Amazon."""
+    done = run_offline([*KESTREL, "knn", "s3://lake/cards", tmp_path / "out"], KEYS | {name: value})
+    assert (done.returncode, done.stderr.count("\n")) == (errors.InputError.exit_code, 1), done.stderr
+    assert f"{name} is {value!r}" in done.stderr

@@ -1,4 +1,4 @@
-"""Where S3 is, and who asks it. boto3 resolves both, and every other library is told the answer.
+"""Where S3 is, and who asks it. Both are resolved here, with boto3, and every other library is told the answer.
 
 Left to themselves, those libraries each read a part of AWS's settings, and take the rest to mean Amazon.
 """
@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import os
+import re
 from collections.abc import Iterator
 from datetime import timedelta
 from typing import TYPE_CHECKING, Any, NamedTuple
@@ -19,6 +20,8 @@ if TYPE_CHECKING:
 
 #: How long a credential is used before boto3 is asked again. It renews one at least this long before it expires.
 _CREDENTIAL_LIFE = timedelta(minutes=10)
+#: The variables that name an endpoint, of which the first that is set counts. The last is obstore's own.
+_ENDPOINT_VARIABLES = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
 
 
 class Endpoint(NamedTuple):
@@ -73,20 +76,36 @@ def _session() -> Iterator[boto3.Session]:
 
 
 def _endpoint(session: boto3.Session) -> Endpoint | None:
+    url = _url_in_variables() or _url_in_profile(session)
+    return Endpoint(url.rstrip("/"), session.region_name or "us-east-1") if url else None
+
+
+def _url_in_variables() -> str | None:
+    """obstore obeys these whatever it is told, so boto3 may neither ignore them nor hold them to its stricter rules."""
+    name = next((name for name in _ENDPOINT_VARIABLES if name in os.environ), None)
+    return _checked(name, os.environ[name]) if name else None
+
+
+def _url_in_profile(session: boto3.Session) -> str | None:
     from botocore import UNSIGNED
     from botocore.config import Config
 
-    def resolved(url: str | None = None, **options: bool) -> str:
-        config = Config(signature_version=UNSIGNED, **options)
-        return session.client("s3", endpoint_url=url, config=config).meta.endpoint_url
+    def resolved(**options: bool) -> Any:
+        # This client sends nothing, so its settings for certificates need not be usable.
+        return session.client("s3", verify=True, config=Config(signature_version=UNSIGNED, **options)).meta
 
-    # AWS_ENDPOINT is obstore's own name for AWS_ENDPOINT_URL.
-    is_standard = os.environ.get("AWS_ENDPOINT_URL_S3") or os.environ.get("AWS_ENDPOINT_URL")
-    url = resolved(None if is_standard else os.environ.get("AWS_ENDPOINT") or None)
     # boto3 does not say whether an endpoint was configured, but it can say which it would use otherwise.
-    if url == resolved(ignore_configured_endpoint_urls=True):
-        return None
-    return Endpoint(url.rstrip("/"), session.region_name or "us-east-1")
+    if (meta := resolved()).endpoint_url != resolved(ignore_configured_endpoint_urls=True).endpoint_url:
+        return str(meta.endpoint_url)
+    # The AWS CLI's endpoint plugin keeps it here, beside keys that are not meant for Amazon. boto3 passes over it.
+    url = (meta.config.s3 or {}).get("endpoint_url")
+    return None if url is None else _checked("the endpoint_url of the profile's s3 entry", url)
+
+
+def _checked(name: str, url: str) -> str:
+    if not re.match(r"https?://[^/\s]", url, re.IGNORECASE):
+        raise ValueError(f"{name} is {url!r}; give a URL that begins with https:// or http://, or unset it")
+    return url
 
 
 def _place(session: boto3.Session, url: str) -> dict[str, Any]:
