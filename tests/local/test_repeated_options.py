@@ -64,6 +64,11 @@ def test_settings_and_endpoints_add_up_but_no_setting_has_two_values(tmp_path, c
     init = ["init", str(tmp_path), "--host=127.0.0.1", "--set=maintenance_seconds=7"]
     assert cli.main([*init, "--set=upkeep_seconds=8"]) == ConfigError.exit_code
     assert "maintenance_seconds is set twice" in capsys.readouterr().err
+    for option, name in (("--ray", "ray_address"), ("--etcd", "etcd_endpoints")):
+        assert (
+            cli.main([*init, f"{option}=127.0.0.1:1", f"--set={name}=127.0.0.1:2"]) == ConfigError.exit_code
+        )
+        assert f"{name} is set twice" in capsys.readouterr().err
     urls = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
     assert cli.main([*init, "--set=confine=true", f"--etcd={urls[0]},{urls[1]}", f"--etcd={urls[2]}"]) == 0
     settings = Config.load(tmp_path / "cluster.toml").settings

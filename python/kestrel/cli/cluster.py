@@ -1,6 +1,7 @@
 """Starting and stopping machines: `up`, `down`, `init`, `rotate`, `host` and `node`."""
 
 import argparse
+import json
 import os
 from pathlib import Path
 
@@ -100,8 +101,12 @@ def _layout(arguments: argparse.Namespace, cores: int):
         "etcd_endpoints": [url for urls in arguments.etcd for url in urls.split(",") if url],
         "ray_address": arguments.ray or "",
     }
+    # These options are settings by other names, so `--set` may not give them a second value.
+    named = [
+        f"{name}={json.dumps(settings[name])}" for name in ("etcd_endpoints", "ray_address") if settings[name]
+    ]
     node_size = NodeSize(arguments.cores or cores, arguments.memory or DEFAULT_MEMORY)
-    return node_size, settings | parse_settings(arguments.set)
+    return node_size, settings | parse_settings([*named, *arguments.set])
 
 
 def _up(arguments: argparse.Namespace) -> None:
