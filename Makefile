@@ -4,10 +4,20 @@ PYTHON ?= python3
 BIN := .venv/bin
 export PATH := $(CURDIR)/$(BIN):$(PATH):$(HOME)/.cargo/bin
 
-# Tests of real clusters use several cores each.
-TEST_WORKERS ?= $(shell echo $$(( ($$(nproc) + 3) / 4 )))
+# One worker of pytest for so many cores. A test of a real cluster mostly waits, and a seed is pinned to four cores.
+workers = $(shell echo $$(( ($$(nproc) + $(1) - 1) / $(1) )))
+LOCAL_WORKERS ?= $(call workers,4)
+CLUSTER_WORKERS ?= $(call workers,2)
+SEED_WORKERS ?= $(call workers,8)
+PYTEST := pytest --quiet --dist worksteal --durations 10 -p no:cacheprovider
+LOCAL_TESTS := tests/local $(wildcard tests/test_*.py)
+SEED_TESTS := tests/faults/test_seeds.py
+# With `--jobs`, work that only computes takes the time that the clusters leave, and so never delays their leases.
+SPARE_TIME := chrt --idle 0
+# Every source file is type-checked, but for those that are older than the check.
+TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
 
-.PHONY: build demo demo-cluster demo-ray test faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-seeds faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -22,10 +32,20 @@ demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill on
 demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel did not start, with a worker killed
 	python -m tests.lake.demo
 
-test: build test-tools $(BIN)/versitygw recipes docs  ## Every test, Rust and Python
+test: test-rust test-local test-clusters test-seeds recipes docs  ## Every test. `make --jobs test` runs these side by side
+
+test-rust: build
+	$(SPARE_TIME) cargo test --quiet --release --locked --workspace --exclude kestrel-python
+
+test-local: build test-tools $(BIN)/versitygw
 	PYTHONPATH=python lint-imports --no-cache --no-logo
-	cargo test --release --locked --workspace --exclude kestrel-python
-	pytest --numprocesses $(TEST_WORKERS)
+	$(SPARE_TIME) $(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
+
+test-clusters: build test-tools $(BIN)/versitygw
+	$(PYTEST) --numprocesses $(CLUSTER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) $(SEED_TESTS))
+
+test-seeds: build test-tools
+	$(PYTEST) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
 
 faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
 	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
@@ -37,7 +57,7 @@ planted-bugs: build test-tools  ## Show that the promise check catches the bugs 
 	python -m tests.faults plant
 
 recipes: build .venv-peers/installed  ## The recipes for other libraries, against those libraries
-	PYTHONPATH=python .venv-peers/bin/pytest --noconftest tests/recipes
+	PYTHONPATH=python $(SPARE_TIME) .venv-peers/bin/pytest --noconftest tests/recipes
 
 peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtree
 	PYTHONPATH=python .venv-peers/bin/python bench/peers.py
@@ -45,12 +65,14 @@ peers: build .venv-peers/installed  ## Wall time beside Faiss, SciPy and pykdtre
 docs: build .venv-docs/installed  ## The documentation site, in site/
 	.venv-docs/bin/sphinx-build --quiet --fail-on-warning --builder html docs site
 
-lint: build-tools .venv/installed  ## Formatting and lints, without changing anything
+lint: build  ## Formatting, lints and types, without changing anything
 	cargo fmt --all --check
-	cargo clippy --release --locked --workspace --all-targets -- -D warnings
 	ruff format --check
 	ruff check
 	PYTHONPATH=python lint-imports --no-cache --no-logo
+	mypy $(TYPED)
+	python -m mypy.stubtest kestrel._native
+	$(SPARE_TIME) cargo clippy --quiet --release --locked --workspace --all-targets -- -D warnings
 
 format: build-tools .venv/installed
 	cargo fmt --all
@@ -68,12 +90,13 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 
 .venv-%/installed: requirements-%.lock | .venv/installed
 	uv venv --quiet --allow-existing --python $(BIN)/python $(@D)
-	uv pip sync --quiet --system-certs --python $(@D) $<
+	uv pip sync --quiet --system-certs --compile-bytecode --python $(@D) $<
 	touch $@
 
 .venv/installed: requirements.lock | build-tools
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
-	$(BIN)/pip install --quiet --requirement requirements.lock
+	$(BIN)/pip install --quiet $$(grep '^uv==' requirements.lock)
+	uv pip install --quiet --system-certs --compile-bytecode --python .venv --requirement requirements.lock
 	touch $@
 
 # An S3 server whose conditional writes are atomic. Go 1.21 or later fetches the toolchain that it needs.

@@ -16,11 +16,21 @@ from kestrel.core.system import Process
 
 #: Only a hang takes this long, even on two slow cores.
 PATIENCE_SECONDS = 240
+#: Workers of pytest begin this far apart, since starting is the busiest part of a cluster's life.
+STAGGER_SECONDS = 2
+
+# Otherwise each process that imports NumPy spins a thread on every core: two CPU seconds on 32 of them.
+os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "4")
 
 
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """The promise check goes first. One worker runs its seeds in turn, which takes longer than all the other tests."""
-    items.sort(key=lambda item: (item.path.parent.name != "faults", item.path.name != "test_seeds.py"))
+@pytest.fixture(scope="session")
+def worker_number() -> int:
+    return int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def _stagger(worker_number):
+    time.sleep(STAGGER_SECONDS * worker_number)
 
 
 class Cluster:

@@ -11,9 +11,9 @@ SEEDS = [1, 2, 3, 4, 10, 1002, 2002, 12_002, 1_000_000_001, 2_000_000_002, 2_000
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_no_fault_breaks_a_promise(seed, tmp_path):
+def test_no_fault_breaks_a_promise(seed, tmp_path, worker_number):
     if not can_make_sandboxes():
         pytest.skip("needs root, for namespaces and loop devices")
-    verdict = run_seed(seed, Path(sys.executable).with_name("kestrel"), tmp_path, slot=seed)
+    verdict = run_seed(seed, Path(sys.executable).with_name("kestrel"), tmp_path, slot=worker_number)
     assert not verdict.violations, f"history and logs are in {tmp_path}\n{verdict}"
     assert verdict.counts["fault: destroy host"] == 1, "the run should have reached its end"

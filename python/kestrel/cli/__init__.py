@@ -105,6 +105,8 @@ def _fail(message: object, exit_code: int) -> int:
 
 def main(argv: list[str] | None = None) -> int:
     """Runs one command. With KESTREL_TRACEBACK set, errors keep their tracebacks."""
+    # Commands have threads of their own, and OpenBLAS's would spin on every core as NumPy loads.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     arguments = _parser().parse_args(argv)
     if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.errors == "strict":
         # A path that is not UTF-8 is then printed as its bytes, as it is under the C locale.

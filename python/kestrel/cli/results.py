@@ -2,7 +2,6 @@
 
 import dataclasses
 import json
-import os
 
 from kestrel.cli import arguments as shared
 from kestrel.cli.table import print_table
@@ -81,8 +80,6 @@ def _neighbors(arguments) -> None:
 
 
 def _verify(arguments) -> None:
-    # The scan has threads of its own. This takes effect only before NumPy loads.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from kestrel.errors import InputError
     from kestrel.verify.check import Effort
 
