@@ -1,0 +1,156 @@
+# The proof for sides and for light copies
+
+**The problem.** On 400 separate machines the full load took 2,938 s with its machines 20% busy, and two thirds of its work was `match`. Two changes to the exchange are meant to mend that.
+
+- **Sides.** Both regions of a border search the same shallow pairs, and one of them throws each away by its rank. If one side answered for all of them, the other need not look.
+- **Light copies.** A helper needs a region's whole index, at 104 bytes a point. A rounded copy takes 18, and can still rule points out.
+
+A change to this code once lost a neighbour ([bug-lost-neighbour](bug-lost-neighbour.md)), so the proof comes before the code. Each part ends with what the code must keep true for it to hold.
+
+## Terms
+
+`d(a, b)` is the true distance, and `δ(a, b)` the square root of the contract's sum. They differ by a factor of at most `1 ± ε`, where `ε = 2⁻⁴⁰`; differences of float32 values neither overflow nor underflow when squared in float64.
+`U` is `ROUND_UP`, `1 + 10⁻⁹`, which is about `1 + 1,100 ε`. Equal vectors share a segment and count as one point, their first copy, so `d > 0` across a border.
+
+A point `x` of region A *needs* a point `y` of region B if `d(x, y) ≤ r(x)`, its radius after the home search. The exchange is exact if every need is met, and met once: a need that is met twice
+would enter a list twice, and would shrink a radius by counting one point as two. A need can be met in two places.
+
+- **Forward,** at B: `x` was sent, and `rank(x) ≤ rank(y)`.
+- **In reverse,** at A: `y` was sent, `r(x) ≤ ρ`, and `rank(y) ≤ rank(x)`.
+
+`exchange/rule.rs` proves two facts about who is sent, for any rule, and neither change touches them. If `x` needs `y`, then:
+
+- **F1.** If `r(x) > ρ`, `x` is sent. If `x` is sent at all, it travels with its radius.
+- **F2.** If `x` is not sent, `y` is.
+
+## 1. Any ranks will do
+
+**Theorem 1.** Every need is met exactly once, if both regions use the same ranks, and these hold:
+
+- **R1.** A sent point has rank zero if, and only if, the radius that it travels with is longer than `ρ`.
+- **R2.** Two sent points from opposite sides have equal ranks only if both are zero.
+- **R3.** A point that was not sent ranks after every point that was.
+
+*Proof.* Let `x` need `y`.
+
+| `x` | Forward | In reverse |
+|---|---|---|
+| `r(x) > ρ` | Yes: it is sent with rank zero (F1, R1). | No: its radius is too long. |
+| `r(x) ≤ ρ`, not sent | No. | Yes: `y` is sent (F2), and ranks first (R3). |
+| `r(x) ≤ ρ`, sent | If `rank(x) < rank(y)`. | If `rank(y) < rank(x)`, and then `y` was sent (R3). |
+
+In the last row `rank(x)` is not zero (F1, R1), so the two ranks differ (R2, R3), and exactly one column holds. ∎
+
+Ranks by depth are one such choice. **Ranks by side** are another. Each border has a *full* side and a *thin* side. A point that is sent with a radius longer than `ρ` has rank 0.
+Any other has rank 1 if it comes from the thin side, and 2 if it comes from the full side.
+
+**Corollary.** For a sketch of rank 2, the thin side answers for exactly those of its points that it did not send across that border. So it may search an index of those alone, and needs no ranks for it.
+For every other sketch, on either side, the whole index is searched and the ranks decide, as now.
+
+*Proof.* The thin side's sent points have ranks 0 and 1, and both are below 2. ∎
+
+The later passes are unchanged. They rest on one fact about `match`: a shortlist, if there is one, holds every pair of that sketch that this region answers for and that may be needed. A point without one
+is searched for again, in the whole index and by rank, which gives the same pairs.
+
+### What the code must keep true
+
+| | Condition | Otherwise |
+|---|---|---|
+| S1 | The two regions of a border see opposite sides, in every attempt of every task that reads a rank: `match`, `measure`, `answer` and `join`. | Two thin sides lose every shallow pair in silence. Two full sides list each twice. |
+| S2 | Sketches of rank zero search the whole index, on both sides. | Nobody finds them in reverse, so they would lose their sent neighbours. |
+| S3 | The thinned index lacks all the copies of a sent vector, and keeps all those of the others. Its matches are told as positions in the whole index. | A second copy would stand in for a first that was sent, and the pair would be found twice. |
+| S4 | The thinned index belongs to one segment and one border. | A point that went only to a third region would be missed. |
+| S5 | Whether a sketch is searched for in the thinned index or in the whole one follows from the task's inputs as they were sent. | The cap on candidates is counted before the ranks are, so the two can give different bytes. A redone `match` has only the survivors in hand, and a choice by their number would differ from the first attempt's. |
+
+S5 costs no neighbour, but fails the job when a redone task writes other bytes.
+
+**When the side is chosen.** Nothing that `sketch` sends depends on it: a receiver derives a sketch's rank from its radius, and a sender need only record which of its points had rank zero. So the side may be chosen at any time before the border's first `match`. There are three ways to keep S1.
+
+| The side is | S1 holds because | Cost |
+|---|---|---|
+| Part of the rule, from `balance` | `Rules` is one durable file, from a pure task whose only measured input is recorded first. `Rule::reversed` swaps the side. | It is chosen from estimates. |
+| Part of the rule, from `agree` | Both regions compute the same offer from the same two profiles, in the order of `leads`. | The same. |
+| Chosen after `sketch`, from the real counts | It would be a second durable file like `Rules`. | Every `match` would wait for the last `sketch`, which comes a minute after the first at the full load. |
+
+A choice that lives only in a scheduler's memory breaks S1 at the first change of coordinator. So does a resumed job that keeps any file of the exchange but measures its pace anew:
+**the files of the exchange may outlive a run only together with the `Rules` that they were made from.** That is already true of the depths.
+
+## 2. A helper's superset gives the owner's bytes
+
+A light copy has an *entry* for each distinct vector `y` of a segment: a centre `c(y)` that is a float32 vector, the radius, and the owner's position. It also has a number `E` with `d(y, c(y)) ≤ E` for every entry.
+`E` is measured when the copy is made, as `Grid::round` measures a sketch's error. A vector that does not fit the grid is its own centre.
+
+For a sketch `s` with radius `R` and error `e`, the owner's `match` takes three steps.
+
+1. **Join.** `J(s)` is the set of entries that `Ball::matches`: `δ(s, y) ≤ (L + e) · U`, where `L` is `R`, or the entry's own float32 radius `l(y)` if `0 < l(y) ≤ g`. `g` is `ρ`, rounded up.
+2. **Cap.** If `J(s)` has more than `candidates_max` entries, the sketch *overflows*: it survives, with no shortlist.
+3. **Filter.** Otherwise its candidates are those that pass `Receiver::filter`, in the order of their positions. That test is by rank, and by a distance that is at least as strict as the join's.
+
+The helper runs the same join over the centres, with a **widened ball**:
+
+| | Owner | Helper |
+|---|---|---|
+| The sketch's radius, if it has one | `R` | `R · U` |
+| Its error | `e` | `(e + E) · U` |
+| An entry's radius, if it is positive | `l(y)` | The next float32 above |
+| The longest that counts, if it is positive | `g` | The next float32 above |
+
+**Lemma 2.** The helper's set `H(s)` contains `J(s)`.
+
+*Proof.* Let `y` be in `J(s)` by the radius `L`. The helper's radius for it, `L′`, counts too, since stepping to the next float32 keeps the order. And `L′ ≥ L · U (1 − ε)`, since that step is at least 2⁻²⁴ of the value. By the triangle inequality,
+
+    δ(s, c(y)) ≤ (1 + ε) (d(s, y) + E) ≤ (1 + ε) ((L + e) U (1 + 3ε) + E) ≤ (L + e + E) U (1 + 5ε).
+
+The helper's limit, as computed, is at least `(L + e + E) U² (1 − 3ε)`, which is more. An infinite `L` holds everything on both sides. ∎
+
+Both radii must grow, and not only the error: where a radius is a billion times the error, a margin on the error is less than the rounding of the sum.
+
+If the copy also has an error `e(y)` for each entry, the helper may then cut `H(s)` down to the entries with `δ(s, c(y)) ≤ (L′ + (e + e(y)) · U) · U` for a radius `L′` that counts. The same proof holds with `e(y)` in place of `E`.
+
+The helper counts `H(s)` against the same cap. It hands back a mark for a sketch that overflows. For any other it hands back the positions in `H(s)`, less any that the ranks give to the other region, and it drops a sketch that is left with none.
+The owner then **sifts** each block, in the order of its sketches: it searches for a marked sketch itself, and gives the positions of any other to `Receiver::filter`, with their true distances.
+
+**Theorem 2.** Sifting writes the bytes that `match` would have written.
+
+*Proof.* A marked sketch takes the steps of `match` itself. For any other, `J(s)` lies in `H(s)`, which is within the cap, so `match` would not have overflowed either. Whatever passes the filter is in `J(s)`, so the filter
+leaves the same set from `H(s)` as from `J(s)`, and dropping by rank beforehand removes only what it would remove. A dropped sketch therefore has no candidate in `match`, does not survive, and adds nothing to the tally of crowds.
+The tally is all that one sketch's result takes from another's, and it sees the same candidates in the same order. ∎
+
+So nothing after `match` can tell who searched. The copy's grid, the choice of helpers and the division of a block among them may differ from attempt to attempt, and the scheduler may choose them from live measurements.
+The check that a redone task writes the same bytes then guards the helpers too. With sides, a helper may search the whole copy where the owner would search the thinned index, but never the reverse.
+
+### What the code must keep true
+
+| | Condition | Otherwise |
+|---|---|---|
+| L1 | Entries whose centres are equal stay apart, each with its own radius, rank and position, and each counts towards the cap. | An `Index` takes equal vectors for copies, and matches only the first, by the first one's radius. |
+| L2 | `E` covers the centres as the helper decodes them, after any rotation or rounding to float32. | The triangle inequality is about the vectors that are compared. |
+| L3 | The cap is counted before the ranks are applied. | The helper could keep a list where `match` overflows. That is exact, but other bytes. |
+| L4 | A mark is not an empty list, and a hand-back says how many sketches it covers. The owner sifts only once it has all of a block. | A missing hand-back would read as "no candidates". This is the one mistake here that loses a neighbour. |
+| L5 | The copy names the index and the radii that it was made from, by their checksums. | Positions mean nothing in another index. A rebuilt index has the same bytes, so the copy outlives its owner. |
+| L6 | A region of several segments has a copy for each, and a sketch is dropped only if it is dropped in all. | |
+
+### The other design
+
+Owner and helper could both always search the light copy, and write its superset as `matched`. That needs no sifting, and is exact, since `measure` filters stored candidates again. But every job would pay for it, helped or not:
+the counts are 6% more leaves and about 10% more survivors, whose refinements are bytes that the limit does not have. It also fixes one grid in the plan. Sifting costs only where a helper was used:
+one exact distance for each position handed back, and one more step before the survivors reach their sender. So sifting is the choice.
+
+## 3. A helper's share of the home search
+
+A lost region needs its radii again before it can `match`, so its home search must be divided too. For an entry `x`, let `D` be the k-th least `δ(c(x), c(y))` over the other entries, or infinity if there are fewer.
+The helper hands back every other entry with `δ(c(x), c(y)) ≤ (D + 4E) · U`, or a mark if they are too many.
+
+**Theorem 3.** Those entries and `x`'s own copies hold the whole list of every copy of `x`, ties included.
+
+*Proof.* There are k other points whose centres lie within `D` of `c(x)`, and so which lie within `D + 2E` of `x`, but for rounding. Repeats only add to them. So no listed point is farther than that, and its centre is within `D + 4E` of `c(x)`.
+Four distances are rounded on the way, and `U` covers them. ∎
+
+The owner ranks them by the contract, and so writes the lists of `search`. With an error for each entry the bound is tighter: let `T` be the k-th least `δ(c(x), c(y)) + e(y)`, and keep `y` if `δ(c(x), c(y)) ≤ (T + 2 e(x) + e(y)) · U`.
+The proof is the same. Near-duplicates overflow, since they lie well within `E` of each other, and so stay with the owner.
+
+## What is not proved
+
+- **A redone `match` from refined sketches.** It would cost 0.47 of the first, but a refined ball does not lie inside the coarse one, and which sketches overflow depends on the coarse counts. It finds other candidates, and so writes other bytes.
+  It could be made to, by testing both balls and by keeping, beside the survivors, one bit that says whether each had a shortlist.
+- **Helpers for the direct exchange, and for the matches between the segments of one region.** Neither occurs in the full load.
