@@ -49,10 +49,10 @@ def main() -> None:
         rows, dim = map(int, size.split("x"))
         wide, narrow = make(shape, rows, dim)
         seconds: dict[str, list[float]] = {"float32": [], "float64": []}
-        for _, points in product(range(options.repeats), (narrow, wide)):
+        for _, name in product(range(options.repeats), seconds):
             start = time.process_time()
-            found = kestrel.knn(points, K)
-            seconds[points.dtype.name].append(time.process_time() - start)
+            found = kestrel.knn(wide if name == "float64" else narrow, K)
+            seconds[name].append(time.process_time() - start)
         # As queries, since that brute force marks a point itself with infinity.
         with np.errstate(over="ignore"):
             expected, _ = brute_force.neighbors(found.ids, wide, K + 1, range(10), queries=wide[:10])

@@ -14,20 +14,38 @@ pub(super) struct Ranking<'a> {
     vectors: Vectors<'a>,
     k: usize,
     limit: f64,
+    /// No point at the limit itself with a higher id can be in the final list.
+    limit_id: u64,
     pub rows: Vec<u32>,
     pub squared: Vec<f64>,
 }
 
 impl<'a> Ranking<'a> {
     pub fn new(index: &'a Float64Index, k: usize) -> Self {
-        Self { index, vectors: index.points.vectors(), k, limit: 0.0, rows: Vec::new(), squared: Vec::new() }
+        Self {
+            index,
+            vectors: index.points.vectors(),
+            k,
+            limit: 0.0,
+            limit_id: u64::MAX,
+            rows: Vec::new(),
+            squared: Vec::new(),
+        }
     }
 
     /// Empties the list for another query.
     pub fn restart(&mut self, limit: f64) {
-        self.limit = limit;
+        (self.limit, self.limit_id) = (limit, u64::MAX);
         self.rows.clear();
         self.squared.clear();
+    }
+
+    /// If `k` known rows all lie within the limit, no point that ties with the limit can follow them all by id and still
+    /// enter the list. Where all squares overflow or underflow, that rules out nearly every point at once.
+    pub fn bound_ties(&mut self, query: &[f64], rows: &[u32]) {
+        if rows.len() == self.k && rows.iter().all(|&row| self.measure(query, row) <= self.limit) {
+            self.limit_id = rows.iter().map(|&row| self.id(row)).fold(0, u64::max);
+        }
     }
 
     /// No point of the final list is farther.
@@ -38,8 +56,11 @@ impl<'a> Ranking<'a> {
 
     /// Whether a point at this squared distance would enter the list. Its `id` is asked for only in a tie.
     #[inline]
-    pub fn admits(&self, squared: f64, id: impl FnOnce() -> u64) -> bool {
-        let wins_tie = || self.rows.get(self.k - 1).is_none_or(|&last| id() < self.id(last));
+    pub fn admits(&self, squared: f64, id: impl Fn() -> u64) -> bool {
+        let wins_tie = || {
+            (squared < self.limit || id() <= self.limit_id)
+                && self.rows.get(self.k - 1).is_none_or(|&last| id() < self.id(last))
+        };
         squared < self.bound() || squared == self.bound() && wins_tie()
     }
 
@@ -58,10 +79,7 @@ impl<'a> Ranking<'a> {
             four.iter().zip(totals).for_each(|(&leader, squared)| self.insert(leader, squared));
         }
         for &leader in rest {
-            self.insert(
-                leader,
-                sum_of_squares(query.iter().zip(self.vectors.row(leader)).map(|(a, b)| a - b)),
-            );
+            self.insert(leader, self.measure(query, leader));
         }
     }
 
@@ -94,6 +112,11 @@ impl<'a> Ranking<'a> {
             self.rows.insert(place, row);
             self.squared.insert(place, squared);
         }
+    }
+
+    #[inline]
+    fn measure(&self, query: &[f64], row: u32) -> f64 {
+        sum_of_squares(query.iter().zip(self.vectors.row(row)).map(|(a, b)| a - b))
     }
 
     #[inline]

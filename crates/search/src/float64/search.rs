@@ -40,6 +40,20 @@ pub(super) struct Open {
     pub limit: f64,
 }
 
+impl Open {
+    /// At zero and at infinity, points can tie however far apart they are rounded.
+    fn ties_at_any_distance(&self) -> bool {
+        matches!(self.limit, 0.0 | f64::INFINITY)
+    }
+}
+
+/// The rows of the `k` lowest ids, or all if there are fewer.
+fn lowest_rows(ids: &[u64], k: usize) -> Vec<u32> {
+    let (mut rows, k) = (Vec::from_iter(0..ids.len() as u32), k.min(ids.len()));
+    rows.select_nth_unstable_by_key(k - 1, |&row| ids[row as usize]);
+    rows[..k].to_vec()
+}
+
 pub(super) struct Search<'a> {
     index: &'a Float64Index,
     queries: Vectors<'a>,
@@ -118,8 +132,14 @@ impl<'a> Search<'a> {
                 index.tree.get_or_init(|| tree);
             }
             let (tree, k, stripes) = (index.tree.get()?, self.lists.k, self.lists.stripes());
+            let lowest = if self.for_tree.iter().any(Open::ties_at_any_distance) {
+                lowest_rows(&index.points.ids, k)
+            } else {
+                Vec::new()
+            };
             let answer = |ranking: &mut Ranking, query: &Open| {
                 ranking.restart(query.limit);
+                ranking.bound_ties(queries.row(query.row), &lowest);
                 tree.search(queries.row(query.row), ranking);
                 RowWriter::new(k, &stripes).write(query.slot, &ranking.rows, &ranking.squared);
             };
@@ -138,9 +158,8 @@ impl<'a> Search<'a> {
         for _ in 0..if is_low { 1 } else { WIDENINGS_MAX } {
             let mut tied = Vec::new();
             for query in failed {
-                // At zero and at infinity, points tie however far apart they are rounded.
                 let cure = match query.limit {
-                    0.0 | f64::INFINITY => &mut self.for_tree,
+                    _ if query.ties_at_any_distance() => &mut self.for_tree,
                     limit if rounded.rounding.blurs(self.queries.row(query.row), limit) => &mut blurred,
                     _ => &mut tied,
                 };
