@@ -110,6 +110,7 @@ as a sketch, and was *lent* whole. *Letters* are blocks of mail, and *tiles* wer
 | [kept-columns](kept-columns.md) | How do other columns reach the outliers? | They stay beside their batch, and the reader joins them. | Yes. |
 | [columns-by-name](columns-by-name.md) | Which column is the id, which are features, and in what order are they and the files? | They go by name, in any case. A batch records its features' names. What is ambiguous is refused. | Yes. |
 | [one-process](one-process.md) | What does `kestrel knn` spend beside the search? | Mostly fresh memory. Several small regions can beat one. | The choices do. The figures are old. |
+| [float64](float64.md) | How can float64 be answered exactly by a float32 search? | Rank a few more candidates in float64, prove each row by the rounding's error, and search the others again. | Yes. |
 | [memory](memory.md) | Why did a job take twice its `--memory`? | Freed memory that was kept, columns for wide vectors, and pairs held twice. | Yes. |
 
 ## Scale
