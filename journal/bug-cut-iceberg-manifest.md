@@ -24,5 +24,6 @@ and iceberg-go has recorded the length before it flushed ([apache/iceberg-go#439
 
 **Test.** `tests/lake/test_cut_logs.py` cuts each kind of file at and around every block's end, with and without a tail of zeros. It also reads sound tables with old lengths, no counts and wrong totals.
 PyIceberg wrote them all, and the test altered them. None of Spark's was tried.
+By hand, PyIceberg 0.7, 0.9 and 0.12 wrote random histories of appends, deletes and overwrites, and where they could of upserts, branches, rollbacks and expiry. All 1,513 states gave the library's own rows.
 
 **Not covered.** A list that is cut between two blocks passes if there are no totals, or if a later commit was built on it. A sound table whose totals are too high is refused if its last commit made them so, or if that commit's parent has expired.

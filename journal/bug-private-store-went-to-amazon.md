@@ -26,6 +26,16 @@ Ray's workers resolved theirs alone, so an endpoint that was set only in the dri
 Two variables that worked before are not boto3's, and are handed to it: `AWS_REGION` and obstore's `AWS_ENDPOINT`.
 Some releases of deltalake copy options that are named like variables into the process's environment. It gets the credential under obstore's names, and the test checks that no key is left there.
 
-**Test.** `tests/lake/test_endpoints.py`. All ten cases failed before. They need root, and never run where an outside address can be reached.
+**A wrong guess: that boto3 should judge the variables too.** obstore reads them itself, so the two could disagree. The variables are now taken as they are, and boto3 is asked only about the profile.
+
+| Setting | While boto3 judged it | Now |
+|---|---|---|
+| A host with an underscore, as Docker Compose names a service | Refused, though files and Delta had been read at `08b52fe`. | Used. |
+| `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` beside a variable | obstore used the variable, but Amazon was asked for the region. | The variable counts. |
+| An empty variable | A panic in obstore. | Refused, since a script that lost its value did not mean Amazon. |
+| An empty `AWS_CA_BUNDLE` or `REQUESTS_CA_BUNDLE` | Refused, for a client that sends nothing. | Ignored. |
+| `endpoint_url` under the profile's `s3` entry, for the AWS CLI's endpoint plugin | Signed requests went to Amazon, as boto3's own do. | Used, after the standard settings. |
+
+**Test.** `tests/lake/test_endpoints.py`. All its cases failed before. They need root, and never run where an outside address can be reached.
 
 **Not covered.** Nothing has been run against Amazon itself. A profile's `ca_bundle` and `addressing_style` are not passed on. Delta's credential is not renewed while its log is read.

@@ -13,3 +13,5 @@ Comparing the stored value with the default would miss a first value that equals
 **Test.** `tests/local/test_repeated_options.py` walks every option of every command. 95 of its 105 cases failed before the fix.
 
 **Cost.** A script can no longer override an option by appending it. Four helpers in our own tests did.
+
+`--set ray_address=...` also replaced the value of `--ray` without a word, and `--set etcd_endpoints=...` that of `--etcd`. Those options now pass through the same check as `--set`.
