@@ -16,6 +16,8 @@ SEED_TESTS := tests/faults/test_seeds.py
 SPARE_TIME := chrt --idle 0
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
+# The versions that tests/cluster/test_etcd_versions.py names.
+ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
 .PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-seeds faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
 
@@ -41,7 +43,7 @@ test-local: build test-tools $(BIN)/versitygw
 	PYTHONPATH=python lint-imports --no-cache --no-logo
 	$(SPARE_TIME) $(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
 
-test-clusters: build test-tools $(BIN)/versitygw
+test-clusters: build test-tools $(BIN)/versitygw $(ETCDS)
 	$(PYTEST) --numprocesses $(CLUSTER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) $(SEED_TESTS))
 
 test-seeds: build test-tools
@@ -103,6 +105,12 @@ lock: .venv/installed  ## Pin the Python dependencies again, after a change to p
 $(BIN)/versitygw: | .venv/installed
 	@scripts/require go:golang-go
 	GOBIN=$(CURDIR)/$(BIN) go install github.com/versity/versitygw/cmd/versitygw@v1.8.0
+
+# Versions of etcd for the tests of upgrades. Its module has `replace` lines, which `go install` refuses.
+$(BIN)/etcd-%: | .venv/installed
+	@scripts/require go:golang-go
+	cd $$(mktemp -d) && trap 'rm -r "$$PWD"' EXIT && go mod init etcd && go get go.etcd.io/etcd/server/v3@v$* \
+		&& go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
 
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3
