@@ -183,9 +183,8 @@ class Client:
         op.end, op.stderr = self.history.now(), done.stderr[-2000:]
         op.outcome = OUTCOMES.get(done.returncode, Outcome.CRASHED)
         if kind in READS and done.returncode == 5 and "there is no job" in done.stderr:
-            op.outcome = (
-                Outcome.NOT_COMMITTED
-            )  # So the checker objects if the job was seen to have committed.
+            # So the checker objects if the job was seen to have committed.
+            op.outcome = Outcome.NOT_COMMITTED
         if done.returncode > 0 and ("Traceback" in done.stderr or not done.stderr):
             op.outcome = Outcome.CRASHED
         op.got = parse(done.stdout) if op.ok else {"exit": done.returncode}

@@ -55,7 +55,7 @@ def command_line(pid: int) -> str:
 
 @contextlib.contextmanager
 def tracing(pids: list[int], options: list[str], log: Path) -> Iterator[None]:
-    """Keeps strace on these processes. One that hangs as it attaches is replaced, or the fault would strike nothing."""
+    """Keeps strace on these processes. One that fails to attach is replaced, or the fault would strike nothing."""
     for _ in range(STRACE_TRIES):
         if not (pids := list(filter(is_running, pids))):  # Another fault has just ended them all.
             yield
@@ -63,7 +63,7 @@ def tracing(pids: list[int], options: list[str], log: Path) -> Iterator[None]:
         command = ["strace", "-f", "-o", "/dev/null", *options, *(f"--attach={pid}" for pid in pids)]
         with log.open("w") as stderr, subprocess.Popen(command, stderr=stderr) as strace:
             try:
-                if reports_in_time(strace, log, len(pids)):
+                if attaches_in_time(strace, log, pids):
                     yield
                     return
             finally:
@@ -74,13 +74,15 @@ def tracing(pids: list[int], options: list[str], log: Path) -> Iterator[None]:
     raise TimeoutError(f"strace did not attach to {pids}: {log.read_text()}")
 
 
-def reports_in_time(strace: subprocess.Popen, log: Path, processes: int) -> bool:
+def attaches_in_time(strace: subprocess.Popen, log: Path, pids: list[int]) -> bool:
+    """Whether strace is on every one of these processes that still runs."""
     deadline = time.monotonic() + STRACE_SECONDS
-    while log.read_text().count("\n") < processes and strace.poll() is None:
-        if time.monotonic() > deadline:
-            return False
+    while strace.poll() is None and time.monotonic() < deadline:
+        said = log.read_text()
+        if all(f"Process {pid} attached" in said or not is_running(pid) for pid in pids):
+            return True
         time.sleep(0.02)
-    return True
+    return not any(map(is_running, pids))
 
 
 def is_running(pid: int) -> bool:
