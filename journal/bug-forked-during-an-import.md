@@ -22,6 +22,10 @@
 **A wrong guess.** Waiting for imports alone hung every child of the new test. A job's first step after its imports is to make a temporary folder. `tempfile` tries its directories once, under a lock, and gives up the GIL as it does.
 So the fork woke exactly there. It now waits for that step too.
 
+**A fault in the fix.** On Python 3.11.7 it could hang any program that had imported Kestrel, at a fork. `sys._current_frames` locks the list of threads and then makes objects, which may start a collection of garbage.
+Freeing a `threading.local` takes the same lock. The collector is now paused for that one call, and a test has a collection fall due at each step of a fork in turn.
+The tests of forks also pass on 3.12.15, 3.13.16 and 3.14.8, whose table of locks has the same form.
+
 **Test.** In `tests/local/test_fork.py`, `test_a_child_that_is_forked_while_a_job_imports_can_run_its_own` is no longer expected to fail. It holds its import until the fork is over, and so tests the child's fresh start.
 `test_a_fork_waits_until_the_first_job_has_imported_a_library_whole` tests the wait. Besides, 69 processes forked at a random moment of their first half second, beside a first job on an array or a file, and every child ended well.
 One printed an ignored "release unlocked lock", which fits a fork just as `concurrent.futures` registered its hooks.

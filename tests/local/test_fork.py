@@ -142,6 +142,23 @@ if not os.fork():
     os._exit(0)
 os._exit(bool(os.wait()[1]))
 """
+#: Only imports the package. A collection is due at each step of a fork in turn, and has a thread's local data to free.
+WITH_GARBAGE = """
+import gc, os, signal, threading
+import kestrel
+
+signal.alarm(40)
+for allocations in range(1, 40):
+    threading.Thread(target=threading.Event().wait, daemon=True).start()
+    gc.collect()
+    garbage = [threading.local()]
+    garbage.append(garbage)
+    del garbage
+    gc.set_threshold(gc.get_count()[0] + allocations)
+    if not os.fork():
+        os._exit(not gc.isenabled())
+    assert not os.wait()[1] and gc.isenabled()
+"""
 
 
 def run_until_silent(script: str) -> int:
@@ -181,3 +198,7 @@ def test_a_child_that_is_forked_while_a_job_imports_can_run_its_own():
 @pytest.mark.parametrize("module", ["numpy._core.numeric", "pyarrow.compute", "kestrel.runtime.local"])
 def test_a_fork_waits_until_the_first_job_has_imported_a_library_whole(module):
     assert run_until_silent(IN_A_LIBRARY.replace("MODULE", module)) == 0
+
+
+def test_a_collection_of_garbage_during_a_fork_does_not_hang_the_parent():
+    assert run_until_silent(WITH_GARBAGE) == 0

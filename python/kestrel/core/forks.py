@@ -6,6 +6,7 @@ import much on first use, so the fork waits for the import to end. See `journal/
 
 import _thread
 import functools
+import gc
 import os
 import sys
 import time
@@ -41,7 +42,7 @@ def _threads_in_kestrel() -> dict[int, bool]:
     """Each other thread that is inside Kestrel, and whether it has begun an import from there."""
     threads = {}
     frame: FrameType | None
-    for thread, frame in sys._current_frames().items():
+    for thread, frame in _innermost_frames().items():
         is_importing = False
         while frame and thread != _thread.get_ident():
             is_importing |= frame.f_code.co_name in _FIRST_USES
@@ -49,6 +50,17 @@ def _threads_in_kestrel() -> dict[int, bool]:
                 threads[thread] = is_importing
             frame = frame.f_back
     return threads
+
+
+def _innermost_frames() -> dict[int, FrameType]:
+    """Python 3.11.7 may collect garbage while it has its list of threads locked for this, and then deadlocks."""
+    was_collecting = gc.isenabled()
+    gc.disable()
+    try:
+        return sys._current_frames()
+    finally:
+        if was_collecting:
+            gc.enable()
 
 
 def _is_ours(module: str) -> bool:
