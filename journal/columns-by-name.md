@@ -34,6 +34,28 @@ This matters only in memory, where features need not be named.
 | **Leave out what only a library would call so, and refuse the rest** | Chosen. `Unnamed: 0` and `__index_level_0__` are then treated as the live index that they were. With floats they are refused: a blank heading over a feature gives the same name. |
 | Refuse any column that counts 0, 1, 2, ... | Not built. A day's number does too, and a feed would be refused on some nights only. So a counter under a name such as `n` still passes for a feature. |
 
+## What a second look found
+
+Some 130 frames and files were run on this release and on 08b52fe, and each was compared with the plain matrix.
+
+| Found | Now |
+|---|---|
+| A kept column of numbers called `Vector` became a feature, since every spelling of `vector` was spared. 08b52fe had it right. | Only a column of lists is spared. |
+| A file whose `ID` repeats, or holds floats, could not be read at all, nor could an earlier result of it be verified. The refusal advised `--keep`, which did not help. | `--id-column none` numbers the rows. |
+| With queries, `keep` left a column out of their features but not out of the points'. The refusal advised `keep`. | It is left out of both, if the queries have named features. |
+| The transformer searched an `id` as a feature. | It refuses it. |
+| `custid`, `acct_no`, `cc_num`, `S.No`, `#`, and the indexes that Dask and R save were features. | They are known. `key`, `X` and `_c0` still pass, being as often features. |
+| Floats in `price_idx`, `level_2` or `id_ratio` were refused. | They are features. Floats in `card_id` are still refused, since a frame is often cast or scaled whole. |
+
+| Option | Outcome |
+|---|---|
+| `--keep ID` means that `ID` is not the ids | It does not serve a user who wants no such column, nor a dataset that keeps none, since all batches must keep the same. |
+| Number the rows if `ID` repeats | A feed would have ids on some nights only. |
+| The transformer leaves the id out | Its `n_features_in_` would then contradict scikit-learn's, and it has no ids to return. |
+| The transformer refuses floats in `card_id` too | A target encoder leaves just that in a pipeline, which has no place to say so. |
+| Take the columns 0, 1, 2 for no names | A dataset that began with them would take every named batch by position. They stay names. |
+| Acknowledge the repeat of a batch that lacks its ids, or lies in another order | It would tell the user that the dataset holds what it does not. It stays refused, with the remedy. |
+
 ## Where a dataset's names lie
 
 | Option | Outcome |

@@ -139,3 +139,14 @@ def test_the_names_come_back_with_a_backup_and_with_an_orphan(rig):
         lambda: "cannot stand beside" in rig.kestrel("orphans", "adopt", folders[1], check=False).stderr
     )
     assert features(rig, "contested") == [OTHER_ORDER]
+
+
+def test_a_feed_whose_ids_were_overlooked_can_go_on_numbering_its_rows(rig, tmp_path):
+    frame = pd.DataFrame({"ID": np.arange(100) % 7, "vector": list(VALUES[:100])})
+    command = "ingest", "still-numbered", tmp_path / "a.parquet"
+    frame.drop(columns="ID").to_parquet(command[2])
+    rig.kestrel(*command)
+    frame.to_parquet(command[2])
+    assert "already has" in rig.kestrel(*command, "--id-column", "none").stdout
+    rig.client.ingest(command[1], frame.assign(vector=list(VALUES[100:200])), id_column=None)
+    assert rig.client.run(command[1], command[1], 3).report["points"] == 200

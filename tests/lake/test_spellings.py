@@ -54,3 +54,12 @@ def test_a_job_on_ray_takes_the_ids_of_files_that_spell_them_differently(sandbox
     expected = kestrel.knn(VECTORS[500:900], ids=np.arange(500, 900)).report["digest"]
     assert expected in sandbox.run("knn", url, out, "--ray=auto").stdout
     sandbox.run("verify", url, out)
+
+
+def test_the_rows_of_a_table_that_is_partitioned_by_id_can_be_numbered(tmp_path):
+    given = rows(0, 120).drop_columns("id").append_column("ID", [list("abc" * 40)])
+    write_deltalake(tmp_path, given, partition_by="ID")
+    found = kestrel.knn(tmp_path, id_column=None, keep="ID")
+    assert sorted(found.ids) == list(range(120))
+    assert sorted(found.kept["ID"].to_pylist()) == sorted(given["ID"].to_pylist())
+    assert PinnedInput([tmp_path], Reading(id_column="none")).is_numbered

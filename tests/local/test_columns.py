@@ -107,6 +107,12 @@ def test_an_index_called_id_in_capitals_gives_the_ids(tmp_path):
         "id_x",
         "SK_ID_CURR",
         "row_nr",
+        "custid",
+        "acct_no",
+        "cc_num",
+        "S.No",
+        "#",
+        "index_0",
     ],
 )
 def test_what_looks_like_an_id_is_refused_until_it_is_named(name):
@@ -129,6 +135,8 @@ def test_a_saved_index_is_left_out(tmp_path):
     for frame in (pd.read_csv(io.StringIO(text)), pl.read_csv(text.encode())):
         assert answer(frame) == answer(frame[NAMES].to_numpy())
     assert answer(pl.read_parquet(tmp_path / "a.parquet")) == answer(VALUES)
+    for name in "__null_dask_index__", "unnamed_0", "...1":
+        assert answer(FRAME.assign(**{name: IDS})) == answer(VALUES)
     with pytest.raises(InputError, match="Unnamed: 0"):
         answer(FRAME.rename(columns={"amount": "Unnamed: 0"}))
 
@@ -186,3 +194,69 @@ def test_files_may_differ_in_order_and_case(tmp_path, ids, vector_column):
         ]
 
     assert everything("mixed") == everything("clean")
+
+
+def test_a_kept_number_that_is_called_vector_is_no_feature():
+    assert answer(FRAME.assign(Vector=IDS), keep=["Vector"]) == answer(VALUES)
+
+
+@pytest.mark.parametrize("name", ["card_id", "label"])
+def test_a_column_that_the_queries_keep_is_no_feature_of_the_points(contain, name):
+    frame = FRAME.assign(**{name: IDS})
+    found = kestrel.knn(contain(frame[:100]), 3, queries=contain(frame[100:].iloc[:, ::-1]), keep=name)
+    assert found.report["digest"] == answer(VALUES[:100], queries=VALUES[100:])
+    assert found.kept[name].to_pylist() == list(IDS[100:])
+
+
+def test_a_column_that_is_kept_beside_vectors_stays_a_feature_of_the_points():
+    for queries, keep in (VALUES, {"age": IDS}), (pa.table({"vector": list(VALUES), "age": IDS}), ["age"]):
+        assert answer(FRAME, queries=queries, keep=keep) == answer(VALUES, queries=VALUES)
+
+
+@pytest.mark.parametrize(
+    "values", [IDS % 7, IDS / 2, [f"card-{n % 7}" for n in IDS]], ids=["int", "float", "str"]
+)
+def test_rows_are_numbered_on_request_whatever_is_called_id(tmp_path, values, capsys):
+    (frame := FRAME.assign(ID=values)).to_parquet(path := tmp_path / "a.parquet")
+    reading = {"id_column": "none", "vector_column": ",".join(NAMES)}
+    for found in (
+        kestrel.knn(frame, 3, id_column=None, keep="ID"),
+        kestrel.knn(path, 3, keep="ID", **reading),
+    ):
+        assert found.report["digest"] == answer(VALUES)
+        assert found.kept.to_pydict() == {"ID": list(values)}
+    assert as_workers_read(path, **reading)["id"].to_pylist() == list(range(120))
+    given = [str(path), str(tmp_path / "out"), f"--vector-column={reading['vector_column']}"]
+    assert cli.main(["knn", *given, "--keep=ID"]) == 3
+    assert "--id-column none" in capsys.readouterr().err
+    assert cli.main(["knn", *given, "--keep=ID", "--id-column=none"]) == 0
+    assert cli.main(["verify", *given, "--id-column=none"]) == 0
+
+
+def test_numbered_rows_pay_no_heed_to_a_pandas_index(tmp_path):
+    FRAME.set_axis(pd.RangeIndex(5, 125, name="ID")).to_parquet(path := tmp_path / "a.parquet")
+    reading = {"id_column": "none", "vector_column": ",".join(NAMES)}
+    assert answer(path, **reading) == answer(VALUES)
+    assert as_workers_read(path, **reading)["id"].to_pylist() == list(range(120))
+
+
+@pytest.mark.parametrize("name", ["price_idx", "pK", "level_2", "id_ratio", "line_index"])
+def test_a_name_of_two_meanings_is_a_feature_if_it_holds_floats(name):
+    assert answer(FRAME.rename(columns={"age": name})) == answer(VALUES)
+    with pytest.raises(InputError, match="may be an id"):
+        answer(FRAME.assign(**{name.lower(): IDS}))
+
+
+@pytest.mark.parametrize("name", ["ID", "card_id", "index", "Unnamed: 0"])
+@pytest.mark.parametrize("kind", ["pandas", "polars"])
+def test_the_transformer_takes_no_id_for_a_feature(kind, name):
+    frame = CONTAINERS[kind](FRAME.assign(**{name: IDS}))
+    with pytest.raises(InputError, match=f"'{name}', which may be an id.*to_numpy"):
+        kestrel.KNeighborsTransformer().fit(frame)
+    assert kestrel.KNeighborsTransformer().fit(frame.to_numpy()).n_features_in_ == 5
+
+
+def test_the_transformer_takes_a_column_that_a_pipeline_has_encoded():
+    assert kestrel.KNeighborsTransformer().fit(FRAME.assign(card_id=IDS / 7)).n_features_in_ == 5
+    with pytest.raises(InputError, match="'id', which may be an id"):
+        kestrel.KNeighborsTransformer().fit(FRAME.assign(id=IDS / 7))

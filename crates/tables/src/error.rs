@@ -42,7 +42,10 @@ pub enum Problem {
     NoColumn { role: &'static str, name: String, found: String },
     #[error("may have column \"{name}\" as {found}; name the right one with --{role}-column")]
     Ambiguous { role: &'static str, name: String, found: String },
-    #[error("column \"{0}\" does not hold integers; ids must be uint64, int64 and not negative, or strings")]
+    #[error(
+        "column \"{0}\" does not hold integers; ids must be uint64, int64 and not negative, or strings, \
+         unless --id-column none numbers the rows"
+    )]
     IdType(String),
     #[error("does not hold its ids as {other} does; give column \"{column}\" one type in every file")]
     OtherIds { column: String, other: String },
@@ -75,7 +78,10 @@ pub enum Problem {
     Inexact { row: u64, id: u64, value: f64 },
     #[error("row {row} (id {id}) is a zero vector, which has no cosine distance; drop the row")]
     ZeroVector { row: u64, id: u64 },
-    #[error("row {row} repeats id {id}, from row {first_row} of {first_file}; give each point its own id")]
+    #[error(
+        "row {row} repeats id {id}, from row {first_row} of {first_file}; give each point its own id, \
+         or number the rows with --id-column none"
+    )]
     RepeatedId { row: u64, id: u64, first_row: u64, first_file: String },
 }
 

@@ -57,7 +57,7 @@ class Client:
         ids=None,
         batch: str | None = None,
         metric: str = "euclidean",
-        id_column: str = "id",
+        id_column: str | None = "id",
         vector_column: str = "vector",
         round_float64: bool = False,
         keep=(),

@@ -29,7 +29,7 @@ def knn(
     include_self: bool = False,
     ids=None,
     query_ids=None,
-    id_column: str = "id",
+    id_column: str | None = "id",
     vector_column: str | Sequence[str] = "vector",
     round_float64: bool = False,
     keep=(),
@@ -61,6 +61,7 @@ def knn(
     id_column, vector_column : str
         The names of a table's columns, in any letter case. `vector_column` may also be a list, with a
         column for each feature. One that looks like an id or an index is a feature only if it is in that list.
+        With `id_column=None` the rows are numbered, even if a column is called "id".
     round_float64 : bool
         Round the points and the queries to float32, and give the exact lists of those. Without it, float64 in memory
         is searched with its own values, and in a file, a value that float32 would change is refused.
@@ -103,14 +104,16 @@ def knn(
     }
     reading = {"id_column": id_column, "vector_column": vector_column, "round_float64": round_float64}
     with contextlib.ExitStack() as stack:
-        base = stack.enter_context(
-            inputs.opened(points, ids, metric=metric, keep=keep if queries is None else (), **reading)
+        opened = lambda *given, **more: stack.enter_context(
+            inputs.opened(*given, metric=metric, **reading, **more)
         )
-        source, kept = base.points, base.kept
-        if queries is not None:
-            asked = stack.enter_context(
-                inputs.opened(queries, query_ids, metric=metric, keep=keep, **reading)
-            )
+        if queries is None:
+            source, kept, *_ = opened(points, ids, keep=keep)
+        else:
+            asked = opened(queries, query_ids, keep=keep)
+            # A column that the queries keep is none of their features, and so none of the points' either.
+            base = opened(points, ids, leave_out=keep if asked.features else ())
+            source = base.points
             queries, kept, *_ = asked.matched_to(base.features, "`points`", "`queries`")
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
         if options.scores:

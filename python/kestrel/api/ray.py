@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
+from kestrel.io.columns import NO_IDS
 from kestrel.io.lake import store
 from kestrel.io.source import Reading
 from kestrel.ray.job import run_job
@@ -23,7 +24,7 @@ def knn_on_ray(
     address: str = "auto",
     queries: Paths | None = None,
     metric: str = "euclidean",
-    id_column: str = "id",
+    id_column: str | None = "id",
     vector_column: str | Sequence[str] = "vector",
     round_float64: bool = False,
     keep: str | Sequence[str] = (),
@@ -77,7 +78,7 @@ def knn_on_ray(
         JobOptions(k, regions, max_replication, scores=scores),
         address=address,
         resources=Resources(workers, threads, memory, float(wait_seconds), scratch),
-        reading=Reading(id_column, vector_column, round_float64, metric),
+        reading=Reading(NO_IDS if id_column is None else id_column, vector_column, round_float64, metric),
         queries=_listed(queries or []),
         keep=[keep] if isinstance(keep, str) else keep,
     )

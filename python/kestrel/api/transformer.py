@@ -16,7 +16,7 @@ except ModuleNotFoundError as error:
 from kestrel import _native
 from kestrel.core.options import METRICS
 from kestrel.errors import InputError
-from kestrel.io import inputs
+from kestrel.io import columns, inputs
 
 Mode = Literal["distance", "connectivity"]
 
@@ -25,8 +25,9 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
     """Turns points into the sparse graph of their exact nearest neighbours.
 
     It can stand in for `sklearn.neighbors.KNeighborsTransformer`, ahead of any estimator with
-    `metric="precomputed"`. Unlike there, ties always go to the earlier fitted row. The fitted points
-    are held in memory; for more than fit, see `kestrel.knn`.
+    `metric="precomputed"`. Unlike there, ties always go to the earlier fitted row, and a frame
+    with a column that looks like an id is refused. The fitted points are held in memory; for more than
+    fit, see `kestrel.knn`.
 
     Parameters
     ----------
@@ -86,6 +87,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         _check_count(self.n_neighbors)
         if self.metric not in METRICS:
             raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
+        _refuse_ids(X)
         self._fit_X = self._validated(X, copy=True)
         self.effective_metric_ = self.metric
         self._build_index()
@@ -165,6 +167,18 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         tags = super().__sklearn_tags__()
         tags.transformer_tags.preserves_dtype = ["float64", "float32"]
         return tags
+
+
+def _refuse_ids(X) -> None:
+    """Floats under a name such as `card_id` pass, since an encoder earlier in a pipeline leaves its columns' names."""
+    typed = list(zip(map(str, getattr(X, "columns", ())), getattr(X, "dtypes", ()), strict=False))
+    floats = {name for name, dtype in typed if "int" not in str(dtype).lower()}
+    names = [
+        name
+        for name, _ in typed
+        if name not in floats or columns.fold(name) == "id" or columns.is_saved_index(name)
+    ]
+    columns.refuse_ids_among(names, floats, "drop it, or if it is a feature, rename it or give X.to_numpy()")
 
 
 def _check_mode(mode) -> None:

@@ -55,7 +55,12 @@ def job_options(arguments: argparse.Namespace) -> JobOptions:
 def add_input_options(parser: argparse.ArgumentParser) -> None:
     """Leaves `id_column`, `vector_column`, `round_float64` and `trusted_order` in the arguments."""
     add = parser.add_argument_group("input options").add_argument
-    add("--id-column", default="id", metavar="NAME", help="Parquet column of ids (default: %(default)s)")
+    add(
+        "--id-column",
+        default="id",
+        metavar="NAME",
+        help="Parquet column of ids, or none to number the rows (default: %(default)s)",
+    )
     add(
         "--vector-column",
         default="vector",

@@ -1,26 +1,36 @@
 """Which column of a table a name stands for, which columns are features, and how two inputs' features line up."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 from kestrel.errors import InputError
 
-#: The names that pandas and Polars make up for an index that was saved without one.
-_SAVED_INDEX = re.compile(r"__index_level_\d+__|unnamed: ?0(\.\d+)?|")
+#: The `id_column` that asks for the rows to be numbered, even if a column is called `id`.
+NO_IDS = "none"
+#: Rows are numbered if a table lacks an `id_column` of these. Any other must exist. The engine's reader knows them too.
+OPTIONAL_IDS = ("id", NO_IDS)
+#: The names that pandas, Polars, Dask and R make up for an index that was saved without one.
+_SAVED_INDEX = re.compile(r"__index_level_\d+__|__null_dask_index__|unnamed(: ?|_)0([._]\d+)?|\.\.\.1|")
 #: The names of things that get numbered. They tell `userid` from `paid`, and `card_number` from `atomic_number`.
 _NUMBERED = (
-    "row|record|line|serial|obs|sample|item|product|order|event|session|device|"
-    "user|customer|client|member|account|card|merchant|transaction|txn"
+    "row|record|line|serial|obs|sample|item|product|order|event|session|device|user|customer|cust|client|"
+    "member|employee|emp|patient|account|acct|card|cc|merchant|invoice|transaction|trans|txn"
 )
+#: What a join or a repeated header appends to a name.
+_APPENDED = r"(_(x|y|left|right|[1-9]))?"
 #: Names that usually hold an id or a row's number, as `_words` spells them.
 _LIKE_AN_ID = re.compile(
-    rf"""(   (.*_)?(id|ids|uid|uuid|guid|idx|pk|identifier)
-           | (.*_)?id_\D.*
-           | index | row | level_\d+
-           | ({_NUMBERED})_?(id|no|nr|num|number|key|index)
-         )(_(x|y|left|right|[1-9]))?   # What a join or a repeated header appends.
+    rf"""(   (.*_)?(id|id_(no|nr|num|number)|uid|uuid|guid|identifier)
+           | .*_id_\D.*
+           | index(_0)? | idx | row | level_0 | (s|sl|sr)_?no
+           | ({_NUMBERED})_?(id|no|nr|num|number|key) | row_?(index|idx)
+         ){_APPENDED}
     """,
     re.VERBOSE,
+)
+#: Names that are as often a measure's, such as `price_idx` or `pK`. They mark an id only if it does not hold floats.
+_LIKE_AN_ID_OR_A_MEASURE = re.compile(
+    rf"((.*_)?(ids|idx|pk)|id_\D.*|level_\d+|no|({_NUMBERED})_?index){_APPENDED}"
 )
 #: A message lists this many names at most.
 _NAMES_SHOWN = 8
@@ -53,12 +63,20 @@ def is_saved_index(name: str) -> bool:
     return bool(_SAVED_INDEX.fullmatch(fold(name)))
 
 
-def refuse_ids_among(features: Sequence[str]) -> None:
-    """Raises `InputError` if any of these columns, which the user did not choose, looks like an id or an index."""
-    if suspects := [name for name in features if is_saved_index(name) or _LIKE_AN_ID.fullmatch(_words(name))]:
+def refuse_ids_among(features: Sequence[str], floats: Container[str], remedy: str) -> None:
+    """Raises `InputError` if any of these columns, which the user did not choose, looks like an id or an index.
+
+    `floats` has the names of those that hold floats.
+    """
+
+    def is_suspect(name: str) -> bool:
+        words = _words(name)
+        is_doubtful = name not in floats and _LIKE_AN_ID_OR_A_MEASURE.fullmatch(words)
+        return bool(is_saved_index(name) or _LIKE_AN_ID.fullmatch(words) or is_doubtful)
+
+    if suspects := list(filter(is_suspect, features)):
         raise InputError(
-            f"the input has {_listed(suspects)}, which may be an id or an index and not a feature; drop it, "
-            "name it in id_column or keep, or list all the features in vector_column"
+            f"the input has {_listed(suspects)}, which may be an id or an index and not a feature; {remedy}"
         )
 
 
@@ -92,7 +110,7 @@ def line_up(first: Sequence[str], second: Sequence[str]) -> bool:
 def _words(name: str) -> str:
     """Spells `CardID`, `cardId` and `card id` alike, as `card_id`."""
     spaced = re.sub(r"(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z]{2})(?=Id\b)", " ", name)
-    return "_".join(re.findall(r"[^\W_]+", spaced.lower()))
+    return "_".join(re.findall(r"[^\W_]+", spaced.lower().replace("#", " no")))
 
 
 def _listed(names: Sequence[str]) -> str:

@@ -26,11 +26,15 @@ def opened(
     round_float64=False,
     metric="euclidean",
     keep=(),
+    leave_out=(),
 ) -> Iterator[Source]:
     """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow.
 
     `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
+    `leave_out` names further columns that are no features, if a table has them.
     """
+    id_column = columns.NO_IDS if id_column is None else id_column
+    leave_out = [leave_out] if isinstance(leave_out, str) else leave_out
     keep = [keep] if isinstance(keep, str) else keep
     paths = [points] if isinstance(points, str | os.PathLike) else points
     if isinstance(paths, list | tuple) and paths and all(isinstance(p, str | os.PathLike) for p in paths):
@@ -43,10 +47,12 @@ def opened(
             yield open_files(local_paths, reading, keep)
         return
     options = {"id_column": id_column, "vector_column": vector_column}
-    yield _in_memory(points, ids, keep, options | {"round_float64": round_float64, "metric": metric})
+    yield _in_memory(
+        points, ids, keep, options | {"round_float64": round_float64, "metric": metric}, leave_out
+    )
 
 
-def _in_memory(points, ids, keep, options: dict) -> Source:
+def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
     """`options` are the keywords of `from_memory`."""
     id_column, vector_column = options["id_column"], options["vector_column"]
     if isinstance(points, np.ndarray) and points.dtype.names and points.ndim == 1:
@@ -72,7 +78,8 @@ def _in_memory(points, ids, keep, options: dict) -> Source:
             ids = np.arange(len(table), dtype=np.uint64) if has_key else None
         if vector_column == "vector":
             # Without that column, every one that is not kept is a feature.
-            others = {_find(table, name) for name in keep if columns.fold(name) != "vector"} - {own_id}
+            others = {_find(table, name) for name in [*keep, *leave_out]} - {own_id}
+            others -= {field.name for field in table.schema if _holds_vectors(field)}
             points = table.select([at for at, name in enumerate(table.column_names) if name not in others])
         chosen = _vector_columns(points, own_id, vector_column)
         features = () if isinstance(chosen, str) else tuple(chosen)
@@ -93,6 +100,12 @@ def _in_memory(points, ids, keep, options: dict) -> Source:
         return _in_memory(table, given_ids, keep, options | {"vector_column": names})
 
     return Source(points, kept, is_numbered, lambda: was_numbered, features, with_features)
+
+
+def _holds_vectors(field) -> bool:
+    return field.name == "vector" or (
+        columns.fold(field.name) == "vector" and hasattr(field.type, "value_type")
+    )
 
 
 def _joined(vector_column) -> str:
@@ -276,7 +289,7 @@ def _from_arrow(source, ids, id_column: str, vector_column, may_round: bool):
     if ids is None and id_column not in table.column_names:
         _refuse_lost_index(table, id_column)
     # Only a name that the caller chose must exist. Without the usual ones, rows are numbered and every column is a feature.
-    if ids is None and (id_column in table.column_names or id_column != "id"):
+    if ids is None and (id_column in table.column_names or id_column not in columns.OPTIONAL_IDS):
         ids = column(id_column, "id")
         if ids.null_count:
             raise InputError(f"row {_first(ids.is_null())} has a null id; drop the row or give it an id")
@@ -318,11 +331,11 @@ def _vector_columns(table, id_column: str, vector_column) -> str | list[str]:
     # pandas stores a frame's index as further columns. Floats under a blank heading are more likely a feature.
     index = (table.schema.pandas_metadata or {}).get("index_columns", [])
     index += [field.name for field in table.schema if field.metadata == _MADE_INDEX]
-    index += [
-        name for name in types if columns.is_saved_index(name) and not pa.types.is_floating(types[name])
-    ]
+    floats = {name for name, kind in types.items() if pa.types.is_floating(kind)}
+    index += [name for name in types if columns.is_saved_index(name) and name not in floats]
     names = [name for name in table.column_names if name != id_column and name not in index]
-    columns.refuse_ids_among(names)
+    remedy = "drop it, name it in id_column or keep, or list all the features in vector_column"
+    columns.refuse_ids_among(names, floats, remedy)
     return names
 
 

@@ -41,7 +41,10 @@ class Repeat(NamedTuple):
 
 
 #: Follows a `Repeat` in an error.
-REMEDY = "give each point its own key, and carry a column that may repeat, such as a card's, with --keep"
+REMEDY = (
+    "give each point its own key, and carry a column that may repeat, such as a card's, with --keep; "
+    "--id-column none numbers the rows without a key"
+)
 
 
 def _plain(keys: pa.Array) -> pa.Array:

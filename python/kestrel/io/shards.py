@@ -100,7 +100,10 @@ class _Ids(NamedTuple):
             return _Ids(has_key=True, is_respelt=column != columns[0])
         kind = kind.value_type if pa.types.is_dictionary(kind) else kind
         if not pa.types.is_integer(kind):
-            raise InputError(f"{url}: column {column!r} is {kind}; cast it to an integer or a string")
+            raise InputError(
+                f"{url}: column {column!r} is {kind}; cast it to an integer or a string, "
+                "or number the rows with --id-column none"
+            )
         return _Ids(str(kind), is_numbered=False, is_respelt=column != columns[0])
 
 
@@ -160,7 +163,7 @@ class PinnedInput:
         elif self.is_numbered:
             for file, first_id, each in zip(self.files, self._file_edges, ids, strict=False):
                 if each and not file.columns:
-                    pinning.ParquetRows(file).has_index_of_ids(first_id)
+                    pinning.ParquetRows(file).has_index_of_ids(reading.id_column, first_id)
         self._options = {"round_float64": reading.round_float64, "metric": reading.metric}
         self.rows: int = self._file_edges[-1]
         self.id_type: str = _native.common_id_type([(each or _Ids()).type for each in ids])

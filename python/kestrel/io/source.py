@@ -92,7 +92,7 @@ def open_files(
         from kestrel.io.kept import KeptColumns
 
         kept = KeptColumns.of_files(points, with_rows, contents, id_column, keep)
-    if is_numbered and not points.has_key and _numbers_are_ids(with_rows, contents):
+    if is_numbered and not points.has_key and _numbers_are_ids(with_rows, contents, id_column):
         is_numbered = False
     features = tuple(vector_column.split(","))
     if not 1 < len(features) == points.dim or all(map(_is_matrix, names)):
@@ -131,14 +131,14 @@ def _files_with_rows(points: Input, files: list[str]) -> list[tuple[str, int]]:
     return [(names[name], first_id) for name, first_id in points.files()]
 
 
-def _numbers_are_ids(with_rows: list[tuple[str, int]], contents: Contents) -> bool:
+def _numbers_are_ids(with_rows: list[tuple[str, int]], contents: Contents, id_column: str) -> bool:
     """See `ParquetRows.has_index_of_ids`."""
     from kestrel.io.lake.pinning import ParquetRows, PinnedFile
 
     files = [(store.head(path), first_id) for path, first_id in with_rows]
     tables = [(file, first_id) for file, first_id in files if file and not listing.matrix_suffix(file)]
     indexed = [
-        ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(first_id)
+        ParquetRows(PinnedFile(file).checked_by(contents)).has_index_of_ids(id_column, first_id)
         for file, first_id in tables
     ]
     return all(indexed)

@@ -313,7 +313,10 @@ class _Run:
                 return files
             case {"failure": {"task": {"RepeatedId": {"id": repeated, "shards": shards}}}}:
                 where = ", and in ".join(dict.fromkeys(map(self.source.describe, shards)))
-                raise InputError(f"id {repeated} appears twice, in {where}; give each point its own id")
+                raise InputError(
+                    f"id {repeated} appears twice, in {where}; give each point its own id, "
+                    "or number the rows with --id-column none"
+                )
             case {"failure": {"task": {"BadInput": reason}}}:
                 raise InputError(reason)
         raise JobFailedError(explain(driver.ending["failure"]))

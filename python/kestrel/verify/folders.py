@@ -17,7 +17,7 @@ import pyarrow.parquet as pq
 from kestrel.core.options import SCORINGS
 from kestrel.errors import InputError, NotFoundError, WrongResultError
 from kestrel.io import file_order, kept_files, keys
-from kestrel.io.columns import find, in_order_of
+from kestrel.io.columns import OPTIONAL_IDS, find, in_order_of
 from kestrel.io.kept import KEY_NAME, RESERVED_NAMES, is_key
 from kestrel.io.lake.listing import MATRIX_SUFFIXES, RAW_TYPES, SUFFIXES, local_files, partition_values
 from kestrel.io.source import Reading, open_files
@@ -392,7 +392,7 @@ def _parquet_pieces(
         if not optional:
             columns = [find(name, schema.names, "it", columns) for name in columns]
             key = columns[0] if columns[0] in schema.names and is_key(schema.field(columns[0]).type) else None
-            is_numbered = bool(key) or (columns[0] == "id" and "id" not in schema.names)
+            is_numbered = bool(key) or (columns[0] in OPTIONAL_IDS and columns[0] not in schema.names)
         columns = columns[is_numbered:]
         if absent := [name for name in columns if name not in file.schema_arrow.names]:
             raise ValueError(f"it has no column {absent[0]!r}")

@@ -41,7 +41,7 @@ pub struct InputOptions {
     /// Arrays have no ids, so their rows are numbered, across all files, starting here.
     pub first_id: u64,
     /// Whether a table's rows are numbered too if its ids are strings or bytes, or if it has no column `id`
-    /// and no other was named.
+    /// and no other was named. The name `none` asks for that in any table.
     pub may_number_rows: bool,
     /// For cosine, every vector is read as a unit vector.
     pub metric: Metric,

@@ -73,7 +73,7 @@ impl Table {
         let asked: Vec<_> = options.vector_column.split(',').chain([&options.id_column[..]]).collect();
         let id_column = spelling(schema, "id", &options.id_column, &asked)?;
         let (id_source, ids, id_type) = match only_leaf(schema, "id", id_column) {
-            Err(_) if options.may_number_rows && options.id_column == "id" => {
+            Err(_) if options.may_number_rows && matches!(&options.id_column[..], "id" | "none") => {
                 (IdSource::Numbered, None, IdType::UINT64)
             }
             Ok(Some(leaf)) if options.may_number_rows && is_key(&schema.column(leaf)) => {

@@ -19,7 +19,7 @@ import xxhash
 
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import InputError, KestrelError, NotFoundError
-from kestrel.io.columns import find
+from kestrel.io.columns import OPTIONAL_IDS, find
 from kestrel.io.lake import listing, logs, store, tables
 from kestrel.io.lake.contents import Contents
 from kestrel.io.lake.listing import REQUESTS_AT_ONCE
@@ -150,9 +150,9 @@ class ParquetRows:
             )
 
     def has_ids(self, name: str, asked: Sequence[str] = ()) -> bool:
-        """False if its rows are to be numbered, as they are only if the column `id` is neither in it nor in its table."""
+        """False if its rows are to be numbered, as they are only if an optional column is neither in it nor in its table."""
         self.refuse_ambiguous([own := self.spelling(name, asked)])
-        if name != "id" or own in self.types:
+        if name not in OPTIONAL_IDS or own in self.types:
             self.require([name], "id", asked)
             return True
         if own in (self._pinned.columns or ()):
@@ -204,14 +204,14 @@ class ParquetRows:
                         return True
         return False
 
-    def has_index_of_ids(self, first_id: int) -> bool:
-        """For a file without the column `id`: whether pandas left the ids in its footer, as it does a range.
+    def has_index_of_ids(self, name: str, first_id: int) -> bool:
+        """For a file without that column: whether pandas left the ids in its footer, as it does a range.
 
         Its rows are numbered from `first_id`, so this raises `InputError` for any other range.
         """
-        self.refuse_ambiguous(["id"])
+        self.refuse_ambiguous([name])
         indexes = range_indexes(self._file.schema_arrow)
-        ids = indexes.get(find("id", indexes, self._url))
+        ids = indexes.get(find(name, indexes, self._url))
         if ids is not None and ids != range(first_id, first_id + self.rows):
             raise InputError(
                 f"{self._url} has its ids as a pandas index that was not stored; write it with index=True"
