@@ -16,7 +16,7 @@ SEED_TESTS := tests/faults/test_seeds.py
 SPARE_TIME := chrt --idle 0
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
-# The versions that tests/cluster/test_etcd_versions.py names.
+# The versions that tests/cluster/etcd/test_etcd_versions.py names.
 ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
 .PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-seeds faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools

@@ -21,9 +21,9 @@ from collections import defaultdict
 from pathlib import Path
 
 import kestrel
+from kestrel.cluster.catalog import catalog
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import connect
-from kestrel.cluster.storage import catalog
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from timeline import describe

@@ -22,8 +22,8 @@ from pathlib import Path
 import kestrel
 import numpy as np
 from kestrel.cluster import etcd
+from kestrel.cluster.catalog import catalog
 from kestrel.cluster.config import Config
-from kestrel.cluster.storage import catalog
 
 SLICE_ROWS = 1000
 SLICES_PER_PROCESS = 50

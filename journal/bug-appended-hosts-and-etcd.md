@@ -6,7 +6,7 @@
 
 **Fix.** `etcd replace`, `etcd add` and `restore` first ask each control host which hosts its supervisor and its nodes know. If a new member is not among them, the command changes nothing, and names the hosts to restart.
 
-**Test.** `test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know`, in `tests/cluster/test_half_alive.py`.
+**Test.** `test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know`, in `tests/cluster/etcd/test_half_alive.py`.
 
 **Cost.** Appending one of the first five hosts now takes a rolling restart before it can be a member. A host of an earlier release cannot be asked, and is not refused.
 Nor can one that is paused or cut off, and a member that hangs must be replaceable. If the manual's restart was skipped, such a host does not know the new member until it is restarted.

@@ -6,4 +6,4 @@
 
 **Fix.** If the restored data has an alarm, `restore` drops its history, defragments it and disarms the alarm first.
 
-**Test.** `test_a_backup_that_was_taken_under_an_alarm_can_be_restored`, in `tests/cluster/test_half_alive.py`.
+**Test.** `test_a_backup_that_was_taken_under_an_alarm_can_be_restored`, in `tests/cluster/etcd/test_half_alive.py`.

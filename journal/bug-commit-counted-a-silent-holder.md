@@ -10,8 +10,8 @@ and took no answer for a yes.
 One that answers the ping still counts: it confirmed its files a moment before, and refusing a slow disk each time would fail the job. An ingest already took silence for a no.
 
 If every holder is silent, the job still commits, as it did before: nothing points to any one host, and there is nowhere to make other copies. The first form of this fix refused then too,
-and so failed a job whose nodes were all frozen at its commit, in `tests/data/test_across_a_restore.py`. Should one of those hosts never return, it is as if it had been lost just after the commit.
+and so failed a job whose nodes were all frozen at its commit, in `tests/cluster/restore/test_across_a_restore.py`. Should one of those hosts never return, it is as if it had been lost just after the commit.
 
-**Test.** `test_a_job_does_not_commit_copies_on_a_node_that_has_fallen_silent`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+**Test.** `test_a_job_does_not_commit_copies_on_a_node_that_has_fallen_silent`, in `tests/cluster/repair/test_silent_holders.py`. It fails without the fix.
 
 **Cost.** None without a fault. Beside a silent holder, a commit waits up to eight seconds, not five, and the job then takes one more turn.

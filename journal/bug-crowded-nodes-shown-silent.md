@@ -7,6 +7,6 @@ It was then shown as `silent`, and its files as short of a copy.
 
 **Fix.** It is, both in the client and in the node.
 
-**Test.** `test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent`, in `tests/data/test_silent_holders.py`.
+**Test.** `test_a_node_that_waits_for_a_shared_core_is_not_taken_for_silent`, in `tests/cluster/repair/test_silent_holders.py`.
 
 **Cost.** On such a machine `status` waits that much longer for a disk that is really stuck.

@@ -6,7 +6,7 @@ committed other rows under an id for a client that had never seen the restore.
 **Cause.** They had a quorum, and nothing could tell them of the restore. A first fix stopped them only while most hosts had lost their leases.
 That left out old members with half of the hosts, and the time before the leases end.
 
-**Fix.** The two sides now need sets of hosts that must meet (`cluster/etcd/exclusion.py`). Every host of a restore knows of it durably before it counts.
+**Fix.** The two sides now need sets of hosts that must meet (`cluster/restore/exclusion.py`). Every host of a restore knows of it durably before it counts.
 
 | Hosts | A restored catalog that left out two or more control hosts begins with | With two control hosts silent, a catalog goes on with |
 |---|---|---|
@@ -36,8 +36,8 @@ whether the three are dead or cut off. So one side must stop although the other 
 - The loss of both disks on which the restored catalog began, before any other control host has heard of it. That catalog is then gone, and nobody is left to tell of it.
 - Two sides whose `cluster.toml` lists different hosts, or a side that runs an earlier release.
 
-**Test.** `tests/cluster/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
-is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/test_replaced_catalog.py` stages five hosts before and after the
+**Test.** `tests/cluster/restore/test_exclusion_model.py` tries every partition of four to nine hosts, every order of write-offs, and every pair of restores. It finds two catalogs when a threshold
+is one lower, when the catalog is told before the disk, or when any restore may begin by itself. `tests/cluster/restore/test_replaced_catalog.py` stages five hosts before and after the
 leases end, seven hosts split either way, a second restore with and without the old members' data, a repeated one, and two hosts lost in turn. `test_cut_off_members.py` has the deletions, and `test_half_alive.py`
 the appended hosts and a stuck disk.
 
@@ -62,7 +62,7 @@ they acknowledged again. We had thought both beyond repair: the second looks jus
 
 **Fix.** One dead host and one new disk are two faults, and may stop the cluster if they come together. If they come in turn, one host has written off the other, and the catalog knows.
 
-- Every command that answers from the catalog first takes the same look (`cluster/host/census.py`). One look is enough: what another catalog acknowledges later is concurrent with the command.
+- Every command that answers from the catalog first takes the same look (`cluster/restore/census.py`). One look is enough: what another catalog acknowledges later is concurrent with the command.
   `cancel` looks before and after. `status` answers, and says what the look found.
 - A supervisor or node is *unsure* from its start, or from when its disk shows less than it did. Nothing on a disk tells an old copy from a current one, so this holds for every restart.
   It has caught up once it finds that the catalog may go on without its own word, or has seen a restored catalog that had yet to start, or members about to start on an operator's word.
@@ -70,7 +70,7 @@ they acknowledged again. We had thought both beyond repair: the second looks jus
 - A note from before a restart may lack a write-off on which the old catalog counts. So a host that has not since compared it with a working catalog brings itself to a restored one as written off.
   And a restored catalog begins only on hosts that still answer with such a note as they brought.
 
-**Test.** `tests/cluster/test_cut_off_members.py` has each kind of read, an emptied disk, a disk that was set back after the restore (on a control host of five, and on another of seven), and one that was set back before it.
+**Test.** `tests/cluster/restore/test_cut_off_members.py` has each kind of read, an emptied disk, a disk that was set back after the restore (on a control host of five, and on another of seven), and one that was set back before it.
 Those fail without the fix. It also has what must go on: hosts that are lost, restarted and replaced in turn, and a restore without one dead host. Another takes a host away between its note and the beginning, and fails if the notes are not asked for again. `test_exclusion_model.py` lets any hosts forget,
 and finds two catalogs if they are believed.
 

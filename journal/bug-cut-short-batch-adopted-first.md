@@ -8,4 +8,4 @@
 **Fix.** Those that a holder knows to have been sealed come first. The other still holds its dataset's jobs up until a person discards it:
 a missing mark is no proof that it was never acknowledged, since a full disk takes none and an old disk has lost it.
 
-**Test.** `test_an_acknowledged_batch_is_adopted_before_a_namesake_that_was_cut_short` in `tests/data/test_across_a_restore.py`.
+**Test.** `test_an_acknowledged_batch_is_adopted_before_a_namesake_that_was_cut_short` in `tests/cluster/restore/test_across_a_restore.py`.

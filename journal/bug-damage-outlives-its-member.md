@@ -14,7 +14,7 @@ The purge did not compare a record with its key. And a drop decoded the record a
 **Fix.** The purge goes by a job's pin if a second revision bears that out. If none does, it spares every batch that was live at any time between the first and the last write of the job's record.
 It passes over a record that names another folder than its key does. A drop copies the record as it is, and adds only `added`.
 
-**Test.** In `tests/data/test_damaged_records.py`: `test_a_purge_spares_the_batches_of_a_renewed_pin_and_no_others`,
+**Test.** In `tests/cluster/catalog/test_damaged_records.py`: `test_a_purge_spares_the_batches_of_a_renewed_pin_and_no_others`,
 `test_a_purge_that_reads_a_damaged_name_of_a_folder_stops_no_later_job` and `test_a_drop_does_not_hide_the_damaged_name_of_a_field`.
 
 **Cost.** A drop reads the records of the dataset's batches where it read their keys. Damage that a drop has copied is on every member, and the jobs that meet it fail.

@@ -18,7 +18,7 @@ So must the revisions that created its record and last wrote it. A live batch is
 A pin must have the revision that created its job, unless it says that it was renewed. Then it must not have been written since it was created.
 A purge also spares a batch if, by its manifest and the jobs' records, a job that has yet to commit was submitted while it was live. [That did not cover a renewed pin.](bug-damage-outlives-its-member.md)
 
-**Test.** In `tests/data/test_damaged_records.py`: `test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails`, the two tests that end in `seems_earlier_than_its_pin`,
+**Test.** In `tests/cluster/catalog/test_damaged_records.py`: `test_a_job_reads_a_dropped_batch_as_it_pinned_it_or_fails`, the two tests that end in `seems_earlier_than_its_pin`,
 and `test_a_purge_that_meets_a_damaged_record_spares_a_batch_that_a_job_has_pinned`.
 
 **Cost.** A renewed pin has a field, which earlier releases pass over. A purge that has a batch to give up reads the jobs' records and that batch's manifest.

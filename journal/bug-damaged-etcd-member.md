@@ -10,7 +10,7 @@ ever noticed.
 loss of a disk. etcd's own periodic check is on too, but rare, since its alarm stops the whole cluster for one member's fault. Its check at
 the start stays off: that stops whichever member starts last, which may be a good one.
 
-**Test.** `test_a_member_with_a_flipped_bit_is_replaced_from_the_others`, in `tests/cluster/test_etcd_corruption.py`.
+**Test.** `test_a_member_with_a_flipped_bit_is_replaced_from_the_others`, in `tests/cluster/etcd/test_etcd_corruption.py`.
 
 **Cost.** Each member reads its whole database three times in two minutes, and the control hosts need `etcdctl`. A damaged member still
 answers until the next comparison. For what happens when fewer than three can vote, see [bug-damaged-leader-outvotes.md](bug-damaged-leader-outvotes.md).

@@ -12,6 +12,6 @@
 **Fix.** The pin repeats `k`. At each turn the coordinator compares the options' `k` with the pin's and the specification's, and the specification's metric with the batches'.
 If they differ, the job fails and says that etcd is damaged.
 
-**Test.** In `tests/data/test_damaged_records.py`: `test_a_job_whose_k_is_damaged_does_not_commit` and `test_a_job_is_not_taken_up_again_with_a_damaged_specification`.
+**Test.** In `tests/cluster/catalog/test_damaged_records.py`: `test_a_job_whose_k_is_damaged_does_not_commit` and `test_a_job_is_not_taken_up_again_with_a_damaged_specification`.
 
 **Cost.** A pin has one more field, which earlier releases pass over. The `k` of a queued job that an earlier release submitted still has no second witness.

@@ -22,7 +22,7 @@ for two minutes, and the first test below failed now and then. It now goes by th
 Under the alarm etcd refuses whatever goes through its log, so nothing is acknowledged, committed or collected, and `status` gives the remedy.
 That remedy had a fault of its own: `restore` failed on a database that held this alarm, since it read the revision through the log.
 
-**Test.** In `tests/cluster/test_etcd_corruption.py`: `test_a_damaged_leader_and_the_member_that_it_fills_do_not_outvote_the_good_one`,
+**Test.** In `tests/cluster/etcd/test_etcd_corruption.py`: `test_a_damaged_leader_and_the_member_that_it_fills_do_not_outvote_the_good_one`,
 `test_two_members_that_differ_stop_answering_until_the_third_can_decide` and `test_a_member_that_was_filled_is_a_witness_again_once_it_has_agreed`.
 
 **Cost.** Availability. Damage to one member while another is away for minutes, or is filled, now stops the cluster until a person acts. That is so even if the

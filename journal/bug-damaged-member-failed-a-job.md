@@ -6,7 +6,7 @@
 
 **Fix.** If a job's batches do not add up, the coordinator reads them from each member in turn, behind the same fence, and takes the first answer that does. It fails the job if none does.
 
-**Test.** `test_a_job_commits_although_the_coordinators_member_has_a_damaged_batch` in `tests/data/test_one_damaged_member.py`.
+**Test.** `test_a_job_commits_although_the_coordinators_member_has_a_damaged_batch` in `tests/cluster/etcd/test_one_damaged_member.py`.
 
 **Cost.** None without damage. With it, a few seconds for each control host that does not answer.
 

@@ -18,7 +18,7 @@ The nightly script pauses for 30, 90 and 180 s. That covers damage which nobody 
 | Compare the members' current revisions | They differ only once a write has gone two ways, and on a busy catalog they differ between any two reads. |
 | Send the failed write again to another member | Two members would hold different batches until one is replaced, and the client cannot tell which is sound. |
 
-**Test.** `test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison`, in `tests/data/test_one_damaged_member.py`. It replaces the test that was expected to fail, which wanted the first ingest to succeed.
+**Test.** `test_a_member_that_is_found_to_differ_is_replaced_before_its_next_periodic_comparison`, in `tests/cluster/etcd/test_one_damaged_member.py`. It replaces the test that was expected to fail, which wanted the first ingest to succeed.
 That ingest still exits with 7. The member is then replaced, the ingest is repeated, and a job has all the points.
 The other tests of that file need the damage to last, so they hold the comparison at the failpoint `etcd.before_compare`.
 

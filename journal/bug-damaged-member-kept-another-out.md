@@ -8,7 +8,7 @@ A record that cannot be read counts as no answer. Commands [ask another member](
 
 **Fix.** Every client of several members can ask each of them alone, and does so when a record cannot be read.
 
-**Test.** `test_a_member_returns_although_the_one_that_it_asks_first_cannot_read_the_list_of_members`, in `tests/cluster/test_etcd_corruption.py`, makes that order certain. It fails without the fix.
+**Test.** `test_a_member_returns_although_the_one_that_it_asks_first_cannot_read_the_list_of_members`, in `tests/cluster/etcd/test_etcd_corruption.py`, makes that order certain. It fails without the fix.
 The test that showed it is unchanged.
 
 **Cost.** None without damage.

@@ -18,7 +18,7 @@ One bit was flipped at each end of every other word and number in the records of
   A batch's record may not both lack one of those fields and have a field that is unknown. Otherwise the job fails, and says that etcd is damaged.
 - Before a batch with kept columns is purged, the reports of the dataset's results are read. A result that names the batch is pinned again, which stops the purge.
 
-**Test.** `tests/data/test_damaged_records.py`.
+**Test.** `tests/cluster/catalog/test_damaged_records.py`.
 
 **Cost.** A job that meets the damaged member fails, and has to be run again once that is replaced. If all members have the damage, the dataset's jobs fail until a backup is restored.
 The purge of a batch with kept columns reads each report of its dataset once, however many batches go with it.

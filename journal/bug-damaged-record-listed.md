@@ -15,7 +15,7 @@ And the purge had begun to read reports, without allowing for one that cannot be
 A job that gives up its pin says so in its record, as `is_unpinned`, and the retry of any other job that has no pin is refused.
 A report that cannot be read keeps its dataset's dropped batches with kept columns until its result is deleted, and the purge goes on to the rest.
 
-**Test.** In `tests/data/test_damaged_records.py`: `test_no_listing_leaves_out_a_batch_for_a_damaged_record`, `test_a_job_that_has_lost_its_pin_does_not_take_other_batches`
+**Test.** In `tests/cluster/catalog/test_damaged_records.py`: `test_no_listing_leaves_out_a_batch_for_a_damaged_record`, `test_a_job_that_has_lost_its_pin_does_not_take_other_batches`
 and `test_a_damaged_report_keeps_its_datasets_kept_columns_and_holds_up_nothing_else`.
 
 **Cost.** A listing also reads the keys of the manifests and the records of dropped batches, in the same request. One damaged dataset makes `kestrel datasets` fail as a whole.

@@ -18,7 +18,7 @@ Acknowledgements, commits, repair, the scheduler, `drain` and `status` already g
 - An ingest has its holders list its files before it records them, and again at the last moment, as [a commit does](bug-vanished-before-commit.md). That covers files that vanish alone.
 - One file that cannot be deleted or repaired no longer ends a pass, and an unreadable last copy stays listed.
 
-**Test.** In `tests/data/test_failing_disks.py`: `test_the_files_of_a_disk_that_dies_under_its_node_are_rebuilt_and_status_says_why`,
+**Test.** In `tests/cluster/repair/test_failing_disks.py`: `test_the_files_of_a_disk_that_dies_under_its_node_are_rebuilt_and_status_says_why`,
 `test_a_read_only_disk_counts_for_nothing_but_gives_up_its_last_copies_and_comes_back`, `test_an_ingest_does_not_acknowledge_copies_that_vanished_under_running_nodes`,
 `test_a_job_does_not_commit_copies_that_vanished_under_a_running_node`, `test_a_stall_of_every_disk_at_once_loses_nothing` and `test_a_full_disk_still_counts`.
 

@@ -17,7 +17,7 @@ The collector also asks once more just before each folder goes.
 The user's own etcd has no generations. There the purge compares the record of the drop, `run` notices that the revision has gone back, and
 `drain` that its mark is gone.
 
-**Test.** `tests/data/test_across_a_restore.py`: `test_operations_that_began_before_a_restore_end_with_it` and
+**Test.** `tests/cluster/restore/test_across_a_restore.py`: `test_operations_that_began_before_a_restore_end_with_it` and
 `test_a_node_whose_collector_is_stalled_stays_out_of_a_restored_catalog_and_then_deletes_nothing`.
 
 **Cost.** Commands that a restore interrupts must be repeated, even if they only read. A node whose maintenance is stuck stays out until it

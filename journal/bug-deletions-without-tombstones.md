@@ -26,7 +26,7 @@ finds a folder with no `known/F` writes `strays/F`. No folder is opened once it 
 | Looking for the deletion in etcd's history | It is kept for ten minutes. |
 | A newer format, which an earlier release refuses | It would refuse to read as well, and so end rolling upgrades. |
 
-**Test.** In `tests/data/test_collection.py`: `test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_records`,
+**Test.** In `tests/cluster/repair/test_collection.py`: `test_what_an_earlier_release_sealed_outlasts_the_loss_of_its_manifest_and_records`,
 `test_a_batch_that_an_earlier_release_purges_holds_up_no_job`, `test_an_orphan_that_an_earlier_release_discards_leaves_the_disks` and
 `test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks`. They write what 6ea3dbd writes, key for key. The drops and deletions were also tried once with the real 6ea3dbd:
 as the whole cluster, as two hosts of three, as the client alone, and as the author of a backup.

@@ -22,8 +22,8 @@ If files stay short of two such copies, and their number has not fallen for `sta
 
 Keeping the findings in etcd would not have helped: a copy may be bad although nobody has found it so.
 
-**Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/data/test_maintenance.py`,
-and `test_a_drain_counts_no_silent_holder` and the two after it, in `tests/data/test_silent_holders.py`.
+**Test.** `test_a_drain_does_not_count_on_a_corrupt_copy` and the test after it, in `tests/cluster/repair/test_maintenance.py`,
+and `test_a_drain_counts_no_silent_holder` and the two after it, in `tests/cluster/repair/test_silent_holders.py`.
 The first of those three replaces a test that demanded exit 0 with one holder silent and no other host, which is the bug itself.
 
 **Cost.** The drain of a node that is down has both other copies of [every file that it may hold](bug-drain-passed-over-unlisted-copies.md) read once, where they lie. One that is up is listed for few files by then.

@@ -11,8 +11,8 @@ The exception is the one that `status` makes: what is gone of [a dropped batch t
 **A form that failed.** For a node that was down, it took only the files that were listed for fewer than two nodes. So it exited with 0 when two others were listed for a file, both were corrupt,
 and the node still had the copy that it had given up. It also lacked the exception, so it exited with 7 in a calm cluster, and asked for a batch to be dropped that already was.
 
-**Test.** `test_a_drain_does_not_pass_over_a_last_copy_that_the_catalog_no_longer_lists` and the test after it, in `tests/data/test_maintenance.py`,
-and `test_a_dropped_batch_that_a_restore_brought_back_without_its_files_stops_no_drain`, in `tests/data/test_across_a_restore.py`.
+**Test.** `test_a_drain_does_not_pass_over_a_last_copy_that_the_catalog_no_longer_lists` and the test after it, in `tests/cluster/repair/test_maintenance.py`,
+and `test_a_dropped_batch_that_a_restore_brought_back_without_its_files_stops_no_drain`, in `tests/cluster/restore/test_across_a_restore.py`.
 
 **Cost.** One inventory in each pass. The drain of a node that is down, or gives no inventory, has every durable file of the cluster read through once by its holders, 64 files at a time. That was not timed on a large cluster.
 It also waits for the repair of other nodes' lost copies, and exits with 7 while any other file has no holder at all, until that batch is dropped or that job deleted.

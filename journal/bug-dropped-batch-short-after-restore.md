@@ -12,6 +12,6 @@ Nothing is deleted and no pin is let go: a copy that turns up is taken back into
 A batch that was live at the backup, or a job that had committed, may have been removed since as well. The catalog cannot tell that from a loss, so `status` names them until they are
 dropped or deleted again, as the manual says. Such a drop used to leave the count as it was, if a failed job held the batch. Now it clears it.
 
-**Test.** `test_a_restore_leaves_no_dropped_batch_short_of_copies`, in `tests/data/test_across_a_restore.py`, has all three cases.
+**Test.** `test_a_restore_leaves_no_dropped_batch_short_of_copies`, in `tests/cluster/restore/test_across_a_restore.py`, has all three cases.
 
 **Cost.** One more read of etcd for `status` while some file has no holder, and a few for each retry of a job.

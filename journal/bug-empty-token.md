@@ -6,4 +6,4 @@
 
 **Fix.** `Secrets.read` refuses an empty file, and a host reads all its secrets before it starts.
 
-**Test.** `test_a_host_refuses_an_empty_token`, in `tests/cluster/test_security.py`.
+**Test.** `test_a_host_refuses_an_empty_token`, in `tests/cluster/host/test_security.py`.

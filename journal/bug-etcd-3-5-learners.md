@@ -31,4 +31,4 @@ With a higher limit the replay accepted that one, and refused the later, real on
 | 2 | 3.5.16, 3.6.18, 3.7.5: all together |
 | 3 | A backup from 3.5.16, restored on 3.6.18, and on 3.7.5 |
 
-**Test.** `tests/cluster/test_etcd_versions.py` has the first row.
+**Test.** `tests/cluster/etcd/test_etcd_versions.py` has the first row.

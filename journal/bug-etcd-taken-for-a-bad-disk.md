@@ -39,6 +39,6 @@ our flags, the ports must be free, and the version must be no older than the clu
 The supervisor now compares the id in the log with the one that the others list. And our first pattern missed 8 of 144 failures from random overwrites, since Go's
 protobuf may put a no-break space after `proto:`.
 
-**Test.** `tests/cluster/test_etcd_program.py`.
+**Test.** `tests/cluster/etcd/test_etcd_program.py`.
 
 **Cost.** While versions are mixed, a damaged member on the newer one waits for a person, or for the upgrade to end. So does damage that etcd reports in words that we have not seen.

@@ -15,7 +15,7 @@ It may now spend what it takes to do without a slow or stuck node, as before. An
 and `a_cut_link_costs_a_job_of_fixed_regions_no_more_than_making_both_again`.
 For the two that were slowed, `fixed_regions_whose_plan_is_over_the_limit_do_not_wait_for_a_slow_node` and `the_limit_does_not_hold_back_the_queries_of_fixed_regions`.
 
-The other tests in `tests/jobs/test_stealing.py` required thefts under the default limit of 2, and those took their jobs to between 2.3 and 4.6. So they demanded this overrun.
+The other tests in `tests/cluster/jobs/test_stealing.py` required thefts under the default limit of 2, and those took their jobs to between 2.3 and 4.6. So they demanded this overrun.
 They now pass `--max-replication=100`. Their plan, workload, faults and assertions are as before. In a review, 16 to 19 stolen parts had ended before each crash in a stage, and before the hang.
 
 **Cost.** Under the default limit, idle nodes no longer help a job of two or three fixed regions, and it may wait up to 20 s for a worker that has died or hangs.

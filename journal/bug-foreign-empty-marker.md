@@ -27,7 +27,7 @@ A new marker's text is synced, and not only its name. Otherwise a power cut soon
 This is safe whoever wrote the marker, since the others cannot tell that host from one that is off: members that may have missed a restore wait for it, as for any other.
 An upgrade is unattended even with a `rotate`: the members have their data for proof, and answer the rest while they wait for them.
 
-**Test.** `tests/cluster/test_empty_markers.py`. Its first test replaces one that put a marker alone in a folder, and wanted it passed over. Our own spare's folder can be just like that,
+**Test.** `tests/cluster/restore/test_empty_markers.py`. Its first test replaces one that put a marker alone in a folder, and wanted it passed over. Our own spare's folder can be just like that,
 if it has lost its digests and logs, so no safe code could pass. That case now asserts what matters, that the members keep the catalog, and another test shows the same folder holding back an old one.
 The tests make an earlier release's folders from this one's. We ran the same stories once on folders that `6ea3dbd` wrote.
 

@@ -8,6 +8,6 @@
 
 For the folder of a host that was no member, see [bug-foreign-empty-marker.md](bug-foreign-empty-marker.md).
 
-**Test.** `test_the_folder_of_another_cluster_is_not_taken_for_a_restore`, in `tests/cluster/test_half_alive.py`.
+**Test.** `test_the_folder_of_another_cluster_is_not_taken_for_a_restore`, in `tests/cluster/etcd/test_half_alive.py`.
 
 **Cost.** The note has a fifth field, and a marker has contents. Earlier releases pass over both.

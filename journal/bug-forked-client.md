@@ -6,4 +6,4 @@
 
 **Fix.** That thread, and each client's connections, belong to a process. A child makes its own on first use. A result that the parent opened holds connections to the stores too, and in a child refuses to be read until it is opened again.
 
-**Test.** `test_a_forked_child_can_use_its_own_client_and_its_parents`, in `tests/cluster/test_half_alive.py`.
+**Test.** `test_a_forked_child_can_use_its_own_client_and_its_parents`, in `tests/cluster/etcd/test_half_alive.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** A socket stays bound to the port, without listening, until that etcd has ended.
 
-**Test.** `test_no_other_socket_can_take_the_port_on_which_etcd_is_founded`, in `tests/cluster/test_half_alive.py`.
+**Test.** `test_no_other_socket_can_take_the_port_on_which_etcd_is_founded`, in `tests/cluster/etcd/test_half_alive.py`.

@@ -7,7 +7,7 @@ A host that reloaded the key only after the new election took the new head for t
 
 **Fix.** A host also compares the head's lease, which etcd does not give out twice.
 
-**Test.** `tests/cluster/test_head_epoch.py`. It fails without the fix.
+**Test.** `tests/cluster/restore/test_head_epoch.py`. It fails without the fix.
 
 **Cost.** None.
 

@@ -20,7 +20,7 @@ shows nothing. So every host is waited for.
 A person overrules the wait with `kestrel orphans write-off HOST`. We chose that over an option of `run`, which a nightly script would have
 to carry for as long as the hosts stayed away, and so through the next restore. It also takes a host that has since left `cluster.toml`.
 
-**Test.** `tests/data/test_across_a_restore.py`: `test_no_job_is_taken_while_the_nodes_are_unheard`,
+**Test.** `tests/cluster/restore/test_across_a_restore.py`: `test_no_job_is_taken_while_the_nodes_are_unheard`,
 `test_one_silent_host_is_waited_for_since_the_other_holder_may_have_lost_its_copy`, `test_hosts_that_have_been_taken_out_of_the_configuration_can_be_written_off`,
 `test_no_job_leaves_out_a_batch_that_is_an_orphan`, `test_a_repeated_run_does_not_vouch_for_a_result_that_is_gone` and
 `test_hosts_that_were_written_off_and_return_stop_a_job_that_lacks_their_batch`.

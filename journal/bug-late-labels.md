@@ -10,9 +10,9 @@ catalog, now also from the record of a dropped batch, and only then removes the 
 wherever repair takes them. Each has a checksum. A node reads all of its own when it joins, and one more in each pass, and writes again any
 that is damaged, missing or from an earlier release. A damaged label is passed over in a report, and another holder's serves.
 
-**Test.** `test_a_result_is_adopted_though_no_node_saw_its_commit_or_a_label_is_damaged` in `tests/data/test_across_a_restore.py`;
+**Test.** `test_a_result_is_adopted_though_no_node_saw_its_commit_or_a_label_is_damaged` in `tests/cluster/restore/test_across_a_restore.py`;
 `test_a_damaged_or_missing_label_is_written_again` and `test_a_dropped_batch_that_a_result_reads_takes_its_label_along` in
-`tests/data/test_collection.py`.
+`tests/cluster/repair/test_collection.py`.
 
 **Cost.** Two more fsyncs before each acknowledgement and commit, of up to a few megabytes for a large job. Labels have a new field, which
 earlier releases pass over. An ingest or job that a restore cut short between its label and its record can be adopted, though it was never

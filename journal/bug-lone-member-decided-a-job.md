@@ -20,7 +20,7 @@ Nothing else that the earlier release stored repeats `k`.
 
 A first attempt let ingests pass between the read and the pin, and believed the revisions for those alone. The third row above widens that gap, so it was given up.
 
-**Test.** In `tests/data/test_damaged_records.py`: `test_no_job_leaves_out_a_batch_for_two_damaged_revisions` and all that follow it.
+**Test.** In `tests/cluster/catalog/test_damaged_records.py`: `test_no_job_leaves_out_a_batch_for_two_damaged_revisions` and all that follow it.
 The last now runs on an etcd of one member. It used to write its damage to all three, which no reader can tell from an earlier release that asked for k = 2.
 
 **Cost.** A pin has one more field, which earlier releases pass over. A submission reads the dataset's records where it read their keys, and starts again if an ingest or a drop lands within those few milliseconds.

@@ -7,6 +7,6 @@
 **Fix.** A node that is silent on a try begun after the deadline is not asked again in that lookup (`SealedFolder.find_row`). Every file is still tried on its other holder,
 so a row that can be read is returned, and a file that cannot gives exit 7 and never "no such id".
 
-**Test.** `test_a_lookup_does_not_wait_out_a_silent_node_once_for_each_of_its_files` in `tests/data/test_readers.py`.
+**Test.** `test_a_lookup_does_not_wait_out_a_silent_node_once_for_each_of_its_files` in `tests/cluster/storage/test_readers.py`.
 
 **Cost.** None.

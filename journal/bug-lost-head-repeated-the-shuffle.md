@@ -20,7 +20,7 @@ A node routes two shards at a time, so it costs less where each has many. And a 
 To let the tasks end on a headless Ray would mend `route` too, and was not built. Either the new head waits for the longest task, and meanwhile no dead worker or coordinator is replaced,
 or each node has two workers for a time, of which Ray can reach one. Both put recovery at risk to save bytes.
 
-**Test.** `test_losing_the_host_of_the_head_leaves_a_job_under_its_limit` in `tests/jobs/test_head_loss.py`, whose case `route` is expected to fail, and
+**Test.** `test_losing_the_host_of_the_head_leaves_a_job_under_its_limit` in `tests/cluster/jobs/test_head_loss.py`, whose case `route` is expected to fail, and
 `what_an_attempt_holds_serves_a_later_worker_unless_it_is_gone_or_of_another_plan`. Two tests in `test_setbacks.py` need attempts that leave no receipt, so they now delete the interim ones.
 
 **Cost.** Every job on a managed cluster writes most of its exchange once more, with no `fsync`, and a node needs disk for the inputs of its two running tasks. It holds none unless eight times that is free for each node of its host.

@@ -8,4 +8,4 @@ batches.
 **Fix.** A label alone makes an orphan, with no nodes. It is listed, `adopt` says that its files are on no node, and `discard --last-copy`
 removes it with its pin.
 
-**Test.** `test_an_orphan_that_no_disk_holds_any_longer_can_be_discarded`, in `tests/data/test_across_a_restore.py`.
+**Test.** `test_an_orphan_that_no_disk_holds_any_longer_can_be_discarded`, in `tests/cluster/restore/test_across_a_restore.py`.

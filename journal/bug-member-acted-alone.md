@@ -17,7 +17,7 @@ A silent member is not waited for.
 If two members have another revision of a job's record, and the coordinator's own still has the one that it read, the job waits until that member is replaced.
 The coordinator loads the jobs afresh whenever its watch breaks, so it keeps nothing of that member.
 
-**Test.** In `tests/data/test_one_damaged_member.py`: the two that end in `on_a_damaged_member_alone` and `by_a_damaged_member_alone`, and `test_no_job_begins_on_a_member_that_has_missed_a_batch`.
+**Test.** In `tests/cluster/etcd/test_one_damaged_member.py`: the two that end in `on_a_damaged_member_alone` and `by_a_damaged_member_alone`, and `test_no_job_begins_on_a_member_that_has_missed_a_batch`.
 Once, by hand, a job was submitted after the coordinator's member had missed a batch. It waited two minutes, and committed all its points.
 `test_the_coordinator_keeps_nothing_of_a_damaged_member_that_it_has_left` has such a wait, and `test_no_job_is_said_to_have_committed_by_one_member_alone` has the last check of `run`.
 

@@ -22,7 +22,7 @@ open in an etcd that was set back, until the nodes find that out and make it an 
 
 Deleting a job that has not committed writes no tombstone, because after a restore its folder may be a committed result.
 
-**Test.** `tests/data/test_collection.py`: `test_a_batch_whose_keys_go_missing_becomes_an_orphan`,
+**Test.** `tests/cluster/repair/test_collection.py`: `test_a_batch_whose_keys_go_missing_becomes_an_orphan`,
 `test_what_an_earlier_release_dropped_or_deleted_leaves_the_disks` and
 `test_an_ingest_does_not_answer_until_a_holder_knows_that_its_batch_is_sealed`.
 `test_deleting_the_record_of_an_interrupted_job_spares_its_orphan` guards the last rule.

@@ -21,8 +21,8 @@ A purge asks in the same way whether a job was given the batch, if the dataset h
 Each member is read at another moment, so only what cannot change is compared: not where the copies are, nor whether a batch has been dropped.
 The reads go through the log, so a member that lags is silent. One that has a newer record of the job contradicts nothing, since the turn's first write is then refused.
 
-**Test.** In `tests/data/test_one_damaged_member.py`, the two that end in `outvoted`, and `test_a_drop_and_a_purge_that_read_two_damaged_revisions_take_no_batch_from_a_job`.
-`tests/cluster/test_majority.py` counts votes, and freezes one member and then two.
+**Test.** In `tests/cluster/etcd/test_one_damaged_member.py`, the two that end in `outvoted`, and `test_a_drop_and_a_purge_that_read_two_damaged_revisions_take_no_batch_from_a_job`.
+`tests/cluster/etcd/test_majority.py` counts votes, and freezes one member and then two.
 
 **Cost.** Two more reads on each member for each turn at a job. A member that is down or frozen costs no time while the other two answer.
 If only one answers, a turn starts 2 to 5 s later, and so does the purge of each such batch, behind which that node's repairs wait. If none does, or they differ, it is up to 15 s.

@@ -8,4 +8,4 @@ would look whole to `ingest`. Nothing was synced, though the next step may be to
 **Fix.** It writes a hidden folder, syncs it and renames it. A file with no good copy is reported as lost, after the others are saved. A copy that is killed leaves
 its hidden folder, `.OUT.partial-*`, which stands in nothing's way.
 
-**Test.** `test_the_copy_of_an_orphan_leaves_no_short_file_and_can_be_repeated`, in `tests/data/test_orphan_copies.py`.
+**Test.** `test_the_copy_of_an_orphan_leaves_no_short_file_and_can_be_repeated`, in `tests/cluster/repair/test_orphan_copies.py`.

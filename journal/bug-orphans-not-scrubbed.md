@@ -21,7 +21,7 @@ its records in another order, and the store refused other bytes under the same n
 **What stays.** A flipped bit counts until the scrub reaches it, as in any file. So does an unreadable file, once more after its node has restarted.
 A file of an orphan that has no copy left is not counted as short, since nothing could mend it: `adopt` and `copy` say that it is gone.
 
-**Test.** `tests/data/test_orphan_copies.py`. Its first four tests fail without the fix.
+**Test.** `tests/cluster/repair/test_orphan_copies.py`. Its first four tests fail without the fix.
 
 **Cost.** A round of the scrub is longer by the orphans' bytes, the scratch of an unfinished job included. An unfinished batch or result gets second copies too, and counts as short until it has them.
 A node's report of an orphan has two more fields, which an earlier release ignores.

@@ -8,6 +8,6 @@ so the folder could be one that the snapshot has too. The first node to join aft
 
 **Fix.** A node remembers the folder whose manifest is newest (`storage/witness.py`). If the snapshot lacks any batch, it lacks that manifest, and no node writes the key without it.
 
-**Test.** `test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upgrade` in `tests/data/test_own_etcd_restore.py`.
+**Test.** `test_a_node_that_remembers_nothing_does_not_hide_a_restore_to_before_the_upgrade` in `tests/cluster/restore/test_own_etcd_restore.py`.
 
 **Cost.** Only with the user's own etcd: each node reads the key of each manifest once.

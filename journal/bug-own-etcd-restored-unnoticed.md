@@ -16,7 +16,7 @@ may have been submitted after the restore. The era keeps a node that returns a w
 
 It takes one node that was up when the last batch was acknowledged. Nodes that were all off then, or have new disks, cannot know.
 
-**Test.** `tests/data/test_own_etcd_restore.py`.
+**Test.** `tests/cluster/restore/test_own_etcd_restore.py`.
 
 **Cost.** Only with the user's own etcd: each node has one more watch, reads three keys at each pass of maintenance, and writes one small file
 whenever a folder is sealed.

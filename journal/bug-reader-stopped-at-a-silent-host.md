@@ -6,6 +6,6 @@
 
 **Fix.** A reader gives up only once it has tried every control host.
 
-**Test.** `test_the_read_only_credential_gets_a_status_while_the_first_host_is_silent`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+**Test.** `test_the_read_only_credential_gets_a_status_while_the_first_host_is_silent`, in `tests/cluster/repair/test_silent_holders.py`. It fails without the fix.
 
 **Cost.** If all five control hosts are silent, a reader says so after 20 seconds.

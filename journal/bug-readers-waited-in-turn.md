@@ -8,4 +8,4 @@ so each thread waited for etcd in its turn. An export has up to 12 threads, and 
 
 **Fix.** A look that fails is shared too, by the threads that were waiting for it (`SealedFolder._refresh`).
 
-**Test.** `test_readers_of_one_folder_do_not_wait_out_an_outage_one_after_another` in `tests/data/test_readers.py`.
+**Test.** `test_readers_of_one_folder_do_not_wait_out_an_outage_one_after_another` in `tests/cluster/storage/test_readers.py`.

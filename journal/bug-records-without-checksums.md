@@ -20,9 +20,9 @@ The checksum is 32 spaces and tabs after the JSON. A field would not do: an earl
 It passes over the blanks, and leaves them off. A record without them is believed, but for two checks. That of a job, a batch, a result or a list of copies must have the fields that every release writes.
 And a drop refuses a folder of which the catalog has no other trace.
 
-**Test.** In `tests/data/test_one_damaged_member.py`: the two that begin `test_a_drop_does_not_copy`, `test_a_damaged_record_of_a_job_misleads_no_listing_no_backup_and_no_deletion`,
+**Test.** In `tests/cluster/etcd/test_one_damaged_member.py`: the two that begin `test_a_drop_does_not_copy`, `test_a_damaged_record_of_a_job_misleads_no_listing_no_backup_and_no_deletion`,
 `test_a_write_that_reads_a_damaged_record_is_answered_by_another_member` and `test_a_record_that_has_lost_the_name_of_a_field_is_called_damaged`.
-`test_no_flipped_bit_changes_a_record_unnoticed` in `tests/cluster/test_etcd_client.py` flips every bit of one record.
+`test_no_flipped_bit_changes_a_record_unnoticed` in `tests/cluster/etcd/test_etcd_client.py` flips every bit of one record.
 
 **Cost.** A change of format that earlier releases read: 32 bytes for each record. A drop makes one more read for each batch.
 Damage that did no harm, as to a time of day, now counts too. If every member has it, or there is only one, whatever reads that record exits with 7 until a backup is restored, or the record is put again without its blanks.

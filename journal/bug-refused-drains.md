@@ -7,4 +7,4 @@
 **Fix.** The mark is written only if no other has been since the check. A drain that is refused later, because a host has gone, takes back a
 mark that it alone made.
 
-**Test.** `test_of_two_drains_that_cannot_both_be_only_one_marks_its_node`, in `tests/data/test_across_a_restore.py`.
+**Test.** `test_of_two_drains_that_cannot_both_be_only_one_marks_its_node`, in `tests/cluster/restore/test_across_a_restore.py`.

@@ -9,6 +9,6 @@ rules of repair. Where none has, it makes the file again from its own input. A n
 do they take the file's name. So the batch keeps its place, and the results that read its kept columns are whole again.
 Points that come in another order give other bytes: then it exits with 10, or with 7 if a holder that is down may yet have a copy. The message gives the remedy: drop the batch, and ingest it again.
 
-**Test.** `test_a_repeated_ingest_makes_the_copy_that_is_lacking_and_fails_if_none_can_be_read` and `test_a_repeated_ingest_stores_again_what_no_disk_has` in `tests/data/test_failing_disks.py`.
+**Test.** `test_a_repeated_ingest_makes_the_copy_that_is_lacking_and_fails_if_none_can_be_read` and `test_a_repeated_ingest_stores_again_what_no_disk_has` in `tests/cluster/repair/test_failing_disks.py`.
 
 **Cost.** The nodes read both copies of the batch. A file that is made again is sent twice.

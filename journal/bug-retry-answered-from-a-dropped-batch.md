@@ -21,7 +21,7 @@ The transaction that queues the job requires that no such record was written sin
 **The nightly script** deletes the day's job before `run` if it has failed or was cancelled. To delete it on exit 4 would be shorter, but 4 also means a committed job with other options, or an orphan.
 A fresh start also takes in a feed that came late, which a retry would leave out.
 
-**Test.** `tests/data/test_retry.py`, and the last test of `test_nightly.py`. The promise check drops batches all the time, and holds each retry to the job's first batches,
+**Test.** `tests/cluster/jobs/test_retry.py`, and the last test of `test_nightly.py`. The promise check drops batches all the time, and holds each retry to the job's first batches,
 so its client now always passes `--same-batches`. Its seeds draw what they drew.
 
 **What stays.** A job that is queued, running or committed is not retried, so the same command follows it or returns it, whatever has been dropped since. To leave the batch out, delete the job.

@@ -8,6 +8,6 @@ If `/tmp` was cleaned under a running host and a stranger took the name, the hos
 **Fix.** `ProcessRegistry.folder` checks the owner at each use. A record in another user's folder counts only if its process is that user's, so root can still stop another's cluster.
 Between the check of an absent folder and the write there is still a moment. Where local users are not trusted, set `run_dir` to a folder that only Kestrel's user can write.
 
-**Test.** `tests/cluster/test_run_folder.py`, which needs root.
+**Test.** `tests/cluster/host/test_run_folder.py`, which needs root.
 
 **Cost.** One `lstat` for each use.

@@ -41,7 +41,7 @@ A copy that is bad on the disk and good in the cache is replaced from the other 
 Each round was shuffled, and forgotten at a restart. A node that restarted more often than a round takes had no bound on any file's wait, and never read a file that cost more than one stay's budget.
 Even without restarts, a file could come first in one round and last in the next. And nothing could say how old the oldest check was.
 
-A round now goes in the order of names, and pays for a file after it has read it. A bookmark in the node's folder holds the last name, and when this round and the last whole one began (`cluster/storage/scrub.py`).
+A round now goes in the order of names, and pays for a file after it has read it. A bookmark in the node's folder holds the last name, and when this round and the last whole one began (`cluster/repair/scrub.py`).
 `status` gives the time since the last whole round began, which no copy's last check is older than. It is a bound, and runs between one round and two. A disk without a bookmark starts from the age of its oldest file.
 
 | Option | Why not |
@@ -52,6 +52,6 @@ A round now goes in the order of names, and pays for a file after it has read it
 
 The age travels in the inventory that `status` already asks for, so it costs no request.
 
-**Test.** `tests/data/test_decay.py` decays an ext4 image beneath the cache, with and without `data=journal`, and with the file mapped. It also restarts a node after each file.
-`test_status_knows_of_every_flipped_bit_that_is_older_than_the_oldest_scrub`, in `tests/data/test_silent_holders.py`, holds `status` to its figure.
+**Test.** `tests/cluster/repair/test_decay.py` decays an ext4 image beneath the cache, with and without `data=journal`, and with the file mapped. It also restarts a node after each file.
+`test_status_knows_of_every_flipped_bit_that_is_older_than_the_oldest_scrub`, in `tests/cluster/repair/test_silent_holders.py`, holds `status` to its figure.
 It replaces a test that wanted a flipped bit known at once, [which cannot be had](bug-status-counted-vanished-files.md).

@@ -13,7 +13,7 @@ for the drop of a damaged copy. So `adopt` writes the key for a twin that it has
 for a twin that was ingested after the orphan. That order comes from etcd's revisions: when it came from the clients' clocks, a fast clock let a revived copy stand for the orphan,
 and jobs left the orphan out without a word. `drop` empties the key if the twin has lost a file, since `status` asks for that drop and the orphan is then the last copy.
 
-**Test.** `test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back` in `tests/data/test_orphans.py`. The test before it guards the exceptions.
+**Test.** `test_a_second_copy_of_a_batch_that_is_then_dropped_stops_no_job_and_does_not_come_back` in `tests/cluster/restore/test_orphans.py`. The test before it guards the exceptions.
 
 **Cost.** One more kind of key, and one more read of etcd in a drop. A drop by an earlier release counts for nothing once its files are collected, nor does one made
 before any holder has reported the orphan: jobs are then refused until a person adopts or discards it.

@@ -8,6 +8,6 @@
 [the note by which a disk proves itself](bug-dead-disk-counted.md) also names its author. A node that finds another's note stays out of the members, and `status` says
 whose folder it is. It takes the folder over only once that note has stopped changing, as on a disk that was moved.
 
-**Test.** `test_two_nodes_cannot_share_a_folder` in `tests/data/test_failing_disks.py`.
+**Test.** `test_two_nodes_cannot_share_a_folder` in `tests/cluster/repair/test_failing_disks.py`.
 
 **Cost.** A node that starts on a disk that another node last used joins about eight seconds later.

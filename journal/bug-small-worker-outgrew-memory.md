@@ -16,7 +16,7 @@
 
 That job is now told that it needs 195 MiB. Workers of 195 MiB peaked at 159 to 175 MiB of private memory, and those of 300 MiB at 240 to 275. Workers that were held to 195 or 256 MiB planned it and lived, in four runs of four.
 
-**Test.** `test_a_small_worker_is_refused_with_a_memory_that_it_plans_within` in `tests/jobs/test_small_worker.py`, and `test_workers_that_are_too_small_to_plan_are_one_line` in `tests/lake/test_ray.py`.
+**Test.** `test_a_small_worker_is_refused_with_a_memory_that_it_plans_within` in `tests/cluster/jobs/test_small_worker.py`, and `test_workers_that_are_too_small_to_plan_are_one_line` in `tests/lake/test_ray.py`.
 `test_a_small_worker_keeps_no_freed_memory` has a worker of 600 MiB look at its memory once, and then build and free an index of 120 MiB. It is left with 3 MiB more than before. Without the fix it keeps 298.
 
 **Cost.** Workers of under 144 MiB run only jobs that insist. Those of under 640 MiB may get more segments, and fault their pages in again, which elsewhere cost up to a tenth of the CPU time. Nothing changes for larger ones.

@@ -8,6 +8,6 @@
 **Fix.** The write that gives up a copy also compares, for each holder that it relies on, that it has no such mark.
 Such a pass also went on sending files to the drained node, so a sender now looks for the mark before each copy.
 
-**Test.** `test_a_repair_sends_nothing_to_a_node_that_has_just_been_drained` and the test after it, in `tests/data/test_maintenance.py`.
+**Test.** `test_a_repair_sends_nothing_to_a_node_that_has_just_been_drained` and the test after it, in `tests/cluster/repair/test_maintenance.py`.
 
 **Cost.** Two more comparisons in that write, and a read for each copy.

@@ -29,8 +29,8 @@ Even that one is wrong about a bit that flips just after it was read, and the mo
 What can be had is a bound. Each node reads all its copies once in a round of the scrub, which takes their size divided by `scrub_mib_per_second`, and up to 16 times as long while jobs or ingests write there.
 No reader is given a corrupt byte, and neither repair nor `drain` gives up a copy for one that has not just been read. So retire a disk with `drain`, and not on the word of `status` alone.
 
-**Test.** `test_status_knows_at_once_of_files_that_vanish_under_a_running_node`, in `tests/data/test_silent_holders.py`, and `test_status_counts_no_copy_on_a_disk_that_has_died_since_its_last_proof`,
-in `tests/data/test_failing_disks.py`. Both fail without the fix.
+**Test.** `test_status_knows_at_once_of_files_that_vanish_under_a_running_node`, in `tests/cluster/repair/test_silent_holders.py`, and `test_status_counts_no_copy_on_a_disk_that_has_died_since_its_last_proof`,
+in `tests/cluster/repair/test_failing_disks.py`. Both fail without the fix.
 
 **Cost.** One HTTPS request to each node for each `status`, and on the node one read of its disk and a listing of each folder. `status` waits five seconds more while a disk gives no reads.
 A client that cannot reach the nodes' metrics ports is told that they are silent.

@@ -6,4 +6,4 @@
 
 **Fix.** A member that alone has its data also names `kestrel restore`.
 
-**Test.** `test_the_last_member_that_answers_names_the_way_out`, in `tests/cluster/test_quorum.py`.
+**Test.** `test_the_last_member_that_answers_names_the_way_out`, in `tests/cluster/etcd/test_cold_start.py`.

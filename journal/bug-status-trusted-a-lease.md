@@ -17,6 +17,6 @@ Silence alone does not make a batch count as unreadable. The first form of this 
 
 **What stayed.** A node that ran on while its disk died, or lost files, answered until it next looked. [That is mended too](bug-status-counted-vanished-files.md), but for a flipped bit.
 
-**Test.** `test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease`, in `tests/data/test_silent_holders.py`, freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
+**Test.** `test_status_counts_no_copy_on_a_node_that_is_lost_but_still_has_its_lease`, in `tests/cluster/repair/test_silent_holders.py`, freezes a holder whose lease outlasts the test. It fails without the fix. Seed 2002 is unchanged.
 
 **Cost.** One connection to each member for each `status`, and up to three seconds while one is silent. A client that cannot reach a node's store is told that the files there are short, though the nodes may see them.

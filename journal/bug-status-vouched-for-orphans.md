@@ -18,8 +18,8 @@ Nothing is deleted. The collector keeps the new copy because the catalog has the
 Nothing says what an orphan without a label should hold, so [only the files that some node shows are counted](bug-orphans-not-scrubbed.md). It was never acknowledged, or was written by an earlier release, or has lost both labels.
 So while there are orphans, `status` says only that no file is known to be short.
 
-**Test.** `test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks`, in `tests/data/test_silent_holders.py`. It fails without the fix.
+**Test.** `test_an_orphan_is_counted_and_repaired_and_so_outlives_both_its_disks`, in `tests/cluster/repair/test_silent_holders.py`. It fails without the fix.
 The test after it shows that a node which comes and goes does not restart the five minutes, as it did at first.
-`test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good`, in `tests/data/test_orphan_copies.py`, fails if a file's targets are the same in every pass.
+`test_hosts_that_take_no_file_do_not_keep_an_orphan_short_for_good`, in `tests/cluster/repair/test_orphan_copies.py`, fails if a file's targets are the same in every pass.
 
 **Cost.** One more read of etcd for `status`, and for one node in each pass. While there are orphans, `status` lists each on its holders, and waits up to five seconds for one whose disk is stuck.

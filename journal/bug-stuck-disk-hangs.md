@@ -15,7 +15,7 @@ A worker's own reads for `verify` have the same limit.
 - Reads, writes, syncs and relays have threads of their own. Stuck writes leave a node able to read, and a neighbour's stuck disk does not stop it.
 
 **Test.** `test_every_call_ends_on_a_stuck_disk_and_succeeds_once_it_moves` and `test_a_disk_that_is_slow_but_moving_is_waited_for_beyond_the_limit` in `tests/test_store.py`;
-`test_an_ingest_goes_round_a_stuck_disk_which_stops_counting_until_it_moves` and `test_export_and_verify_go_round_a_read_that_never_returns` in `tests/data/test_failing_disks.py`.
+`test_an_ingest_goes_round_a_stuck_disk_which_stops_counting_until_it_moves` and `test_export_and_verify_go_round_a_read_that_never_returns` in `tests/cluster/repair/test_failing_disks.py`.
 
 **Cost.** A command that meets a stuck disk waits 30 s, or if other writes to that device go on, 90 s and more for a large sync. A disk that really needs longer for one step is taken for
 failed until that step ends: raise the setting. A store may have 56 threads on its disk, where it had 24.

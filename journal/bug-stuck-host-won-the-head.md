@@ -6,7 +6,7 @@
 
 **Fix.** The supervisor hands its lines to a thread that writes them. The log stays on the disk, where it outlasts a reboot. In the same case the frozen host won again, and the job committed.
 
-**Test.** `test_a_host_whose_log_cannot_be_written_still_starts_the_head_that_it_has_won` in `tests/cluster/test_half_alive.py`.
+**Test.** `test_a_host_whose_log_cannot_be_written_still_starts_the_head_that_it_has_won` in `tests/cluster/etcd/test_half_alive.py`.
 
 **Cost.** Lines wait in memory while the disk is stuck, and a supervisor that is killed loses those that are waiting.
 A supervisor whose log is stuck stops its children on SIGTERM, but does not exit until the log drains.

@@ -16,7 +16,7 @@ A listing whose records do not add up, and a report that cannot be unpacked, are
 
 Where there is no other member, damage gives exit 7. That covers any field that is needed and missing in such a record, a format other than 1 without a checksum, and whatever cannot be unpacked.
 
-**Test.** In `tests/data/test_one_damaged_member.py`: the two that begin `test_a_listing_succeeds`, and the last three. The very last flips a bit in the name of every field of seven records, and runs commands on each.
+**Test.** In `tests/cluster/etcd/test_one_damaged_member.py`: the two that begin `test_a_listing_succeeds`, and the last three. The very last flips a bit in the name of every field of seven records, and runs commands on each.
 
 **Cost.** One more read on each member, when a process first meets such a record, and 2 to 5 s if only one answers. A new catalog has none.
 With the read-only credential, records that do not add up still fail a listing, since its host chooses the member. With one member, a damaged value that contradicts nothing is still shown.

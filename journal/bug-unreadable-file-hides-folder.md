@@ -7,6 +7,6 @@ Later listings failed in the same way, so the good files were never taken back. 
 
 **Fix.** Before it strikes a copy, the node looks at that file itself. A good one stays listed, and so does an unreadable last copy, as in repair.
 
-**Test.** `test_one_unreadable_file_does_not_cost_a_returning_node_the_rest_of_its_folder`, in `tests/data/test_failing_disks.py`.
+**Test.** `test_one_unreadable_file_does_not_cost_a_returning_node_the_rest_of_its_folder`, in `tests/cluster/repair/test_failing_disks.py`.
 
 **Cost.** Such a node reads that folder through before it joins.

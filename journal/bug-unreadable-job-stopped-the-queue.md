@@ -7,6 +7,6 @@ An unreadable record of a dropped batch stopped all collection and repair on the
 
 **Fix.** A mirror keeps that error, and logs it as a warning. `run` exits with 7 and names the record. The job stays queued, and starts once the record is mended. Maintenance goes on past the purge.
 
-**Test.** `test_a_run_says_why_it_waits_if_no_member_can_read_the_record_of_another_job` and `test_an_unreadable_dropped_batch_holds_up_no_collection`, in `tests/data/test_one_damaged_member.py`.
+**Test.** `test_a_run_says_why_it_waits_if_no_member_can_read_the_record_of_another_job` and `test_an_unreadable_dropped_batch_holds_up_no_collection`, in `tests/cluster/etcd/test_one_damaged_member.py`.
 
 **Cost.** None. No job starts while such a record is there, as before.

@@ -11,8 +11,8 @@ Callers take that error for silence, which two of them must not. `restore` would
 left out one that had garbled the list of members, so it was never replaced. Both now read only that record's key.
 
 **Test.** `test_a_record_that_is_no_longer_json_is_called_damaged_and_ends_its_jobs` and `test_a_restore_does_not_take_an_unreadable_record_for_a_silent_etcd`
-in `tests/data/test_one_damaged_member.py`, and `test_a_member_that_cannot_read_the_list_of_members_is_replaced_too` in `tests/cluster/test_etcd_corruption.py`.
-For the mirror, `test_a_mirror_follows_again_once_an_unreadable_record_is_mended` in `tests/cluster/test_etcd_client.py`.
+in `tests/cluster/etcd/test_one_damaged_member.py`, and `test_a_member_that_cannot_read_the_list_of_members_is_replaced_too` in `tests/cluster/etcd/test_etcd_corruption.py`.
+For the mirror, `test_a_mirror_follows_again_once_an_unreadable_record_is_mended` in `tests/cluster/etcd/test_etcd_client.py`.
 
 **Cost.** None.
 

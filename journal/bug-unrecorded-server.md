@@ -6,6 +6,6 @@
 
 **Fix.** A process waits at a gate until its record is written, and ends if its parent dies first. `up` also waits up to ten seconds for a port, since a child holds its parent's sockets between `fork` and `exec`.
 
-**Test.** `test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it`, in `tests/cluster/test_supervision.py`.
+**Test.** `test_a_server_does_not_outlive_a_supervisor_that_died_before_recording_it`, in `tests/cluster/host/test_supervision.py`.
 
 **Cost.** One more `exec` for each server that starts. `up` takes ten seconds to refuse a port that is really taken.

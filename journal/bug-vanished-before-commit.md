@@ -11,6 +11,6 @@ and the ingest sends it again. Only holders that have stayed are asked. The comp
 The planted early acknowledgement now also skips the listing, which would otherwise cover for it. The label hides it too: see [promise-check.md](promise-check.md).
 The promise check deposes a coordinator at `commit.after_last_look`. Held any earlier, one that wakes is ended before it reaches its transaction, and the lease check goes untested.
 
-**Test.** `test_a_job_does_not_commit_files_that_vanished_alone` and `test_an_ingest_does_not_acknowledge_files_that_vanished_a_moment_before`, in `tests/data/test_failing_disks.py`.
+**Test.** `test_a_job_does_not_commit_files_that_vanished_alone` and `test_an_ingest_does_not_acknowledge_files_that_vanished_a_moment_before`, in `tests/cluster/repair/test_failing_disks.py`.
 
 **Cost.** One more call to each holder. A commit waits for one that is silent, and [does not count it](bug-commit-counted-a-silent-holder.md).

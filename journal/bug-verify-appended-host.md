@@ -6,4 +6,4 @@
 
 **Fix.** The handle of a temporary file carries its holder's address.
 
-**Test.** `test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know`, in `tests/cluster/test_half_alive.py`, verifies a job on such a cluster.
+**Test.** `test_a_member_is_not_moved_to_a_host_that_running_hosts_do_not_know`, in `tests/cluster/etcd/test_half_alive.py`, verifies a job on such a cluster.

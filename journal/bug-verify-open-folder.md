@@ -6,4 +6,4 @@
 
 **Fix.** The verifier closes all its own folders after each request, and again whenever it resumes after an error.
 
-**Test.** `test_an_outage_of_etcd_leaves_no_folder_of_verify_open`, in `tests/data/test_verify_faults.py`.
+**Test.** `test_an_outage_of_etcd_leaves_no_folder_of_verify_open`, in `tests/cluster/verify/test_verify_faults.py`.

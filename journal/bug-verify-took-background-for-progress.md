@@ -12,6 +12,6 @@ That uncovered a second fault. A stuck share is offered to another worker only o
 
 Whoever reviewed that found a third: a share whose reads were all slow used no CPU, and so passed for stuck. A read that ends now counts as progress.
 
-**Test.** `test_reads_that_are_slow_but_end_are_not_taken_for_stuck`, `test_stuck_verifications_end_although_their_workers_compute_for_jobs` and `test_verify_tries_another_worker_before_it_gives_up_on_a_share_that_is_not_yet_late`, in `tests/data/test_verify_faults.py`.
+**Test.** `test_reads_that_are_slow_but_end_are_not_taken_for_stuck`, `test_stuck_verifications_end_although_their_workers_compute_for_jobs` and `test_verify_tries_another_worker_before_it_gives_up_on_a_share_that_is_not_yet_late`, in `tests/cluster/verify/test_verify_faults.py`.
 
 **Cost.** If every worker is stuck, giving up may take two more periods of `stall_seconds`. Workers have one more method, `call_meters`.

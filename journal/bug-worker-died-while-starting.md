@@ -10,6 +10,6 @@ which was the host's number of nodes, so the launcher's retries got no process. 
 It begins afresh when one joins, or the node restarts.
 The launcher's own timeout grew by 30 s with each such death, so the fifth in a row left a node without a worker for 150 s. It now stops at 90 s.
 
-**Test.** `test_a_worker_that_is_killed_before_ray_knows_it_is_replaced` and `test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports` in `tests/cluster/test_supervision.py`, and the test between them.
+**Test.** `test_a_worker_that_is_killed_before_ray_knows_it_is_replaced` and `test_workers_that_cannot_join_are_not_started_often_enough_to_use_up_the_ports` in `tests/cluster/host/test_supervision.py`, and the test between them.
 
 **Cost.** A node whose workers have failed to join several times waits up to 20 s for the next. A death before registering still costs the launcher's own timeout: 30 s, then 60 s, and 90 s for each further one.

@@ -10,7 +10,7 @@ Seeds are those of `tests/faults` at the commit named; the schedule that a seed 
 | **An acknowledged batch was lost again, and etcd's members then disagreed for good**: commits came and went with the member that answered. In another run there was never a quorum again, probably for the same reason. | `amnesia`: seeds 437 and 415 at 502ebac, 2 of the 24 runs that had it, after the first fix had passed the three seeds above. | After a full stop, members were ranked by a note that trails the log by half a second. The witness was killed just after the write, so all three looked alike, and the two that lacked it elected each other. They are now ranked by the end of the log itself (de6e43b). | `test_an_old_disk_and_a_lagging_one_cannot_outvote_the_newest`, made stricter, and `amnesia` |
 | **One corrupt etcd disk could hold up a cold start for good.** Nothing was lost. | `test_a_corrupt_member_does_not_hold_up_a_cold_start`, once, on a loaded machine. | The corrupt member had noted a later revision than a healthy one with the same log, and so passed for the furthest disk. | `test_a_disk_that_will_not_start_is_not_further_if_another_has_the_same_log`, in `test_quorum.py` |
 
-The tests are in `tests/cluster/test_etcd_members.py`, and [etcd-disks.md](etcd-disks.md) has the whole story.
+The tests are in `tests/cluster/etcd/test_etcd_members.py`, and [etcd-disks.md](etcd-disks.md) has the whole story.
 
 ## Found by reading
 
@@ -47,11 +47,11 @@ tests are in `crates/scheduler/tests/simulation`.
 
 | Bug | Cause | The test that holds it |
 |---|---|---|
-| **A job committed with one copy of a file, or none.** | Nothing checked that its holders were still the same: [confirmed-holders.md](confirmed-holders.md). | `tests/data/test_holders.py`, and the promise check's replaced disks |
-| **New tokens revoked nothing**, and 64 idle sockets locked readers out. | [credentials.md](credentials.md) | `tests/cluster/test_security.py` |
-| One unknown field in a record crashed `status` and stalled jobs. | Records were passed whole to their constructors. | `tests/data/test_upgrade.py` |
-| The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/data/test_nightly.py`, which runs the script from the document |
+| **A job committed with one copy of a file, or none.** | Nothing checked that its holders were still the same: [confirmed-holders.md](confirmed-holders.md). | `tests/cluster/storage/test_holders.py`, and the promise check's replaced disks |
+| **New tokens revoked nothing**, and 64 idle sockets locked readers out. | [credentials.md](credentials.md) | `tests/cluster/host/test_security.py` |
+| One unknown field in a record crashed `status` and stalled jobs. | Records were passed whole to their constructors. | `tests/cluster/catalog/test_upgrade.py` |
+| The nightly script kept for ever the batch and the job that a failed night should have removed. | It named one date, where it now lists them. | `tests/cluster/test_nightly.py`, which runs the script from the document |
 | A job submitted during the drop of its dataset's last batch failed for good. | It pinned an empty dataset. The submission now compares the dataset's key. | `test_a_submission_that_loses_a_race_with_the_last_drop_leaves_its_id_free` |
 | **One lost disk could destroy the catalog** of five hosts. | Members moved by themselves, and empty hosts founded etcd again: [etcd-members.md](etcd-members.md). The promise check had too few hosts. | `test_former_members_and_an_empty_disk_wait_for_the_real_catalog`, and `exodus` |
-| **A restore of etcd deleted newer batches and results**, and left running hosts without workers. | [backup.md](backup.md). The promise check never set more than one disk back. | `tests/data/test_backup.py`, and `restore` |
+| **A restore of etcd deleted newer batches and results**, and left running hosts without workers. | [backup.md](backup.md). The promise check never set more than one disk back. | `tests/cluster/restore/test_backup.py`, and `restore` |
 | `status` looked well while etcd refused every write. | It did not ask for etcd's alarms. | `test_status_shows_the_quota_alarm_until_it_is_lifted` |

@@ -32,7 +32,7 @@ Siblings do not share a budget, so 64 comparisons fit in each. A nested transact
 `else` can put a key under a lease that does not exist, and etcd checks every put on the chosen path before it applies any.
 Ingest already relied on that for its own lease. The room is about 3,500 comparisons; beyond it etcd refuses the request, and says so.
 `test_a_transaction_holds_to_every_one_of_thousands_of_comparisons` holds this against the etcd that is installed, and
-`tests/data/test_holders.py` ingests onto 1,000 real stores. The comparisons take about 90 kB of a commit at 1,000 nodes.
+`tests/cluster/storage/test_holders.py` ingests onto 1,000 real stores. The comparisons take about 90 kB of a commit at 1,000 nodes.
 
 **What remains.** A holder that has died, and whose lease has not yet ended, still counts. Nothing can tell that from a death just
 after the commit, which the second copy is for.

@@ -3,7 +3,7 @@
 **The problem.** A trial from outside switched off all three members, restored the catalog on the other two control hosts,
 and let the three return while those two were paused. The three heard each other, which was all that a cold start asked for.
 The nodes joined them, since a backup has the same identity. A batch was acknowledged twice over, by two catalogs.
-The tests in `tests/cluster/test_replaced_catalog.py` stage this and two variants, and all three failed on the old code.
+The tests in `tests/cluster/restore/test_replaced_catalog.py` stage this and two variants, and all three failed on the old code.
 
 ## Options
 
@@ -20,7 +20,7 @@ The price is that a power cut with one spare host dead now needs an operator, as
 
 ## What the model found
 
-`tests/cluster/test_restore_model.py` searches every order of events, with the functions of `quorum.py` making the decisions.
+`tests/cluster/restore/test_restore_model.py` searches every order of events, with the functions of `quorum.py` making the decisions.
 
 | Control hosts | Restores | Lost or old disks | States | Two catalogs acknowledge |
 |---|---|---|---|---|

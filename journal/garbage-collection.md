@@ -6,7 +6,7 @@ on. The usual answer, "delete what is unreferenced and older than an hour", is w
 clock jump exceeds the hour. No deletion here depends on a clock. Clocks only decide when to *start* a
 repair, and when an ingest's lease ends, and both of those are safe at any moment.
 
-The key layout is in `python/kestrel/cluster/storage/keys.py`. There are four kinds of deletion. Three rest on a state
+The key layout is in `python/kestrel/cluster/catalog/keys.py`. There are four kinds of deletion. Three rest on a state
 that can never be left, so the age of the evidence does not matter. The fourth needs a fence.
 
 ## 1. A dead folder
@@ -74,7 +74,7 @@ see [confirmed-holders.md](confirmed-holders.md).
 
 ## Whether the tests hold it
 
-Each guard was removed in turn, and `tests/data` run.
+Each guard was removed in turn, and `tests/cluster` run.
 
 | Removed | Failing test |
 |---|---|

@@ -30,7 +30,7 @@ overlapping faults, many of them permanent, 4,791 committed and 209 failed with 
 shard, 27 stood still for 60 s, mostly for want of hosts, and 14 had a task fail 16 times.
 At `e9bd263`, again none: 219 failed with a reason, 188 for a lost shard, 22 for standing still and 9 after 16 attempts.
 
-It does not model the Python driver, Ray or etcd. `tests/jobs` and `tests/faults` run those.
+It does not model the Python driver, Ray or etcd. `tests/cluster/jobs` and `tests/faults` run those.
 
 ## Which node is slow? Three wrong answers
 

@@ -59,7 +59,7 @@ So a planner that wants a cheap death should leave one host without a region.
 
 ## On real clusters
 
-`tests/jobs/test_stealing.py` and the parted seeds of the promise check steal, move and rebuild on real clusters.
+`tests/cluster/jobs/test_stealing.py` and the parted seeds of the promise check steal, move and rebuild on real clusters.
 A first run, `ledger` 8M in 8 regions on 8 nodes, shared its machine with a load of 180, so only its CPU times and bytes mean
 anything: the searches were 87% of round one's work on regions and 86% of the later rounds', and peak disk was 7.0 times the input.
 

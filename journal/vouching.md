@@ -22,4 +22,4 @@ The dates, the three fields, and the 15 s for which members waited for the other
 
 **Cost.** The hosts must be running before the word is given. It has no time limit, as the trust in a member that has stayed on has none. A false word is believed as before.
 
-**Test.** `test_a_word_outlives_no_restart_and_speaks_for_no_host_that_starts_later`, in `tests/cluster/test_cut_off_members.py`.
+**Test.** `test_a_word_outlives_no_restart_and_speaks_for_no_host_that_starts_later`, in `tests/cluster/restore/test_cut_off_members.py`.

@@ -4,11 +4,13 @@ import os
 import warnings
 
 from kestrel.cluster import etcd
+from kestrel.cluster.catalog import datasets, records
+from kestrel.cluster.catalog.manifest import Batch
 from kestrel.cluster.config import Config
 from kestrel.cluster.jobs import client as jobs
-from kestrel.cluster.jobs import records
-from kestrel.cluster.storage import datasets, gate, ingest
-from kestrel.cluster.storage.manifest import Batch
+from kestrel.cluster.restore import gate
+from kestrel.cluster.storage import ingest
+from kestrel.cluster.storage.drop import drop
 from kestrel.cluster.storage.results import JobResult
 from kestrel.core.options import JobOptions
 from kestrel.io import inputs
@@ -83,7 +85,7 @@ class Client:
     def drop(self, dataset: str, *batches: str) -> None:
         """Leaves these batches out of all jobs submitted from now on."""
         with gate.around(self._config, self._etcd):
-            datasets.drop(self._etcd, dataset, batches)
+            drop(self._etcd, dataset, batches)
 
     def run(self, dataset: str, job: str, k: int = 20, *, same_batches: bool = False, **options) -> JobResult:
         """Finds the neighbours of all points acknowledged so far, and returns once that has committed.

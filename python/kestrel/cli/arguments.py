@@ -164,7 +164,7 @@ def connect(arguments: argparse.Namespace, *, gated: bool = True):
     """
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
-    from kestrel.cluster.storage import gate
+    from kestrel.cluster.restore import gate
 
     config = Config.load(arguments.cluster)
     catalog = etcd.connect(config)
@@ -195,7 +195,7 @@ def open_result(arguments: argparse.Namespace):
 
 def _job_or_folder(arguments: argparse.Namespace, folder):
     """For the name of a folder here, which may be an export of an earlier job than the one that has the name now."""
-    from kestrel.cluster.jobs.records import JOBS
+    from kestrel.cluster.catalog.records import JOBS
     from kestrel.cluster.storage.results import JobResult
 
     name = arguments.source

@@ -121,14 +121,14 @@ def _this_host(config) -> str:
 
 
 def _backup(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.backup import backup
+    from kestrel.cluster.restore.backup import backup
 
     backup(_config(arguments), arguments.file.absolute())
     print(f"Saved the catalog to {arguments.file} ({units.format_bytes(arguments.file.stat().st_size)}).")
 
 
 def _restore(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.backup import restore
+    from kestrel.cluster.restore.backup import restore
 
     config = _config(arguments)
     host = arguments.name or _this_host(config)
@@ -139,8 +139,8 @@ def _restore(arguments: argparse.Namespace) -> None:
 
 def _found(arguments: argparse.Namespace) -> None:
     from kestrel.cluster.etcd.disk import ask_hosts
-    from kestrel.cluster.etcd.generation import found
     from kestrel.cluster.etcd.members import wait_for_voters
+    from kestrel.cluster.restore.generation import found
 
     config = _config(arguments)
     hosts = found(config, _this_host(config))
@@ -153,15 +153,20 @@ def _found(arguments: argparse.Namespace) -> None:
 
 
 def _replace(arguments: argparse.Namespace) -> None:
+    from kestrel.cluster import etcd
     from kestrel.cluster.etcd.members import replace
+    from kestrel.cluster.restore.write_offs import wait_until_written_off
 
-    replace(_config(arguments), arguments.old, arguments.new)
+    config = _config(arguments)
+    replace(config, arguments.old, arguments.new)
+    if arguments.old:
+        wait_until_written_off(config, etcd.connect(config), arguments.old)
     print(f"{arguments.new} is a member of etcd, and votes.")
 
 
 def _write_off_control_hosts(arguments: argparse.Namespace) -> None:
     from kestrel.cluster import etcd
-    from kestrel.cluster.etcd.write_offs import write_off
+    from kestrel.cluster.restore.write_offs import write_off
 
     config = _config(arguments)
     write_off(config, etcd.connect(config), arguments.hosts)
@@ -186,7 +191,7 @@ def _ctl(arguments: argparse.Namespace) -> int:
 
 
 def _orphans(arguments: argparse.Namespace) -> None:
-    from kestrel.cluster.storage import gate, orphans
+    from kestrel.cluster.restore import gate, orphans
 
     config, etcd = connect(arguments)
     action, names = arguments.action, arguments.folders
@@ -217,7 +222,7 @@ def _orphans(arguments: argparse.Namespace) -> None:
 
 
 def _write_off(config, etcd, hosts: list[str]) -> None:
-    from kestrel.cluster.storage import orphans
+    from kestrel.cluster.restore import orphans
 
     if not hosts:
         raise InputError("name the hosts that will not come back: kestrel orphans write-off HOST...")
@@ -228,7 +233,7 @@ def _write_off(config, etcd, hosts: list[str]) -> None:
 
 def _discard(config, etcd, chosen: list, even_last: bool) -> None:
     """Discards all of them, or none."""
-    from kestrel.cluster.storage import orphans
+    from kestrel.cluster.restore import orphans
 
     losses = {orphan.folder: orphans.loss(config, etcd, orphan) for orphan in chosen}
     last = [f"{folder} is the last copy of {loss}" for folder, loss in losses.items() if loss]
@@ -244,7 +249,7 @@ def _discard(config, etcd, chosen: list, even_last: bool) -> None:
 
 def _adopt(config, etcd, chosen: list, *, as_dropped: bool, is_named: bool) -> None:
     """One that cannot be adopted does not hold up the others."""
-    from kestrel.cluster.storage import orphans
+    from kestrel.cluster.restore import orphans
 
     failures = []
     for orphan in chosen:

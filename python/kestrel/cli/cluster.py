@@ -112,8 +112,8 @@ def _layout(arguments: argparse.Namespace, cores: int):
 def _up(arguments: argparse.Namespace) -> None:
     extras.require("cluster", "`kestrel up`")
     from kestrel.cluster.config import Config
-    from kestrel.cluster.etcd import generation as etcd_generation
     from kestrel.cluster.host import layout, local
+    from kestrel.cluster.restore import generation as etcd_generation
 
     if (arguments.dir / "cluster.toml").exists():
         config = Config.load(arguments.dir)

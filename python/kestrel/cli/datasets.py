@@ -90,7 +90,7 @@ def _ingest(arguments) -> None:
 
 
 def _list_datasets(arguments) -> None:
-    from kestrel.cluster.storage import datasets
+    from kestrel.cluster.catalog import datasets
 
     found = datasets.list_datasets(shared.connect(arguments)[1])
     if arguments.json:
@@ -113,7 +113,7 @@ def _list_datasets(arguments) -> None:
 
 
 def _batches(arguments) -> None:
-    from kestrel.cluster.storage import datasets
+    from kestrel.cluster.catalog import datasets
 
     found = datasets.list_batches(shared.connect(arguments)[1], arguments.dataset)
     if arguments.json:
@@ -125,7 +125,9 @@ def _batches(arguments) -> None:
 
 
 def _drop(arguments) -> None:
-    from kestrel.cluster.storage import datasets, gate
+    from kestrel.cluster.catalog import datasets
+    from kestrel.cluster.restore import gate
+    from kestrel.cluster.storage.drop import drop
     from kestrel.errors import InputError
 
     if bool(arguments.names) == arguments.all:
@@ -133,13 +135,13 @@ def _drop(arguments) -> None:
     config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
         names = arguments.names or [batch.name for batch in datasets.list_batches(etcd, arguments.dataset)]
-        dropped = datasets.drop(etcd, arguments.dataset, names)
+        dropped = drop(etcd, arguments.dataset, names)
     for batch in dropped:
         print(f"{arguments.dataset}: dropped batch {batch.name}, {batch.points:,} points")
 
 
 def _drain(arguments) -> None:
-    from kestrel.cluster.storage import drain
+    from kestrel.cluster.repair import drain
 
     config, etcd = shared.connect(arguments, gated=not arguments.undo)
     if arguments.undo:

@@ -48,7 +48,8 @@ def _connect(arguments):
 
 def _run(arguments) -> None:
     from kestrel.cli.progress import JobDisplay, Progress, summary
-    from kestrel.cluster.jobs import client, records
+    from kestrel.cluster.catalog import records
+    from kestrel.cluster.jobs import client
 
     etcd, patience = _connect(arguments)
     options = shared.job_options(arguments)
@@ -107,7 +108,7 @@ def _plan(arguments) -> None:
 
 
 def _jobs(arguments) -> None:
-    from kestrel.cluster.jobs import records
+    from kestrel.cluster.catalog import records
 
     found = records.overview(_connect(arguments)[0])
     if arguments.json:
@@ -133,7 +134,7 @@ def _row(job: dict) -> dict:
 
 def _cancel(arguments) -> None:
     from kestrel.cluster.jobs import client
-    from kestrel.cluster.storage import gate
+    from kestrel.cluster.restore import gate
 
     config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):
@@ -143,7 +144,7 @@ def _cancel(arguments) -> None:
 
 def _delete(arguments) -> None:
     from kestrel.cluster.jobs import client
-    from kestrel.cluster.storage import gate
+    from kestrel.cluster.restore import gate
 
     config, etcd = shared.connect(arguments, gated=False)
     with gate.around(config, etcd):

@@ -29,8 +29,8 @@ def _run(arguments: argparse.Namespace) -> None:
 
     from kestrel.cluster import etcd
     from kestrel.cluster.config import Config
-    from kestrel.cluster.host import census
     from kestrel.cluster.monitoring import cluster_state
+    from kestrel.cluster.restore import census
 
     config = Config.load(arguments.cluster)
     catalog = etcd.connect(config, patience=3)

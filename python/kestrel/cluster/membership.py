@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from kestrel.cluster import schema
@@ -18,6 +18,8 @@ FAILING = PREFIX + "failing/"
 DRAINING = "draining/"
 #: Held by the host that runs the head of Ray.
 HEAD_KEY = "ray/head"
+#: How many nodes one process asks at a time, when it has a question for all of them.
+NODES_ASKED_AT_ONCE = 64
 
 
 class FailingNode(NamedTuple):
@@ -114,3 +116,8 @@ class Membership:
     def close(self) -> None:
         """Ends the watch."""
         self._mirror.close()
+
+
+def hosts_of(nodes: Collection[str], members: Mapping[str, Member]) -> set[str]:
+    """The hosts of those of `nodes` that are up."""
+    return {members[node].host for node in nodes if node in members}

@@ -13,14 +13,15 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
 from kestrel import _native
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, records
 from kestrel.cluster.config import Config, Node
 from kestrel.cluster.etcd import Etcd
 from kestrel.cluster.host import status
-from kestrel.cluster.jobs import records
 from kestrel.cluster.processes import ProcessRegistry
-from kestrel.cluster.storage import catalog, inventory, orphans
-from kestrel.cluster.storage.health import files_on_disks, short_of_copies, silent_members
-from kestrel.cluster.storage.orphan_copies import lone_files
+from kestrel.cluster.repair import inventory
+from kestrel.cluster.repair.health import files_on_disks, short_of_copies, silent_members
+from kestrel.cluster.repair.orphan_copies import lone_files
+from kestrel.cluster.restore import orphans
 from kestrel.core.system import Process
 from kestrel.errors import UnavailableError
 

@@ -8,19 +8,21 @@ import signal
 import threading
 
 from kestrel import _native
-from kestrel.cluster import backup, monitoring, web
+from kestrel.cluster import monitoring, web
+from kestrel.cluster.catalog import keys
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import ConfigError, Rejected
 from kestrel.cluster.etcd import Absent, Delete, Get, Modified, Put, Session, connect
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.host import census, markers
+from kestrel.cluster.host import markers
 from kestrel.cluster.host.liveness import LivenessProbe
 from kestrel.cluster.membership import FAILING, NODES
 from kestrel.cluster.processes import ProcessRegistry, confine, log_to_stderr
-from kestrel.cluster.storage import inventory, keys, maintenance, witness
-from kestrel.cluster.storage.proof import DiskProof
+from kestrel.cluster.repair import inventory, maintenance
+from kestrel.cluster.repair.disk_probe import DiskProbe
+from kestrel.cluster.restore import backup, census, witness
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.files import write_durably
 from kestrel.core.system import allow_many_connections
@@ -41,7 +43,7 @@ class NodeProcess:
         self._config, self._node = config, config.node(name)
         self._registry = ProcessRegistry(config, self._node.host).create()
         self._serving = False
-        self._proof = DiskProof(config, self._node)
+        self._probe = DiskProbe(config, self._node)
         #: The fault of its disk that the node has made known, and the lease of that notice.
         self._notice: tuple[str, Session] | None = None
 
@@ -65,24 +67,24 @@ class NodeProcess:
         self._fence, self._etcd = fence, connect(config, patience=3, fence=fence)
         self._store = self._open_store()
         self._store.set_stall_seconds(config.disk_stall_seconds)
-        self._proof.start(self._stop)
+        self._probe.start(self._stop)
         page = {
             "/metrics": lambda _: monitoring.node_metrics(
-                registry, node, self._store, self._serving, self._proof.fault() is not None
+                registry, node, self._store, self._serving, self._probe.fault() is not None
             ),
             "/metrics/cluster": lambda _: monitoring.cluster_metrics(config, self._etcd.anew()),
             census.SEEN_PATH: lambda body: census.answer(fence, body),
-            inventory.PATH: inventory.Inventory(node, self._proof, config.oversubscription).page,
+            inventory.PATH: inventory.Inventory(node, self._probe, config.oversubscription).page,
         }
         web.serve(registry, node.name, (node.address, node.metrics_port), page, shared=[inventory.PATH])
         keep_running("supervisor", self._watch_supervisor, self._stop)
         try:
             while not self._stop.is_set():
                 try:
-                    if fault := self._proof.fault():
+                    if fault := self._probe.fault():
                         self._sit_out(fault)
                         self._stop.wait(0.25)
-                    elif self._proof.has_verdict.wait(0.25):
+                    elif self._probe.has_verdict.wait(0.25):
                         self._stay()
                 except (UnavailableError, Rejected, OSError) as error:
                     log.warning("cannot join yet: %s", error)
@@ -115,9 +117,9 @@ class NodeProcess:
         """One stay in the cluster: from reconciling the disk until it is in doubt, the lease is lost, or the
         catalog restored."""
         self._etcd = self._etcd.anew()
-        config, node, etcd, proof = self._config, self._node, self._etcd, self._proof
-        doubts = proof.doubts
-        if proof.fault():
+        config, node, etcd, probe = self._config, self._node, self._etcd, self._probe
+        doubts = probe.doubts
+        if probe.fault():
             return
         self._check_voters()
         self._check_catalog()
@@ -128,7 +130,7 @@ class NodeProcess:
         context = Context(config, node, etcd, Session(etcd, config.settings.lease_seconds), self._store)
         try:
             maintenance.reconcile(context)
-            if proof.doubts != doubts:
+            if probe.doubts != doubts:
                 return
             self._set_serving(True)
             record = {"host": node.host, "endpoint": node.endpoint, "pid": os.getpid(), "dir": str(node.dir)}
@@ -153,7 +155,7 @@ class NodeProcess:
             while not (context.session.lost or etcd.is_outlived or context.stop.is_set()):
                 if self._stop.wait(0.25):
                     return
-                if (fault := proof.fault()) or proof.doubts != doubts:
+                if (fault := probe.fault()) or probe.doubts != doubts:
                     context.stop.set()
                     threading.Timer(_NOTICE_SECONDS, context.session.close).start()
                     self._sit_out(fault or "it failed for a moment")
@@ -161,7 +163,7 @@ class NodeProcess:
             log.warning("%s lost its lease, and joins again", node.name)
         finally:
             self._set_serving(False)
-            if proof.fault():
+            if probe.fault():
                 self._store.salvage()
             self._registry.kill(f"{node.name}.worker")
             context.close()

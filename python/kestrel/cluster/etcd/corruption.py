@@ -18,12 +18,12 @@ from kestrel import _native
 from kestrel.cluster import web
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd.client import DISAGREEMENT, Get
+from kestrel.cluster.etcd.cold_start import VOTERS
 from kestrel.cluster.etcd.connection import connect_to
 from kestrel.cluster.etcd.ctl import etcdctl
 from kestrel.cluster.etcd.disk import EtcdDisk
 from kestrel.cluster.etcd.log import last_fill
 from kestrel.cluster.etcd.members import DESIRED_MEMBERS, members
-from kestrel.cluster.etcd.quorum import VOTERS
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.core.files import write_durably
 from kestrel.core.system import Process

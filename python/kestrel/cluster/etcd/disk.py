@@ -14,8 +14,8 @@ from pathlib import Path
 
 from kestrel.cluster import web
 from kestrel.cluster.config import CATALOG_ID_FILE, Config
+from kestrel.cluster.etcd.cold_start import Report
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.quorum import Report
 from kestrel.cluster.etcd.version import Version
 from kestrel.core.files import sync, write_durably
 from kestrel.errors import KestrelError

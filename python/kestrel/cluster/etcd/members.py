@@ -11,11 +11,10 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
-from kestrel.cluster.etcd import write_offs
 from kestrel.cluster.etcd.client import Etcd, Modified, Put
+from kestrel.cluster.etcd.cold_start import VOTERS
 from kestrel.cluster.etcd.connection import connect, connect_to
 from kestrel.cluster.etcd.disk import ask_hosts
-from kestrel.cluster.etcd.quorum import VOTERS
 from kestrel.cluster.etcd.version import Version
 from kestrel.cluster.processes import ProcessRegistry
 from kestrel.errors import InputError, UnavailableError
@@ -123,8 +122,6 @@ def replace(config: Config, old: str | None, new: str) -> None:
     if not etcd.txn([Modified(DESIRED_MEMBERS, desired.modified)], [write]).succeeded:
         raise UnavailableError("somebody else has just changed etcd's members: see `kestrel status`")
     wait_for_voters(config, [*staying, new], leaving=old)
-    if old:
-        write_offs.wait_until_written_off(config, etcd, old)
 
 
 def _sees_voters(config: Config, host: str, hosts: list[str]) -> bool:

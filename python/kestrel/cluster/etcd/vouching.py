@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from kestrel.cluster import web
 from kestrel.cluster.config import Config
+from kestrel.cluster.etcd.cold_start import latest_generation
 from kestrel.cluster.etcd.disk import ask_hosts
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.quorum import latest_generation
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import ConflictError, InputError, UnavailableError
 

@@ -20,16 +20,17 @@ import time
 from kestrel.cluster import web
 from kestrel.cluster.config import Config, Host
 from kestrel.cluster.errors import ConfigError
-from kestrel.cluster.etcd import connect, corruption, gateway, vouching, write_offs
+from kestrel.cluster.etcd import connect, corruption, gateway, vouching
 from kestrel.cluster.etcd import disk as etcd_disk
 from kestrel.cluster.etcd import members as etcd_members
 from kestrel.cluster.etcd.connection import connect_to, require_second_member
 from kestrel.cluster.etcd.fence import Fence
-from kestrel.cluster.etcd.supervisor import EtcdSupervisor
 from kestrel.cluster.host import credentials, markers
+from kestrel.cluster.host.etcd_supervisor import EtcdSupervisor
 from kestrel.cluster.host.ray_host import RayHost
-from kestrel.cluster.host.roll_call import RollCall
 from kestrel.cluster.processes import ProcessRegistry, log_to_stderr
+from kestrel.cluster.restore import write_offs
+from kestrel.cluster.restore.roll_call import RollCall
 from kestrel.core.background import keep_running, stop_on_signals
 from kestrel.core.system import allow_many_connections
 from kestrel.errors import ConflictError

@@ -10,11 +10,12 @@ from dataclasses import asdict
 
 from kestrel import _native
 from kestrel.cluster import schema
+from kestrel.cluster.catalog import catalog, datasets, keys, records
+from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
 from kestrel.cluster.errors import Restored, Unknown
 from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Mirror, Session
-from kestrel.cluster.jobs import question, records
-from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, PROGRESS, Job
-from kestrel.cluster.storage import catalog, completeness, datasets, keys
+from kestrel.cluster.jobs import question
+from kestrel.cluster.restore import completeness
 from kestrel.core.options import JobOptions
 from kestrel.errors import ConflictError, JobFailedError, NotFoundError, UnavailableError
 

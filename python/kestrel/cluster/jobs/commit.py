@@ -7,14 +7,15 @@ from collections.abc import Callable
 
 from kestrel import _native
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import DurableFile, Result
+from kestrel.cluster.catalog.records import COMMITTED, Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Clause
 from kestrel.cluster.jobs.progress import outline
-from kestrel.cluster.jobs.records import COMMITTED, Job
-from kestrel.cluster.storage import catalog, gate, keys
-from kestrel.cluster.storage.health import silent_members
-from kestrel.cluster.storage.manifest import DurableFile, Result
-from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.repair.health import silent_members
+from kestrel.cluster.restore import gate
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError
 from kestrel.runtime.member import Member

@@ -14,12 +14,12 @@ import threading
 from functools import partial
 
 from kestrel.cluster.actors import Workers
+from kestrel.cluster.catalog import records
+from kestrel.cluster.catalog.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Entry, Leadership, Mirror, campaign
-from kestrel.cluster.jobs import records
 from kestrel.cluster.jobs.execution import Execution
-from kestrel.cluster.jobs.records import COORDINATOR, FORECASTS, JOBS, Job
 from kestrel.cluster.jobs.standby import stand_by
 from kestrel.cluster.membership import Membership
 from kestrel.errors import KestrelError, UnavailableError

@@ -13,18 +13,19 @@ from dataclasses import replace
 from functools import partial
 
 from kestrel import _native
+from kestrel.cluster.catalog import catalog, records
+from kestrel.cluster.catalog.manifest import DurableFile, Result, Snapshot
+from kestrel.cluster.catalog.records import Job
 from kestrel.cluster.context import Context
 from kestrel.cluster.errors import Garbled
 from kestrel.cluster.etcd import Clause, Entry, Get, Leadership, Modified, Put, request_bytes_max
-from kestrel.cluster.jobs import question, records
+from kestrel.cluster.jobs import question
 from kestrel.cluster.jobs.client import queue_writes
 from kestrel.cluster.jobs.commit import commit_writes, have_vanished, wait_at_the_gate
 from kestrel.cluster.jobs.progress import Publisher
-from kestrel.cluster.jobs.records import Job
 from kestrel.cluster.jobs.repeated_keys import TurnEnded, refuse_repeated_keys
 from kestrel.cluster.membership import is_unchanged
-from kestrel.cluster.storage import catalog, completeness, labels
-from kestrel.cluster.storage.manifest import DurableFile, Result, Snapshot
+from kestrel.cluster.restore import completeness, labels
 from kestrel.errors import JobFailedError
 from kestrel.runtime.driver import (
     ATTEMPTS_PER_TURN,

@@ -7,8 +7,8 @@ import json
 import threading
 from collections.abc import Callable
 
+from kestrel.cluster.catalog.records import PROGRESS
 from kestrel.cluster.etcd import Clause, Etcd, Get, Modified, Put
-from kestrel.cluster.jobs.records import PROGRESS
 from kestrel.errors import KestrelError
 from kestrel.runtime.driver import Driver
 

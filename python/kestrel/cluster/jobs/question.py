@@ -7,11 +7,11 @@ is to be expected. One of an earlier release has not, and runs only on the word 
 import contextlib
 from dataclasses import dataclass, field, replace
 
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.catalog.manifest import Batch, Snapshot
+from kestrel.cluster.catalog.records import JOBS, Job
 from kestrel.cluster.errors import Inconsistent, Unknown
 from kestrel.cluster.etcd import Entry, Etcd, Modified, Put, majority
-from kestrel.cluster.jobs.records import JOBS, Job
-from kestrel.cluster.storage import catalog
-from kestrel.cluster.storage.manifest import Batch, Snapshot
 from kestrel.errors import AccessDeniedError, JobFailedError, NotFoundError
 
 

@@ -6,8 +6,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Snapshot, is_shard
 from kestrel.cluster.context import Context
-from kestrel.cluster.storage.manifest import Batch, DurableFile, Snapshot, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import JobFailedError, UnavailableError

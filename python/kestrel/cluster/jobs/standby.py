@@ -11,9 +11,9 @@ import contextlib
 import logging
 import threading
 
+from kestrel.cluster.catalog.records import COORDINATOR
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Created, Delete, Mirror
-from kestrel.cluster.jobs.records import COORDINATOR
 from kestrel.errors import UnavailableError
 
 log = logging.getLogger(__name__)

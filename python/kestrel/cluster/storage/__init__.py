@@ -1,1 +1,1 @@
-"""The cluster's durable data: batches and committed results, from ingest to garbage collection."""
+"""The way of batches and results to the disks and back: placement, ingest and reading."""

@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage import catalog
-from kestrel.cluster.storage.copies import CopyList, Overtaken
-from kestrel.cluster.storage.failures import explain, is_loss
-from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.failures import explain, is_loss
 from kestrel.cluster.storage.upload import takers
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import DataLostError, KestrelError, UnavailableError

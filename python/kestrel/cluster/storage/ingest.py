@@ -6,12 +6,13 @@ from datetime import UTC, datetime
 from typing import NamedTuple
 
 from kestrel import _native
+from kestrel.cluster.catalog import catalog, datasets, features, keys
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Unknown
 from kestrel.cluster.etcd import Clause, Etcd, Session
-from kestrel.cluster.storage import catalog, datasets, features, gate, keys, labels
+from kestrel.cluster.restore import gate, labels
 from kestrel.cluster.storage.confirmation import Original, confirm_copies
-from kestrel.cluster.storage.manifest import Batch, DurableFile, Manifest, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.upload import FolderLost, Upload, takers
 from kestrel.core.result_format import ENGINE_ID_TYPE

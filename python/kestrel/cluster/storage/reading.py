@@ -11,11 +11,12 @@ from typing import TypeVar
 
 from kestrel import _native
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage import catalog
-from kestrel.cluster.storage.failures import explain, is_loss
-from kestrel.cluster.storage.manifest import DurableFile
+from kestrel.cluster.failures import explain, is_loss
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import DataLostError, KestrelError, UnavailableError
 
@@ -27,7 +28,6 @@ Place = tuple[DurableFile, int]
 Row = tuple[int, list[int], list[float]]
 
 _RETRY_SECONDS = 0.25
-NODES_ASKED_AT_ONCE = 64
 
 
 class SealedFolder:

@@ -13,10 +13,10 @@ from functools import cached_property
 from typing import TYPE_CHECKING
 
 from kestrel import _native
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.catalog.manifest import DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage import catalog
-from kestrel.cluster.storage.manifest import DurableFile
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.core.result_format import ENGINE_ID_TYPE, REPORT_NAME, id_type_of

@@ -6,10 +6,10 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.manifest import DurableFile, is_shard
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd
-from kestrel.cluster.storage import keys
-from kestrel.cluster.storage.manifest import DurableFile, is_shard
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import NotFoundError

@@ -10,16 +10,14 @@ from typing import NamedTuple
 
 from kestrel import _native
 from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
 from kestrel.cluster.config import Config
 from kestrel.cluster.errors import Rejected
 from kestrel.cluster.etcd import Clause, Entry, Etcd, Get, Session
-from kestrel.cluster.membership import is_unchanged
-from kestrel.cluster.storage import catalog, keys
-from kestrel.cluster.storage.failures import explain
-from kestrel.cluster.storage.health import hosts_of
-from kestrel.cluster.storage.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.failures import explain
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE, hosts_of, is_unchanged
 from kestrel.cluster.storage.placement import Ring
-from kestrel.cluster.storage.reading import NODES_ASKED_AT_ONCE
 from kestrel.core.parallel import in_parallel
 from kestrel.errors import UnavailableError
 from kestrel.io.sharding import shard_bounds

@@ -15,10 +15,10 @@ from functools import partial
 
 from kestrel import errors
 from kestrel.cluster import schema
+from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.config import Config
 from kestrel.cluster.context import Context
 from kestrel.cluster.etcd import Entry, Etcd, Mirror, Modified, Put, Session, campaign
-from kestrel.cluster.storage import catalog, keys
 from kestrel.errors import KestrelError, UnavailableError
 
 log = logging.getLogger(__name__)

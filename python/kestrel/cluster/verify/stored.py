@@ -13,11 +13,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from kestrel import _native
+from kestrel.cluster.catalog import catalog
+from kestrel.cluster.catalog.manifest import DurableFile, Result, is_shard
 from kestrel.cluster.config import Config
 from kestrel.cluster.etcd import Etcd, connect
-from kestrel.cluster.storage import catalog
-from kestrel.cluster.storage.failures import explain
-from kestrel.cluster.storage.manifest import DurableFile, Result, is_shard
+from kestrel.cluster.failures import explain
 from kestrel.cluster.storage.reading import SealedFolder
 from kestrel.cluster.storage.results import JobResult
 from kestrel.cluster.verify import reads

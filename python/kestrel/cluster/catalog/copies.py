@@ -1,0 +1,69 @@
+"""The list of one file's copies, changed only by compare-and-swap."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, replace
+
+from kestrel.cluster.catalog import keys
+from kestrel.cluster.catalog.manifest import Copies, DurableFile
+from kestrel.cluster.etcd import Absent, Clause, Etcd, Exists, Modified, Put
+from kestrel.cluster.membership import is_unchanged
+from kestrel.runtime.member import Member
+
+
+class Overtaken(Exception):
+    """The list, its folder or a new holder changed since it was read. What was concluded is void."""
+
+
+@dataclass
+class CopyList:
+    """Read it *before* looking at any disk: a change then vouches for all that was seen in between."""
+
+    etcd: Etcd
+    folder: str
+    file: DurableFile
+    copies: Copies
+    revision: int
+
+    @classmethod
+    def read(cls, etcd: Etcd, folder: str, file: DurableFile) -> "CopyList":
+        """`file` is as its manifest has it. A stale answer does no harm: no change can follow from it."""
+        entry = etcd.get(keys.copies(folder, file.name), fast=True)
+        if entry is None:
+            return cls(etcd, folder, file, Copies(file.nodes), 0)
+        return cls(etcd, folder, file, Copies.decode(entry.value), entry.modified)
+
+    def __str__(self) -> str:
+        return self.file.path(self.folder)
+
+    def add(self, holder: Member, *conditions: Clause) -> None:
+        """Lists a new copy. `holder` is the node as it was before it confirmed that copy."""
+        node = holder.name
+        nodes = self.copies.nodes if node in self.copies.nodes else (*self.copies.nodes, node)
+        self._swap(nodes, _without(self.copies.leaving, node), is_unchanged(holder), *conditions)
+
+    def strike(self, node: str) -> None:
+        """The node has no good copy, and is unlinking nothing."""
+        self._swap(_without(self.copies.nodes, node), _without(self.copies.leaving, node))
+
+    def fence(self, node: str, staying: Iterable[str] = ()) -> None:
+        """From now until the node itself says otherwise, nobody counts on it or sends it the file.
+
+        It relies on the holders in `staying`. A drain of one of them, however recent, may rely on this copy in turn.
+        """
+        undrained = [Absent(keys.draining(other)) for other in staying]
+        self._swap(
+            _without(self.copies.nodes, node), (*_without(self.copies.leaving, node), node), *undrained
+        )
+
+    def _swap(self, nodes: tuple[str, ...], leaving: tuple[str, ...], *conditions: Clause) -> None:
+        key = keys.copies(self.folder, self.file.name)
+        copies = replace(self.copies, nodes=nodes, leaving=leaving)
+        unchanged = [Exists(keys.manifest(self.folder)), Modified(key, self.revision), *conditions]
+        outcome = self.etcd.txn(unchanged, [Put(key, copies.encode())])
+        if not outcome.succeeded:
+            raise Overtaken
+        self.copies, self.revision = copies, outcome.revision
+
+
+def _without(nodes: tuple[str, ...], node: str) -> tuple[str, ...]:
+    return tuple(other for other in nodes if other != node)

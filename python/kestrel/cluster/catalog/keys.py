@@ -1,0 +1,175 @@
+"""Where the catalog lives in etcd.
+
+Files belong to *folders*. A folder's name is used once, by one upload or one attempt at a job, and
+it only ever moves forward:
+
+    open (writing/F exists)  ->  sealed (manifests/F exists)  ->  dead (discarded/F exists)
+
+One that is closed without being sealed is dead too. A folder that the catalog has never heard of, or that has lost
+its manifest without being discarded, is not dead but an *orphan*: see `orphans`.
+
+    known/FOLDER                kept for ever; once it is sealed, the keys that record what it is
+    writing/FOLDER              who may still add files; put before the first byte is stored
+    manifests/FOLDER            the durable files and where they were first put; never changes
+    sealed/FOLDER               the nodes keep it, though its manifest and its records should go missing
+    discarded/FOLDER            kept for ever: it is to be deleted
+    copies/FOLDER/FILE          where one file is now, if repair has moved it
+    copies/FOLDER/!             its *tripwire*, written with `sealed/FOLDER`; earlier releases know neither
+                                of those nor the tombstone, but delete all under this prefix with a folder
+    datasets/DATASET            its dimension, its kept columns, and the ring slots that dropped batches had
+    batches/DATASET/BATCH       an acknowledged batch
+    contents/DATASET/DIGEST     the name of the batch that holds these very points
+    dropped/DATASET/FOLDER      a dropped batch, for as long as a pin needs it
+    pins/DATASET/JOB            a snapshot: the batches that were live when this key was created, their fingerprint, and the job's k;
+                                once the job has committed, the folders that hold its kept columns
+    pins/DATASET//FOLDER        the folders that hold the kept columns of a result that is an orphan
+    results/JOB                 a committed job; readers look at nothing else of it
+    reports/JOB                 its _report.json
+    draining/NODE               the node is to hand over its files
+    orphans/FOLDER/NODE         how much of an orphan that node holds
+    strays/FOLDER               kept for ever: a node had the folder while `known/FOLDER` did not exist
+    labels/FOLDER               the records that an orphan had, as a node saved them
+    twins/FOLDER                the folder of the batch that stands for this orphan, or nothing; see `twins`
+    adopted/DATASET             written whenever a batch of the dataset is adopted
+    unheard/NODE                the node has not reported its orphans since the catalog was restored;
+                                its host, or nothing once a person has written it off
+    set-back                    when a node last found the user's own etcd restored; see `witness`
+"""
+
+from kestrel.cluster import membership
+
+KNOWN = "known/"
+WRITING = "writing/"
+MANIFESTS = "manifests/"
+SEALED = "sealed/"
+DISCARDED = "discarded/"
+COPIES = "copies/"
+DATASETS = "datasets/"
+BATCHES = "batches/"
+CONTENTS = "contents/"
+DROPPED = "dropped/"
+PINS = "pins/"
+RESULTS = "results/"
+REPORTS = "reports/"
+DRAINING = membership.DRAINING
+ORPHANS = "orphans/"
+STRAYS = "strays/"
+LABELS = "labels/"
+TWINS = "twins/"
+ADOPTED = "adopted/"
+UNHEARD = "unheard/"
+SET_BACK = "set-back"
+#: No file's name starts with this.
+TRIPWIRE = "!"
+#: `kestrel.cluster.catalog.records` describes these.
+JOBS = "jobs/"
+
+
+def known(folder: str) -> str:
+    """The key that shows that the catalog has heard of a folder."""
+    return KNOWN + folder
+
+
+def orphan(folder: str, node: str = "") -> str:
+    """The key of a node's share of an orphan; without `node`, the prefix of all shares."""
+    return f"{ORPHANS}{folder}/{node}"
+
+
+def stray(folder: str) -> str:
+    """The key that shows that a folder was on a disk before the catalog had heard of it."""
+    return STRAYS + folder
+
+
+def label(folder: str) -> str:
+    """The key of the records that an orphan had."""
+    return LABELS + folder
+
+
+def twin(folder: str) -> str:
+    """The key that names the batch whose drop is the drop of this orphan too."""
+    return TWINS + folder
+
+
+def adopted(dataset: str) -> str:
+    """The key whose revision tells when the dataset last gained a batch by adoption."""
+    return ADOPTED + dataset
+
+
+def unheard(node: str) -> str:
+    """The key that stands until a node reports its orphans after a restore."""
+    return UNHEARD + node
+
+
+def writing(folder: str) -> str:
+    """The key that keeps a folder open."""
+    return WRITING + folder
+
+
+def manifest(folder: str) -> str:
+    """The key that seals a folder, and lists its durable files."""
+    return MANIFESTS + folder
+
+
+def sealed(folder: str) -> str:
+    """The key that keeps a folder's files, even if its manifest should go missing."""
+    return SEALED + folder
+
+
+def discarded(folder: str) -> str:
+    """The tombstone of a folder that was sealed, or was an orphan."""
+    return DISCARDED + folder
+
+
+def copies(folder: str, file: str = "") -> str:
+    """The key of where repair has moved a file; without `file`, the prefix for the folder."""
+    return f"{COPIES}{folder}/{file}"
+
+
+def tripwire(folder: str) -> str:
+    """The key that an earlier release removes, unawares, when it gives up a folder, and at no other time."""
+    return copies(folder, TRIPWIRE)
+
+
+def dataset(name: str) -> str:
+    """The key of what a dataset's batches share."""
+    return DATASETS + name
+
+
+def batch(dataset: str, name: str = "") -> str:
+    """The key of an acknowledged batch; without `name`, the prefix for the dataset."""
+    return f"{BATCHES}{dataset}/{name}"
+
+
+def content(dataset: str, digest: str = "") -> str:
+    """The key that finds a batch by its points; without `digest`, the prefix for the dataset."""
+    return f"{CONTENTS}{dataset}/{digest}"
+
+
+def dropped(dataset: str, folder: str = "") -> str:
+    """The key of a dropped batch that a pin may need; without `folder`, the prefix for the dataset."""
+    return f"{DROPPED}{dataset}/{folder}"
+
+
+def pin(dataset: str, job: str = "") -> str:
+    """The key of a job's snapshot; without `job`, the prefix for the dataset."""
+    return f"{PINS}{dataset}/{job}"
+
+
+def orphan_pin(dataset: str, folder: str) -> str:
+    """No job's name has a slash."""
+    return pin(dataset, f"/{folder}")
+
+
+def result(job: str) -> str:
+    """The key that exists once a job has committed."""
+    return RESULTS + job
+
+
+def report(job: str) -> str:
+    """The key of a committed job's report."""
+    return REPORTS + job
+
+
+def draining(node: str) -> str:
+    """The key that tells a node to hand over its files."""
+    return DRAINING + node

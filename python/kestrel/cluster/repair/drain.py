@@ -1,0 +1,241 @@
+"""Emptying a node, so that it can be switched off without leaving any file short."""
+
+import contextlib
+import random
+import time
+from collections.abc import Callable, Iterable
+
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.copies import CopyList, Overtaken
+from kestrel.cluster.catalog.manifest import COPY_COUNT, DurableFile
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Absent, Delete, Entry, Etcd, Get, Modified, Put, Unchanged
+from kestrel.cluster.failures import is_loss
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.repair import health, inventory
+from kestrel.cluster.restore import orphans, write_offs
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import ConflictError, UnavailableError
+from kestrel.runtime.member import Member
+
+_Members = dict[str, Member]
+_OPEN_FOLDERS = Get(keys.WRITING, prefix=True, keys_only=True)
+#: The nodes may have other files to repair first, so the wait for one to move is this many times `stall_seconds`.
+_STALLS_MAX = 10
+#: In one pass, how many nodes are offered a file, and how often its list may change meanwhile.
+_ATTEMPTS = 3
+_UNREADABLE = (
+    "too few of them answer and can read it. Start, mend or reach those nodes, and drain it again; "
+    "if the file is gone for good, first drop its batch or delete its job"
+)
+_NOT_TAKEN = (
+    "no other node has taken it. They keep trying: see `kestrel status`, free some disks, and drain it again"
+)
+
+
+def drain(config: Config, etcd: Etcd, node: str, progress: Callable[[int], None] = lambda _: None) -> None:
+    """Returns when nothing depends on `node`. It gets no new files until `undrain`.
+
+    The nodes move the files, so that goes on if this call is interrupted. `progress` hears how many files,
+    ingests and jobs are still in the way. Raises `UnavailableError` if some files stay out of their reach.
+    """
+    config.node(node)
+    _check_no_orphans(etcd, node)
+    mark, under_way = _mark(etcd, node)
+    others, stall_seconds = _OtherCopies(etcd, config.store_client()), config.settings.stall_seconds
+    for_holders = _Patience(node, stall_seconds, _UNREADABLE)
+    for_takers = _Patience(node, _STALLS_MAX * stall_seconds * config.oversubscription, _NOT_TAKEN)
+    while True:
+        _check_not_undone(etcd, node, mark)
+        (opened,) = etcd.txn(then=[_OPEN_FOLDERS]).reads
+        under_way &= {entry.key for entry in opened}
+        try:
+            staying = _staying(etcd, node)
+        except _TooFewHosts:
+            if mark.created == mark.modified:  # No other drain of this node has been promised anything.
+                etcd.txn([Modified(mark.key, mark.modified)], [Delete(mark.key)], idempotent=True)
+            raise
+        held = _held(config, etcd, node)
+        short = [each for each in held if len(membership.hosts_of(each[2].nodes, staying)) < COPY_COUNT]
+        unproven = [] if short or under_way else others.unproven(held, staying)
+        members = membership.members(etcd)
+        for_holders.check(unproven + [each for each in short if members.keys().isdisjoint(each[2].nodes)])
+        for_takers.check(short)
+        if not (left := len(under_way) + len(short) + len(unproven)):
+            _check_no_orphans(etcd, node)
+            _wait_until_noted(config, etcd, config.node(node).host)
+            return _check_not_undone(etcd, node, mark)
+        progress(left)
+        time.sleep(config.settings.maintenance_seconds / 2)
+
+
+def undrain(config: Config, etcd: Etcd, node: str) -> None:
+    """Lets a drained node take files and tasks again."""
+    etcd.delete(keys.draining(config.node(node).name))
+    _wait_until_noted(config, etcd, config.node(node).host)
+
+
+class _TooFewHosts(UnavailableError):
+    """Without the node, two copies would have nowhere to go."""
+
+
+class _OtherCopies:
+    """Counts a copy only once it has been read through, or made, during this drain. The catalog's word is not enough.
+
+    It makes those that are lacking itself, since repair still counts a holder that is silent but has its lease.
+    """
+
+    def __init__(self, etcd: Etcd, client: _native.StoreClient) -> None:
+        self._etcd, self._client = etcd, client
+        #: Each a node, its incarnation and a path.
+        self._good: set[tuple[str, int, str]] = set()
+        #: The nodes that are not asked again in this pass: to read a copy, and to take one.
+        self._silent: set[str] = set()
+        self._refusing: set[str] = set()
+
+    def unproven(self, files: health.Files, staying: _Members) -> health.Files:
+        """Those that are not shown to be good on two of the hosts that stay."""
+        self._silent, self._refusing = set(), set()
+
+        def is_proven(each: tuple[str, str, DurableFile]) -> bool:
+            folder, _, file = each
+            if _is_enough(self._readers(file.nodes, folder, file, staying)):
+                return True
+            for _ in range(_ATTEMPTS):
+                with contextlib.suppress(Overtaken):
+                    return self._add_a_copy(CopyList.read(self._etcd, folder, file), staying)
+            return False
+
+        verdicts = in_parallel(is_proven, files, NODES_ASKED_AT_ONCE)
+        return [each for each, verdict in zip(files, verdicts, strict=True) if not verdict]
+
+    def _readers(
+        self, nodes: Iterable[str], folder: str, file: DurableFile, staying: _Members
+    ) -> list[Member]:
+        """Those of `nodes` that stay and have read the file through. The store sets a corrupt copy aside."""
+        return [
+            staying[node] for node in nodes if node in staying and self._holds(staying[node], folder, file)
+        ]
+
+    def _holds(self, member: Member, folder: str, file: DurableFile) -> bool:
+        copy = member.name, member.incarnation, file.path(folder)
+        if copy not in self._good and member.name not in self._silent:
+            try:
+                if self._client.verify(member.peer, file.path(folder)).checksum == file.checksum:
+                    self._good.add(copy)
+            except _native.StoreError as error:
+                if not is_loss(error) and error.kind != "disk":
+                    self._silent.add(member.name)
+        return copy in self._good
+
+    def _add_a_copy(self, listed: CopyList, staying: _Members) -> bool:
+        """Has another host fetch the file from a good copy. Returns whether two hosts then have one."""
+        good = self._readers(listed.copies.nodes, listed.folder, listed.file, staying)
+        if not good or _is_enough(good):
+            return bool(good)
+        barred = {*listed.copies.nodes, *listed.copies.leaving} | self._silent | self._refusing
+        targets = [
+            member for member in staying.values() if member.name not in barred and member.host != good[0].host
+        ]
+        for target in random.sample(targets, min(len(targets), _ATTEMPTS)):
+            if self._etcd.get(mark := keys.draining(target.name), fast=True):
+                continue  # It was drained after this pass began.
+            try:
+                self._client.copy(target.peer, str(listed), listed.file.checksum, [m.peer for m in good])
+            except _native.StoreError:
+                self._refusing.add(target.name)
+                continue
+            # A drain of the target that began before this write might not see the copy.
+            listed.add(target, Absent(mark))
+            self._good.add((target.name, target.incarnation, str(listed)))
+            return _is_enough([*good, target])
+        return False
+
+
+def _is_enough(holders: list[Member]) -> bool:
+    return len({member.host for member in holders}) >= COPY_COUNT
+
+
+class _Patience:
+    """Ends the wait for files that the nodes may never mend, once their number has not fallen for `seconds`."""
+
+    def __init__(self, node: str, seconds: float, reason: str) -> None:
+        self._node, self._seconds, self._reason = node, seconds, reason
+        self._count, self._since = 0, 0.0
+
+    def check(self, files: health.Files) -> None:
+        if not self._count or len(files) < self._count:
+            self._since = time.monotonic()
+        self._count = len(files)
+        if files and time.monotonic() - self._since > self._seconds:
+            _, owner, file = files[0]
+            where = f"{file.name} of {owner} is on {' and '.join(file.nodes) or 'no node that is known'}"
+            raise UnavailableError(f"{self._node} is not drained: {where}, and {self._reason}")
+
+
+def _held(config: Config, etcd: Etcd, node: str) -> health.Files:
+    """The files that the node may have. A copy that it gave up, as after one failed read, may yet be the last good one.
+
+    So it is asked what its disk has. If it does not say, that may be any file: the catalog forgets who gave one up.
+    """
+    members = membership.members(etcd)
+    names = inventory.ask(config, {node} & members.keys()).get(node)
+    files = list(health.all_files(etcd))
+    if names is None:
+        return health.without_the_spent(etcd, members, files)
+    return [
+        (folder, owner, f) for folder, owner, f in files if node in f.nodes or f.name in names.get(folder, ())
+    ]
+
+
+def _mark(etcd: Etcd, node: str) -> tuple[Entry, set[str]]:
+    """Marks the node, unless too few hosts would stay. Also returns the open folders, which may yet put files there."""
+    key = keys.draining(node)
+    while True:
+        # Two drains that each counted on the other's node must not both go ahead.
+        no_new_marks = Unchanged(keys.DRAINING, etcd.txn(then=[Get(key)]).revision)
+        _staying(etcd, node)
+        outcome = etcd.txn([no_new_marks], [Put(key, {}), Get(key), _OPEN_FOLDERS], idempotent=True)
+        if outcome.succeeded:
+            (mark,), opened = outcome.reads
+            return mark, {entry.key for entry in opened}
+
+
+def _wait_until_noted(config: Config, etcd: Etcd, host: str) -> None:
+    """Whether a control host is drained decides whether a cold start waits for it, and a restore counts on it."""
+    if config.host(host) in config.control_hosts:
+        nodes = {node.name for node in config.nodes_on(host)}
+        write_offs.wait_until_noted(config, host, is_drained=lambda: nodes <= catalog.draining(etcd))
+
+
+def _check_not_undone(etcd: Etcd, node: str, mark: Entry) -> None:
+    """The node may have taken new files since, even if it has been marked again."""
+    if not (now := etcd.get(mark.key)) or now.created != mark.created:
+        raise ConflictError(f"the drain of {node} was undone meanwhile; the same command begins it again")
+
+
+def _check_no_orphans(etcd: Etcd, node: str) -> None:
+    """Nothing moves an orphan, and only a node that is up says which it holds."""
+    gets = [Get(keys.ORPHANS, True, keys_only=True), Get(membership.NODES + node), Get(keys.unheard(node))]
+    shares, is_up, unheard = catalog.read(etcd, gets).reads
+    if unheard and unheard[0].value:
+        raise UnavailableError(
+            f"{node} has not been up since the catalog was restored, and may hold newer files: start it, "
+            f"or `kestrel orphans write-off {unheard[0].value}`"
+        )
+    held = [share.key.split("/")[1] for share in shares if share.key.endswith(f"/{node}")]
+    if folders := held if is_up else orphans.folders(etcd):
+        raise ConflictError(
+            f"{node} {'holds' if is_up else 'is down, and may hold'} the orphan {folders[0]}, which a drain "
+            "cannot move: adopt or discard what `kestrel orphans` lists, and drain it again"
+        )
+
+
+def _staying(etcd: Etcd, node: str) -> _Members:
+    leaving = catalog.draining(etcd) | {node}
+    staying = {name: member for name, member in membership.members(etcd).items() if name not in leaving}
+    if (hosts := len(membership.hosts_of(staying, staying))) < COPY_COUNT:
+        raise _TooFewHosts(f"without {node}, {hosts} hosts are up, and two copies need two; add a host first")
+    return staying

@@ -1,0 +1,174 @@
+"""`kestrel backup` and `kestrel restore`: the catalog, through etcd's own snapshots.
+
+A backup holds no points and no results, only the records of where they are.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import logging
+import signal
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from kestrel.cluster.catalog import keys, records
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Garbled
+from kestrel.cluster.etcd import (
+    Clause,
+    Created,
+    Delete,
+    Entry,
+    Etcd,
+    Exists,
+    Get,
+    Modified,
+    Put,
+    connect,
+    connect_to,
+)
+from kestrel.cluster.etcd import members as etcd_members
+from kestrel.cluster.etcd.cold_start import is_superseded, latest_generation, successors
+from kestrel.cluster.etcd.ctl import etcdctl
+from kestrel.cluster.etcd.disk import ask_hosts
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.cluster.restore import gate, write_offs
+from kestrel.cluster.restore import generation as etcd_generation
+from kestrel.cluster.restore.exclusion import better_founder
+from kestrel.cluster.restore.witness import Witness
+from kestrel.core.files import sync
+from kestrel.errors import ConflictError, InputError, NotFoundError, UnavailableError
+
+log = logging.getLogger(__name__)
+
+#: Of a transaction's 128.
+_WRITES_AT_ONCE = 100
+_INTERRUPTED = (
+    "the catalog was restored from a backup made while it ran; see `kestrel orphans`, or run it again"
+)
+
+
+def backup(config: Config, file: Path) -> None:
+    """Replaces `file` by a snapshot that holds everything acknowledged or committed before the call."""
+    if not file.parent.is_dir():
+        raise NotFoundError(f"there is no folder {file.parent}")
+    problem = "no member of etcd answers"
+    for host in etcd_members.members(config, gate.passed(config, connect(config))):
+        with contextlib.suppress(UnavailableError):
+            try:
+                # Through the log, so this member has caught up. A restore has to read these records.
+                needed = [Get(DESIRED_MEMBERS), Get(keys.JOBS, True), Get(keys.WRITING, True)]
+                connect_to(config, [host], 0).txn(then=needed)
+            except Garbled as error:
+                problem = str(error)
+                continue
+            done = etcdctl(config, [host], ["snapshot", "save", str(file)], capture_output=True, text=True)
+            if not done.returncode:
+                return sync(file.parent)
+            problem = done.stderr.strip().rpartition("\n")[2]
+    raise UnavailableError(f"no backup was made: {problem}")
+
+
+def restore(config: Config, host: str, source: Path, without: Sequence[str], overwrite: bool) -> bool:
+    """Begins a new catalog on `host`, which is this machine, from a backup or from a member's data folder.
+
+    `without` are control hosts that are switched off. Returns True once the new members vote, or False at
+    once if they are not running.
+    """
+    is_disk = source.is_dir()
+    snapshot = source / "member" / "snap" / "db" if is_disk else source
+    if not snapshot.is_file():
+        raise NotFoundError(f"{source} is neither a backup nor the data folder of a member of etcd")
+    if config.host(host) not in config.control_hosts or host in without:
+        raise InputError(f"{host} cannot be a member of etcd: run this on one of the first five hosts")
+    try:
+        reports = etcd_generation.ask_all(config, [config.host(name).name for name in without])
+    except UnavailableError as error:
+        raise UnavailableError(f"{error}, or see that it is switched off and pass --without") from None
+    with contextlib.suppress(UnavailableError):
+        roster = Get(DESIRED_MEMBERS, keys_only=True)  # A garbled value would pass for no answer.
+        if not overwrite and connect(config, patience=2).txn(then=[roster]).reads[0]:
+            raise ConflictError("etcd is working, and may be newer: pass --overwrite to go back all the same")
+    retired = {name for note in write_offs.ask_notes(config, reports).values() for name in note.retired}
+    if other := better_founder(host, reports, without, retired):
+        raise InputError(
+            f"{host} is drained, so the hosts that are off would not wait for it: restore on {other}"
+        )
+    latest = latest_generation(reports)
+    hosts = successors(reports, host, [each.name for each in config.control_hosts], without)
+    etcd_members.require_known(config, hosts)
+
+    registry, arguments = (
+        ProcessRegistry(config, host),
+        [str(snapshot), f"--skip-hash-check={str(is_disk).lower()}"],
+    )
+    with contextlib.ExitStack() as stack:
+        if is_disk and (member := registry.find("etcd")):  # Its database must not change while it is read.
+            member.signal(signal.SIGSTOP)
+            stack.callback(member.signal, signal.SIGCONT)
+        catalog = stack.enter_context(
+            etcd_generation.new_generation(registry, hosts, latest, *arguments, without=without)
+        )
+        if not catalog.get("identity"):
+            raise InputError(f"{source} is not a backup of this cluster; nothing was changed")
+        _end_what_was_running(catalog)
+        _mark_unheard(config, catalog)
+        write_offs.leave_out(config, catalog, without, reports)
+    if not {*reports} - {*without} <= {*ask_hosts(config)}:
+        return False
+    deadline = time.monotonic() + 60
+    while any(is_superseded(r, latest + 1) for r in ask_hosts(config).values()):
+        if time.monotonic() > deadline:
+            raise UnavailableError("some hosts have not yet set their old catalog aside: see their logs")
+        time.sleep(0.1)
+    etcd_members.wait_for_voters(config, hosts)
+    connect(config).get(DESIRED_MEMBERS)  # So that this user's fence knows the new generation.
+    return True
+
+
+def settle_set_back(config: Config, etcd: Etcd, witness: Witness) -> Entry | None:
+    """If the user's own etcd was restored, does to it what `restore` would have. Returns the entry of `keys.SET_BACK`.
+
+    Several nodes may be at it at once, and one finishes what another began.
+    """
+    while True:
+        is_news, set_back = witness.confront(etcd)
+        guard = [Modified(keys.SET_BACK, set_back.modified if set_back else 0)]
+        if is_news:
+            log.warning("etcd has been set back, so jobs wait for the nodes: see `kestrel orphans`")
+            era = max(witness.recall()[0] + 1, int(time.time()))
+            etcd.txn(guard, [Put(keys.SET_BACK, {"era": era, "is_settled": False})], idempotent=True)
+        elif set_back and not set_back.value["is_settled"]:
+            _mark_unheard(config, etcd, guard)
+            # Some may have been submitted since the restore, and so lack a batch that is an orphan.
+            _end_what_was_running(etcd, guard, unpins=True)
+            etcd.txn(guard, [Put(keys.SET_BACK, set_back.value | {"is_settled": True})], idempotent=True)
+        else:
+            return set_back
+
+
+def _mark_unheard(config: Config, catalog: Etcd, guard: Sequence[Clause] = ()) -> None:
+    marks = [Put(keys.unheard(node.name), node.host) for node in config.nodes.values()]
+    for start in range(0, len(marks), _WRITES_AT_ONCE):
+        catalog.txn(guard, marks[start : start + _WRITES_AT_ONCE], idempotent=True)
+
+
+def _end_what_was_running(catalog: Etcd, guard: Sequence[Clause] = (), unpins: bool = False) -> None:
+    """What was under way at the backup may have finished since, so its folders become orphans, not garbage."""
+    for entry in catalog.list(keys.WRITING):
+        forget = Delete(keys.known(entry.key.removeprefix(keys.WRITING)))
+        catalog.txn([*guard, Exists(entry.key)], [forget], idempotent=True)
+    reads = [Get(keys.JOBS, True), Get("", True, keys_only=True)]
+    closed = catalog.txn(guard, [Delete(keys.WRITING, True), *reads], idempotent=True)
+    if not closed.succeeded:
+        return
+    jobs, everything = closed.reads
+    for entry in jobs:
+        if (job := records.Job.decode(entry)).is_active:
+            writes = job.failure(_INTERRUPTED, unpins=unpins)
+            catalog.txn([*guard, Created(entry.key, entry.created)], writes, idempotent=True)
+    # Every node, worker, coordinator and head of Ray then starts afresh, whether or not its host was restarted.
+    for lease in {entry.lease for entry in everything} - {0}:
+        catalog.revoke(lease)

@@ -1,0 +1,115 @@
+"""Asks the hosts whether another catalog may have begun. See `restore.exclusion`.
+
+They are asked afresh each time. A lease would not do, since it outlasts the loss of its host.
+"""
+
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
+
+from kestrel.cluster import membership, web
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.etcd.cold_start import latest_generation
+from kestrel.cluster.etcd.disk import ARE_YOU_SURE, EtcdDisk, ask_host
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.restore import exclusion, write_offs
+from kestrel.errors import KestrelError, UnavailableError
+
+#: Where a node serves the newest restored generation that its host has seen.
+SEEN_PATH = "/generation"
+_ASKED_AT_ONCE = 32
+
+
+def catch_up(config: Config, etcd: Etcd, fence: Fence) -> bool:
+    """Whether this process is sure, or has just become so. `etcd` has its `fence`."""
+    if not fence.is_sure(fence.seen()):
+        if doubt(config, etcd):
+            return False
+        fence.mark_caught_up()
+    return True
+
+
+def answer(fence: Fence, body: bytes) -> str:
+    """What a node serves at `SEEN_PATH`."""
+    if not fence.is_sure(seen := fence.seen()) and body.decode() == ARE_YOU_SURE:
+        raise UnavailableError("this node has not caught up since it started")
+    return str(seen)
+
+
+def doubt(config: Config, etcd: Etcd) -> str | None:
+    """Why another catalog may have begun, and the remedy. None if that is ruled out."""
+    if not write_offs.are_kept(config):
+        return None
+    gets = [Get(write_offs.LEFT_OUT, True), Get(write_offs.WRITTEN_OFF, True), Get(write_offs.AT_RESTORE)]
+    (desired,), left_out, published, at_restore = etcd.txn(then=[Get(DESIRED_MEMBERS), *gets]).reads
+    if hosts := ", ".join(write_offs.by_host(left_out)):
+        return (
+            f"too few hosts have joined the restored catalog, and the old one may still run on {hosts}: "
+            "start every host, or if those are gone for good, `kestrel etcd write-off HOST...`"
+        )
+    silent, unsure, sure = {host.name for host in config.control_hosts}, set(), set()
+    written_off = write_offs.of_newcomers(config, at_restore) | write_offs.by_host(published)
+    with contextlib.closing(
+        _hosts_that_know_nothing_newer(config, etcd, desired.value["generation"])
+    ) as hosts:
+        for host, is_sure in hosts:
+            silent.discard(host)
+            (sure if is_sure else unsure).add(host)
+            if exclusion.may_go_on(written_off, silent, len(sure), len(config.hosts), unsure - sure):
+                return None
+    restarted = [host for host in sorted(unsure - sure) if exclusion.has_pair([*silent, host], written_off)]
+    partners = f", perhaps with {', '.join(restarted)}, which may have forgotten it" * bool(restarted)
+    return (
+        f"too many hosts are out of reach, and the catalog may have been restored on {', '.join(sorted(silent))}{partners}: "
+        "start those that are off, or if they are gone for good and nobody restored it there, `kestrel etcd write-off HOST...`"
+    )
+
+
+def _hosts_that_know_nothing_newer(config: Config, etcd: Etcd, generation: int) -> Iterator[tuple[str, bool]]:
+    """Each with whether it is sure. The control hosts first, which are nearly always enough, and then the nodes' hosts."""
+
+    silent = []
+
+    def ask_control_host(name: str, calls: web.Calls) -> tuple[str, bool] | None:
+        if not (report := ask_host(config, name, ARE_YOU_SURE, calls)):
+            silent.append(name)
+        elif latest_generation({name: report}) <= generation:
+            return name, not report.is_unsure
+        return None
+
+    def read_disk(name: str) -> bool:
+        """A stopped host of a cluster on this machine is read from its disk, if it still has that."""
+        with contextlib.suppress(OSError):
+            write_offs.NoteFile(config, name).path.read_bytes()
+            return latest_generation({name: EtcdDisk(config, name).report()}) <= generation
+        return False
+
+    def ask_node(host: str, calls: web.Calls) -> tuple[str, bool] | None:
+        with contextlib.suppress(KestrelError):
+            address = nodes[host].address, nodes[host].metrics_port
+            if int(web.fetch(config, address, SEEN_PATH, ARE_YOU_SURE, calls=calls)) <= generation:
+                return host, True
+        return None
+
+    yield from _as_they_agree(ask_control_host, [host.name for host in config.control_hosts])
+    # Only if the others were not enough: a host may be silent because its disk is stuck, and a read never end.
+    local = (name for name in silent if config.hosts[name].ip.startswith("127."))
+    yield from ((name, False) for name in local if read_disk(name))
+    joined = membership.members(etcd)
+    nodes = {node.host: node for node in config.nodes.values() if node.name in joined}
+    yield from _as_they_agree(ask_node, nodes)
+
+
+def _as_they_agree(
+    ask: Callable[[str, web.Calls], tuple[str, bool] | None], hosts: Iterable[str]
+) -> Iterator[tuple[str, bool]]:
+    """Whoever stops early does not wait for the slow ones, now or when the process exits."""
+    pool, calls = ThreadPoolExecutor(_ASKED_AT_ONCE), web.Calls()
+    try:
+        asked = [pool.submit(ask, host, calls) for host in hosts]
+        yield from filter(None, (each.result() for each in as_completed(asked)))
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+        calls.hang_up()

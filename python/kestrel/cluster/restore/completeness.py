@@ -1,0 +1,113 @@
+"""Whether the catalog is whole enough for a job.
+
+A restored catalog lacks what was acknowledged or committed since its backup, until a person has adopted the
+orphans. A job that ran before then could leave out a batch, or give an id other rows than it had.
+"""
+
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.context import Context
+from kestrel.cluster.etcd import Etcd, Get
+from kestrel.cluster.restore import orphans, twins, witness
+from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+
+
+class _Unheard(UnavailableError):
+    """A silent host may hide an orphan."""
+
+
+def check_job_id(etcd: Etcd, job: str) -> None:
+    """Raises if the id belongs to a committed result that the catalog has forgotten, or if that cannot be known."""
+    gets = [Get(keys.UNHEARD, True), Get(keys.label("job-"), True), Get(keys.ORPHANS + "job-", True)]
+    unheard, labels, shares = catalog.read(etcd, gets).reads
+    labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
+    for folder, label in labelled.items():
+        if keys.result(job) in label["records"]:
+            raise ConflictError(
+                f"job {job} committed before the catalog was restored, and might now have other rows: "
+                f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
+            )
+    if hosts := catalog.unheard_hosts(unheard):
+        raise _Unheard(
+            f"not every node of {_few(hosts)} has been up since the catalog was restored, and they may hold "
+            "newer batches or results: start them, or if they are gone for good, `kestrel orphans write-off HOST...`"
+        )
+    if nameless := sorted(orphans.once_sealed(shares) - labelled.keys()):
+        raise ConflictError(
+            f"the orphan {nameless[0]} has lost its label, and may be a result of job {job}: "
+            "start every host, or `kestrel orphans discard` it"
+        )
+
+
+def check_dataset(etcd: Etcd, dataset: str) -> None:
+    """Raises if the dataset has an orphan that may have been acknowledged. Call `check_job_id` first."""
+    start = catalog.batch_purpose(dataset) + "-"
+    labels, shares = catalog.read(etcd, [Get(keys.label(start), True), Get(keys.ORPHANS + start, True)]).reads
+    labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
+    left_out = [
+        folder
+        for folder in sorted(labelled.keys() | orphans.once_sealed(shares))
+        if catalog.dataset_of(folder) == dataset
+        and not (folder in labelled and orphans.is_second_copy(etcd, labelled[folder]))
+        and not twins.was_dropped(etcd, dataset, folder)
+    ]
+    if left_out:
+        raise ConflictError(
+            f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
+            "`kestrel orphans adopt --all`, or discard them"
+        )
+
+
+def check_pin(etcd: Etcd, dataset: str, job: str, pinned: int) -> None:
+    """Raises if a stopped job may have been submitted while a batch was forgotten. Call `check_dataset` first.
+
+    Nothing tells a pin that the user's own etcd was restored with from one made before a node found that out.
+    """
+    set_back, adopted = catalog.read(etcd, [Get(keys.SET_BACK), Get(keys.adopted(dataset))]).reads
+    if set_back and adopted and pinned < min(set_back[0].modified, adopted[0].modified):
+        raise ConflictError(
+            f"job {job} may lack a batch that etcd had forgotten, and that has since been adopted: "
+            f"`kestrel delete {job}`, and run it again on the batches that there are now"
+        )
+
+
+def against_commit(context: Context, job: str, dataset: str, folder: str) -> str | None:
+    """Why the job that writes to `folder` must not commit, if it must not. A node may have reported while it ran."""
+    etcd = context.etcd
+    if witness.is_unsettled(context):
+        return (
+            "etcd has been set back, and may have forgotten a batch: see `kestrel orphans`, and run it again"
+        )
+    try:
+        check_job_id(etcd, job)
+        check_dataset(etcd, dataset)
+    except (ConflictError, _Unheard) as error:
+        return str(error)
+    opened, adopted = catalog.read(etcd, [Get(keys.writing(folder)), Get(keys.adopted(dataset))]).reads
+    if opened and adopted and adopted[0].modified > opened[0].created:
+        return f"a batch of dataset {dataset} was adopted while it ran; run it again"
+    return None
+
+
+def check_result(etcd: Etcd, job: str, folder: str) -> None:
+    """Raises if a committed job's files are gone, as they are if it was deleted after the backup was made."""
+    try:
+        files = catalog.locate(etcd, folder)
+    except NotFoundError:
+        if not etcd.get(keys.discarded(folder)):
+            raise
+        return  # It was deleted just now, after its record was read.
+    silent = {entry.key.removeprefix(keys.UNHEARD) for entry in etcd.list(keys.UNHEARD)}
+    if not all(file.nodes for file in files):
+        raise DataLostError(
+            f"job {job} has committed, but every copy of a part of its result is gone; "
+            f"`kestrel delete {job}` and run it again"
+        )
+    if doubtful := next((file.nodes for file in files if silent.issuperset(file.nodes)), None):
+        raise UnavailableError(
+            f"a part of the result of job {job} is at best on {' and '.join(doubtful)}, not heard from since "
+            f"the catalog was restored: start it, or `kestrel delete {job}` and run the job again"
+        )
+
+
+def _few(names: list[str]) -> str:
+    return ", ".join(names[:5]) + (f" and {len(names) - 5:,} more" if len(names) > 5 else "")

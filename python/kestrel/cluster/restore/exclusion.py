@@ -1,0 +1,99 @@
+"""Why two catalogs never both acknowledge, even if the hosts in a restore's `--without` were only cut off.
+
+Every host that takes part in a restore durably knows of it before its catalog starts. So the two sides need
+only ask for sets of hosts that must meet:
+
+- A restored catalog that left out enough hosts to run the old one *begins* to acknowledge once it has a *pair* of
+  control hosts, and `hosts_to_begin` hosts in all.
+- A catalog *goes on* while the control hosts that are silent hold no pair, or `hosts_to_go_on` hosts are heard.
+
+Two control hosts are a pair unless one of them has *written off* either. A host notes that on its own disk before
+the catalog may count on it, and so hosts can be lost or retired one after another.
+
+A disk may be emptied or set back, and nothing on it shows that. So a process that starts is *unsure* until it has
+caught up, which is when it first finds that the catalog may go on. Meanwhile it is not counted as heard, clears
+no pair whose other host is silent, and writes off nobody. To a restored catalog it brings itself as written off.
+An operator who vouches for the members' disks says that there was no restore, and that catches up those who were on.
+
+These functions are pure, and `tests/cluster/restore/test_exclusion_model.py` checks them in every case.
+"""
+
+import itertools
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from kestrel.cluster.etcd.cold_start import Report
+
+#: A catalog acknowledges nothing until it has this many voters, each on a control host.
+VOTERS_MIN = 2
+#: As many as etcd has members: a restore must work with all of those gone.
+_LEFT_OUT_MAX = 3
+
+#: For each control host, the hosts that it has written off. It may be among them itself.
+WriteOffs = Mapping[str, Collection[str]]
+
+
+def has_room_for_two(control_hosts: int) -> bool:
+    """Whether two catalogs could run side by side at all."""
+    return control_hosts >= 2 * VOTERS_MIN
+
+
+def could_run_a_catalog(hosts: Collection[str]) -> bool:
+    """Whether those control hosts are enough."""
+    return len(hosts) >= VOTERS_MIN
+
+
+def hosts_to_begin(hosts: int) -> int:
+    """Most of a cluster's `hosts`, or in one of six or fewer, all that the loss of the members leaves."""
+    return max(VOTERS_MIN, min(hosts - _LEFT_OUT_MAX, hosts // 2 + 1))
+
+
+def hosts_to_go_on(hosts: int) -> int:
+    """So many that one of them is among any `hosts_to_begin`."""
+    return hosts - hosts_to_begin(hosts) + 1
+
+
+def is_small(hosts: int) -> bool:
+    """Whether a restored catalog may have too few hosts to go on. It then writes off those that it left out."""
+    return hosts_to_begin(hosts) < hosts_to_go_on(hosts)
+
+
+def needs_a_person(left_out: Iterable[str], rosters: Iterable[Collection[str]], hosts: int) -> bool:
+    """Whether a restore may be the second of two that leave out each other's hosts, which no count would show.
+
+    `rosters` are the members as each disk that takes part has them. Two restores that leave out only members
+    have the spare hosts in common.
+    """
+    return is_small(hosts) and not all({*left_out} <= {*members} for members in rosters)
+
+
+def has_pair(hosts: Iterable[str], write_offs: WriteOffs) -> bool:
+    """Whether a restored catalog could begin on those control hosts."""
+    return any(
+        {one, other}.isdisjoint([*write_offs.get(one, ()), *write_offs.get(other, ())])
+        for one, other in itertools.combinations(hosts, 2)
+    )
+
+
+def may_begin(write_offs: WriteOffs, joined: int, hosts: int) -> bool:
+    """`write_offs` are those that control hosts have brought to the restored catalog, and so knew before it."""
+    return joined >= hosts_to_begin(hosts) and has_pair(write_offs, write_offs)
+
+
+def may_go_on(
+    write_offs: WriteOffs, silent: Collection[str], heard: int, hosts: int, unsure: Collection[str] = ()
+) -> bool:
+    """`heard` hosts are sure that they know of no newer catalog, and the `silent` control hosts have not said so.
+
+    The `unsure` control hosts know of none, but may have forgotten. If both of a pair have, their catalog is gone.
+    """
+    suspects = [silent, *([one, other] for one in silent for other in unsure)]
+    return heard >= hosts_to_go_on(hosts) or not any(has_pair(each, write_offs) for each in suspects)
+
+
+def better_founder(
+    host: str, reports: dict[str, Report], without: Sequence[str], retired: Collection[str]
+) -> str | None:
+    """Where to restore instead, if `host` is retired: the hosts in `without` could start again without asking it."""
+    if host in retired and could_run_a_catalog(without):
+        return next((name for name in reports if name not in (*retired, *without)), None)
+    return None

@@ -1,0 +1,398 @@
+"""Folders that the catalog does not account for, as after its restore from a backup that is older than they are.
+
+An orphan stays where it is on its nodes' disks. Nothing reads or deletes it until a person adopts it,
+which writes its records back from its label (see `labels`), or discards it. `orphan_copies` keeps it on two hosts.
+
+A restored catalog also names folders that have been collected since the backup. So a record is never taken for
+proof that its files exist: the disks are asked. See journal/backup.md.
+"""
+
+import contextlib
+import os
+import secrets
+import shutil
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from kestrel._native import StoreError
+from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, datasets, features, keys
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, Result
+from kestrel.cluster.config import Config
+from kestrel.cluster.etcd import Clause, Delete, Entry, Etcd, Exists, Get, Modified, Put
+from kestrel.cluster.failures import explain, is_loss
+from kestrel.cluster.membership import NODES_ASKED_AT_ONCE
+from kestrel.cluster.restore import twins
+from kestrel.cluster.restore.labels import batch_in, job_in
+from kestrel.core.files import sync, sync_folders_above
+from kestrel.core.parallel import in_parallel
+from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
+from kestrel.io.columns import line_up
+
+
+@dataclass(frozen=True)
+class Orphan:
+    """What the nodes that are up have reported of one folder."""
+
+    folder: str
+    #: Such as "batch monday of dataset cards". None if it has no label: then it was most likely never finished.
+    owner: str | None
+    #: Empty if its holders have gone down, or have lost it, since they reported its label.
+    nodes: list[str]
+    #: Over all copies.
+    bytes: int
+
+
+def folders(etcd: Etcd) -> list[str]:
+    """The names alone, in the order in which to adopt them.
+
+    Batches come before the jobs that read them, and what is known to have been sealed before a namesake that
+    may have been cut short at its last step.
+    """
+    gets = [Get(keys.ORPHANS, prefix=True), Get(keys.LABELS, prefix=True, keys_only=True)]
+    reports, labels = etcd.txn(then=gets, fast=True).reads
+    names, sealed = {entry.key.split("/")[1] for entry in reports + labels}, once_sealed(reports)
+    return sorted(names, key=lambda name: (catalog.dataset_of(name) is None, name not in sealed, name))
+
+
+def once_sealed(shares: list[Entry]) -> set[str]:
+    """The folders that a holder knows to have been sealed, from entries under `keys.ORPHANS`."""
+    return {share.key.split("/")[1] for share in shares if share.value.get("sealed")}
+
+
+def describe(etcd: Etcd, folder: str) -> Orphan:
+    """Raises `NotFoundError` unless it is an orphan."""
+    reports, label = catalog.read(etcd, [Get(keys.orphan(folder), True), Get(keys.label(folder))]).reads
+    if not reports and not label:
+        raise NotFoundError(f"no node that is up has an orphan {folder}; `kestrel orphans` lists them")
+    owner = label[0].value["manifest"]["owner"] if label else None
+    nodes = [entry.key.removeprefix(keys.orphan(folder)) for entry in reports]
+    return Orphan(folder, owner, nodes, sum(entry.value["bytes"] for entry in reports))
+
+
+def adopt(
+    config: Config, etcd: Etcd, orphan: Orphan, *, as_dropped: bool = False, is_named: bool = True
+) -> str:
+    """Makes it the batch or the committed job that it was, and returns what to tell the operator.
+
+    It takes the place of a record whose files are gone, and never of one that can be read. With `as_dropped`,
+    a batch joins no dataset, and serves only the results whose kept columns lie in it.
+    A copy of a batch that has since been dropped joins its dataset only if it `is_named` by the operator.
+    Repair then sees to its second copies.
+    """
+    folder = orphan.folder
+    if not (label := etcd.get(keys.label(folder))):
+        remedy = f"if it is a batch, `kestrel orphans copy {folder} OUT` gives its points, to ingest again"
+        raise NotFoundError(f"{folder} has no label, and may never have been finished: {remedy}")
+    if not is_named and _is_dropped_copy(etcd, folder, label.value):
+        if not _readers(etcd, folder):
+            return (
+                f"Left {folder}: it is a copy of {orphan.owner}, which has since been dropped. "
+                "Name it to adopt it all the same, or discard it with --last-copy."
+            )
+        as_dropped = True
+    manifest = Manifest.decode(label.value["manifest"])
+    held = _holders(config, membership.members(etcd), folder, orphan.nodes)
+    files = [file._replace(nodes=tuple(held[file.path(folder), file.checksum])) for file in manifest.files]
+    if missing := sum(not file.nodes for file in files):
+        raise DataLostError(
+            f"{missing} of the {len(files)} files of {orphan.owner} are on no node that is up and has "
+            f"reported: start every host and try again, or `kestrel orphans discard {folder} --last-copy`"
+        )
+    manifest = replace(manifest, files=files)
+    if job := job_in(label.value):
+        return _adopt_job(config, etcd, *job, label.value["records"], manifest)
+    if catalog.is_recorded(etcd, folder, records := sorted(label.value["records"])):
+        _record(etcd, folder, manifest, [], catalog.seal_folder(folder, manifest, records))
+        return f"Adopted {manifest.owner}, of which the catalog had lost only the list of files."
+    return _adopt_batch(config, etcd, *batch_in(label.value), manifest, as_dropped)
+
+
+def _adopt_batch(
+    config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest, as_dropped: bool
+) -> str:
+    folder, readers = batch.folder, _readers(etcd, batch.folder)
+    twin = None if as_dropped else _whole_twin(config, etcd, dataset, batch, manifest)
+    if readers and (twin or as_dropped):
+        record = Put(keys.dropped(dataset, folder), replace(batch, added=catalog.NEVER).encode())
+        _record(etcd, folder, manifest, [], [record, *catalog.seal_folder(folder, manifest, [])])
+        return f"Adopted {manifest.owner} as dropped: it stays for the kept columns of {readers}."
+    if as_dropped:
+        raise ConflictError(f"no result reads {folder}, so to adopt it as dropped would delete it")
+    if twin:
+        twins.note_whole(etcd, folder, twin)
+        if unseen := _unseen_readers(config, etcd, batch):
+            raise UnavailableError(
+                f"{folder} is the last copy of {unseen}: start every host, and adopt again"
+            )
+        return f"Left {folder}: batch {twin.name} of dataset {dataset} is a whole copy of it, so you may discard it."
+
+    conflicts = [other for other in _live(etcd, dataset) if _excludes(other, batch)]
+    twins.note_unfit(etcd, dataset, conflicts)
+    for conflict in conflicts:
+        # If it is a copy of the orphan, it is not whole, and whatever is left of it can be spared. But kept
+        # columns are read by folder, perhaps by a result that is on the very nodes that are down.
+        is_in_sight = not _unseen_readers(config, etcd, conflict)
+        is_spare = is_in_sight and twins.is_copy(etcd, conflict, batch, manifest)
+        if is_spare or _is_gone(config, etcd, conflict.folder, _drop(dataset, conflict)):
+            continue
+        keep_both = f"; `--as-dropped` keeps that one, and this one for {readers}" if readers else ""
+        raise ConflictError(
+            f"{manifest.owner} ({folder}, ingested {batch.ingested_at}) cannot stand beside batch {conflict.name} "
+            f"(ingested {conflict.ingested_at}), and each is the last copy of what it holds: to have this one in "
+            f"its place, {_drop(dataset, conflict)} and adopt again{keep_both}"
+        )
+    if conflicts and not _is_whole(config, membership.members(etcd), folder, manifest.files):
+        raise DataLostError(f"a file of {folder} is corrupt, so it takes no other batch's place")
+    datasets.drop_exactly(etcd, dataset, conflicts)
+    room = datasets.admit(etcd, dataset, batch.name, batch.digest, batch.dim, batch.metric, batch.kept)
+    known = features.of_dataset(etcd, dataset)
+    if isinstance(room, Batch) or not line_up(known.names, batch.features):
+        raise _overtaken(manifest)
+    when, then = room.clauses(batch, manifest)
+    when += known.conditions if batch.features else []
+    _record(etcd, folder, manifest, when, [*then, Put(keys.adopted(dataset), folder)])
+    names = ", ".join(conflict.name for conflict in conflicts)
+    return f"Adopted {manifest.owner}{f', in place of {names}, whose files are gone' if conflicts else ''}."
+
+
+def _adopt_job(
+    config: Config, etcd: Etcd, result: Result, report: dict, records: dict, manifest: Manifest
+) -> str:
+    job_key, replaced = keys.JOBS + result.job, []
+    found, committed = catalog.read(etcd, [Get(job_key), Get(keys.result(result.job))]).reads
+    # The backup may hold this very job, from before it committed. One that failed or was cancelled has no files.
+    if found and (other := found[0].value)["folder"] != result.folder:
+        remedy = f"`kestrel delete {result.job}`"
+        is_running = etcd.get(keys.writing(other["folder"]))
+        if is_running or (committed and not _is_gone(config, etcd, other["folder"], remedy)):
+            raise ConflictError(
+                f"the catalog has another job {result.job}, and {result.folder} is the last copy of this one: "
+                f"to have it in the other's place, {remedy} and adopt again"
+            )
+        replaced = catalog.delete_result(result.job, other["dataset"], other["folder"], bool(committed))
+    writes = [
+        *catalog.seal_folder(result.folder, manifest, sorted(records)),
+        *(Put(key, value) for key, value in records.items()),
+        *catalog.settle_pin(result, report),
+        Delete(keys.orphan_pin(result.dataset, result.folder)),
+    ]
+    # A transaction may write a key only once.
+    writes = list({write.key: write for write in (*replaced, *writes)}.values())
+    _record(etcd, result.folder, manifest, [Modified(job_key, found[0].modified if found else 0)], writes)
+
+    needed = report["batch_folders"] if report.get("kept") else []
+    if absent := [folder for folder in needed if not etcd.get(keys.manifest(folder), fast=True)]:
+        return (
+            f"Adopted {manifest.owner}. Its kept columns cannot be read until you adopt {', '.join(absent)}."
+        )
+    return f"Adopted {manifest.owner}."
+
+
+def _record(etcd: Etcd, folder: str, manifest: Manifest, when: list[Clause], then: list[Clause]) -> None:
+    # Its files are where `manifest` says, wherever repair may once have moved them.
+    # They are deleted by their initials, since a transaction may not both delete the tripwire and write it.
+    moves = [Delete(keys.copies(folder, initial), True) for initial in {f.name[0] for f in manifest.files}]
+    stale = [*catalog.forget_orphan(folder), Delete(keys.twin(folder)), *moves]
+    if not etcd.txn([*catalog.is_unclaimed(folder), *when], then + stale).succeeded:
+        raise _overtaken(manifest)
+
+
+def _overtaken(manifest: Manifest) -> ConflictError:
+    return ConflictError(f"the catalog changed while {manifest.owner} was being adopted: try again")
+
+
+def _drop(dataset: str, batch: Batch) -> str:
+    return f"`kestrel drop {dataset} {batch.name}`"
+
+
+def loss(config: Config, etcd: Etcd, orphan: Orphan) -> str | None:
+    """What it is the last copy of. None only if the catalog has the same batch, and that was just read through."""
+    if not (label := etcd.get(keys.label(orphan.folder))):
+        return "whatever it holds"
+    if job_in(label.value):
+        return orphan.owner
+    if readers := _readers(etcd, orphan.folder):
+        return f"the kept columns of {readers}"
+    dataset, batch = batch_in(label.value)
+    if not _whole_twin(config, etcd, dataset, batch, Manifest.decode(label.value["manifest"])):
+        return orphan.owner
+    return _unseen_readers(config, etcd, batch)
+
+
+def discard(etcd: Etcd, orphan: Orphan) -> None:
+    """Declares it dead, so that every node deletes it, now or whenever it returns. Ask `loss` first."""
+    folder, label = orphan.folder, etcd.get(keys.label(orphan.folder))
+    job = label and job_in(label.value)
+    unpin = [Delete(keys.orphan_pin(job[0].dataset, folder))] if job else []
+    writes = [Put(keys.known(folder), []), *catalog.discard_folder(folder), *unpin]
+    etcd.txn(catalog.is_unclaimed(folder), writes, idempotent=True)
+
+
+def write_off(config: Config, etcd: Etcd, host: str) -> None:
+    """Lets jobs run without the orphans of a host that has not been up since the restore."""
+    silent = [entry.key for entry in etcd.list(keys.UNHEARD) if entry.value == host]
+    if not silent:  # A silent one may have been taken out of the configuration since.
+        config.host(host)
+    for key in silent:
+        etcd.txn([Exists(key)], [Put(key, "")], idempotent=True)
+
+
+def copy(config: Config, etcd: Etcd, orphan: Orphan, out: Path) -> int:
+    """Writes its Parquet files into the new folder `out`, and returns how many there were.
+
+    The folder appears whole and durable, since the orphan may be discarded next. It then raises `DataLostError`
+    if a file is corrupt, or the label names more.
+    """
+    if os.path.lexists(out):
+        raise ConflictError(f"{out} exists: choose another folder")
+    client, members = config.store_client(), membership.members(etcd)
+    files = {
+        key: nodes
+        for key, nodes in _holders(config, members, orphan.folder, orphan.nodes).items()
+        if key[0].endswith(".parquet")
+    }
+    corrupt = []
+    with _appearing_whole(out) as stage:
+        for (path, checksum), nodes in files.items():
+            try:
+                data = client.get([members[node].peer for node in nodes], path, checksum)
+            except StoreError as error:
+                if not is_loss(error):
+                    raise explain(f"cannot copy {path}", [error]) from None
+                corrupt.append(path)
+            else:
+                (stage / Path(path).name).write_bytes(data)
+    if corrupt:
+        raise DataLostError(
+            f"{out} lacks {corrupt[0]}, of which no node that is up has a good copy: start every host, and copy it again"
+        )
+    if label := etcd.get(keys.label(orphan.folder)):
+        named = [f for f in Manifest.decode(label.value["manifest"]).files if f.name.endswith(".parquet")]
+        if missing := sum((file.path(orphan.folder), file.checksum) not in files for file in named):
+            raise DataLostError(
+                f"{out} lacks {missing} of the {len(named)} files of {orphan.owner}, which are on no node that "
+                "is up and has reported: start every host, and copy it again"
+            )
+    return len(files)
+
+
+@contextlib.contextmanager
+def _appearing_whole(out: Path) -> Iterator[Path]:
+    """Yields a hidden folder, which becomes `out` if the block succeeds."""
+    (stage := out.with_name(f".{out.name}.partial-{secrets.token_hex(8)}")).mkdir(parents=True)
+    try:
+        yield stage
+        sync(*stage.iterdir(), stage)
+        stage.rename(out)
+        sync_folders_above(out)
+    finally:
+        shutil.rmtree(stage, ignore_errors=True)
+
+
+def is_second_copy(etcd: Etcd, label: dict) -> bool:
+    """Whether, by the records alone, the dataset has a batch with the name and the contents of this orphan."""
+    (dataset, batch), manifest = batch_in(label), Manifest.decode(label["manifest"])
+    return any(twins.is_copy(etcd, live, batch, manifest) for live in _live(etcd, dataset))
+
+
+def _is_dropped_copy(etcd: Etcd, folder: str, label: dict) -> bool:
+    """Whether this orphan's twin has been dropped, and its points have not been ingested once more."""
+    dataset = catalog.dataset_of(folder)
+    return bool(dataset) and twins.was_dropped(etcd, dataset, folder) and not is_second_copy(etcd, label)
+
+
+def _live(etcd: Etcd, dataset: str) -> list[Batch]:
+    with contextlib.suppress(NotFoundError):
+        return datasets.recorded_batches(etcd, dataset)
+    return []
+
+
+def _readers(etcd: Etcd, folder: str) -> str:
+    """The results, adopted or not, whose kept columns lie in `folder`, in words. Empty if there are none."""
+    readers = []
+    for pin in etcd.list(keys.PINS):
+        if folder in pin.value.get("folders", ()):
+            name = pin.key.rpartition("/")[2]
+            label = etcd.get(keys.label(name))
+            readers.append(label.value["manifest"]["owner"] if label else f"the result of job {name}")
+    return " and ".join(readers)
+
+
+def _unseen_readers(config: Config, etcd: Etcd, batch: Batch) -> str | None:
+    """What `_readers` may have missed, in words: an orphaned result is known only once a holder reports it."""
+    if batch.kept and (down := _down(config, membership.members(etcd))):
+        return f"the kept columns of any result that lies on {down}, now down"
+    return None
+
+
+def _down(config: Config, members: dict[str, membership.Member]) -> str:
+    """A few of the nodes that are down. Empty if all are up."""
+    return ", ".join(sorted(config.nodes.keys() - members.keys())[:5])
+
+
+def _excludes(one: Batch, other: Batch) -> bool:
+    """Whether one dataset cannot have both."""
+    is_alike = (one.dim, one.metric, one.kept) == (other.dim, other.metric, other.kept)
+    is_alike = is_alike and line_up(one.features, other.features)
+    return one.name == other.name or one.digest == other.digest or not is_alike
+
+
+def _whole_twin(config: Config, etcd: Etcd, dataset: str, batch: Batch, manifest: Manifest) -> Batch | None:
+    """The live batch that has the same name and contents, if all of it can be read now."""
+    twin = next((live for live in _live(etcd, dataset) if twins.is_copy(etcd, live, batch, manifest)), None)
+    if twin and _is_whole(config, membership.members(etcd), twin.folder, catalog.locate(etcd, twin.folder)):
+        return twin
+    return None
+
+
+def _is_gone(config: Config, etcd: Etcd, folder: str, remedy: str) -> bool:
+    """Whether no disk has any file of a sealed folder. Raises if a node that is down may have one."""
+    members = membership.members(etcd)
+    held = _holders(config, members, folder, members)
+    is_held = [(file.path(folder), file.checksum) in held for file in catalog.locate(etcd, folder)]
+    if all(is_held):
+        return False
+    if down := _down(config, members):
+        raise UnavailableError(
+            f"{folder} is in the way, and its last copy may be on {down}, now down: start "
+            f"every host, or give it up with {remedy}, and adopt again"
+        )
+    return not any(is_held)
+
+
+def _is_whole(
+    config: Config, members: dict[str, membership.Member], folder: str, files: list[DurableFile]
+) -> bool:
+    """Has every one of `files` read through. All members are asked, since the catalog's lists may be old."""
+    client, held = config.store_client(), _holders(config, members, folder, members)
+
+    def is_good(file: DurableFile) -> bool:
+        for node in held.get((file.path(folder), file.checksum), ()):
+            try:
+                if client.verify(members[node].peer, file.path(folder)).checksum == file.checksum:
+                    return True
+            except StoreError as error:
+                if not is_loss(error):
+                    raise explain(f"cannot check {folder}", [error]) from None
+        return False
+
+    return all(in_parallel(is_good, files))
+
+
+def _holders(
+    config: Config, members: dict[str, membership.Member], folder: str, nodes: Iterable[str]
+) -> dict[tuple[str, str], list[str]]:
+    """Those of `nodes` that are up and hold each file, by its path and checksum."""
+    client, held = config.store_client(), defaultdict(list)
+    nodes = [node for node in nodes if node in members]
+    listings = in_parallel(lambda node: client.list(members[node].peer, folder), nodes, NODES_ASKED_AT_ONCE)
+    try:
+        for node, files in zip(nodes, listings, strict=True):
+            for file in files:
+                held[file.name, file.checksum].append(node)
+    except StoreError as error:
+        raise explain(f"cannot list {folder}", [error]) from None
+    return held

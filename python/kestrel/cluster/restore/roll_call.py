@@ -1,0 +1,109 @@
+"""Keeps a control host's write-offs up to date, and lets a restored catalog begin. See `restore.exclusion`."""
+
+import contextlib
+
+from kestrel.cluster import membership
+from kestrel.cluster.config import Config
+from kestrel.cluster.errors import Rejected
+from kestrel.cluster.etcd import Clause, Delete, Etcd, Exists, Get, Modified, Put, cold_start, connect
+from kestrel.cluster.etcd.disk import EtcdDisk
+from kestrel.cluster.etcd.fence import Fence
+from kestrel.cluster.etcd.members import DESIRED_MEMBERS
+from kestrel.cluster.restore import census, exclusion
+from kestrel.cluster.restore.write_offs import (
+    LEFT_OUT,
+    WRITTEN_OFF,
+    Note,
+    NoteFile,
+    ask_notes,
+    by_host,
+    give_up,
+)
+from kestrel.errors import UnavailableError
+
+#: A retired host counts again once this many others have stopped taking it for retired. One may lose its disk.
+_WITNESSES_OF_A_RETURN = 2
+
+
+class RollCall:
+    """Call `step` again and again, for as long as the host runs."""
+
+    def __init__(self, config: Config, host: str, fence: Fence) -> None:
+        self._config, self._me, self._fence = config, host, fence
+        self._disk, self._file = EtcdDisk(config, host), NoteFile(config, host)
+        self._nodes = {h.name: [node.name for node in config.nodes_on(h.name)] for h in config.control_hosts}
+        self._etcd = connect(config, patience=1, fence=fence)
+        #: Whether this process has seen that its note has all that a working catalog holds of it.
+        self._is_note_current = False
+
+    def answer(self, _: bytes) -> str:
+        """This host's `Note`, in JSON."""
+        return self._file.read().encode()
+
+    def step(self) -> None:
+        """Does nothing while there is no catalog, or the disk fails. Others say so in the log."""
+        with contextlib.suppress(UnavailableError, Rejected, OSError):
+            self._step(self._etcd.anew())
+
+    def _step(self, etcd: Etcd) -> None:
+        gets = [Get(LEFT_OUT, True), Get(WRITTEN_OFF, True), Get(WRITTEN_OFF + self._me)]
+        left_out, published, own = etcd.txn(then=gets, fast=True).reads
+        left_out, published, old = by_host(left_out), by_host(published), self._file.read()
+        if self._me in left_out and not cold_start.is_superseded(report := self._disk.report(), report.seen):
+            etcd.delete(LEFT_OUT + self._me)
+        if left_out:
+            # Until a restored catalog has begun, the old one may still be counting on what this host told it.
+            # A note from before this process started may be an old one, and lack some of that.
+            new = old if self._is_note_current else old._replace(written_off=old.written_off | {self._me})
+        elif census.catch_up(self._config, etcd, self._fence):
+            new = self._survey(etcd, old, published)
+        else:
+            return
+        if new != old or published.get(self._me) != sorted(new.written_off):
+            self._publish(etcd, old, new, Modified(WRITTEN_OFF + self._me, own[0].modified if own else 0))
+        elif not left_out:
+            self._is_note_current = True
+        elif not any(terms["needs_a_person"] for terms in left_out.values()):
+            self._begin(etcd, list(left_out), published)
+
+    def _survey(self, etcd: Etcd, old: Note, published: exclusion.WriteOffs) -> Note:
+        """Whom to write off now. A host whose first node has joined need not be asked."""
+        firsts = [Get(membership.NODES + node) for nodes in self._nodes.values() for node in nodes[:1]]
+        gets = [Get(DESIRED_MEMBERS), Get(membership.DRAINING, True), *firsts]
+        (desired,), marks, *joined = etcd.txn(then=gets, fast=True).reads
+        draining = {mark.key.removeprefix(membership.DRAINING) for mark in marks}
+        drained = {host for host, nodes in self._nodes.items() if nodes and draining.issuperset(nodes)}
+        others = self._nodes.keys() - {self._me}
+        absent = others - drained - {found[0].value["host"] for found in joined if found}
+        written_off = drained | (absent - ask_notes(self._config, absent).keys())
+        if self._me in old.written_off - written_off:
+            witnesses = [
+                note for note in ask_notes(self._config, others).values() if self._me not in note.retired
+            ]
+            if len(witnesses) < _WITNESSES_OF_A_RETURN:
+                written_off.add(self._me)
+        retired = frozenset(host for host in drained if host in published.get(host, ()))
+        members = desired.value["hosts"] if self._me in desired.value["hosts"] else ()
+        return Note(frozenset(written_off), retired, frozenset(members))
+
+    def _publish(self, etcd: Etcd, old: Note, new: Note, is_latest: Clause) -> None:
+        """A write-off is on the disk before it is in the catalog, and stays there longer."""
+        self._file.write(Note(old.written_off | new.written_off, old.retired & new.retired, old.members))
+        still_drained = [
+            Exists(membership.DRAINING + self._nodes[host][0]) for host in new.retired - old.retired
+        ]
+        write = Put(WRITTEN_OFF + self._me, sorted(new.written_off))
+        if etcd.txn([is_latest, *still_drained], [write]).succeeded:
+            self._file.write(new)
+            self._is_note_current = True  # Or it has just written itself off, which covers whatever it lacks.
+
+    def _begin(self, etcd: Etcd, left_out: list[str], published: exclusion.WriteOffs) -> None:
+        hosts, joined = len(self._config.hosts), {node.host for node in membership.members(etcd).values()}
+        # A host may have lost its disk since it told this catalog, and have gone back to the old one.
+        notes = ask_notes(self._config, published.keys() & self._nodes.keys())
+        written_off = {host: note.written_off.union(published[host]) for host, note in notes.items()}
+        if exclusion.may_begin(written_off, len(joined), hosts):
+            writes = [Delete(LEFT_OUT, prefix=True)]
+            if exclusion.is_small(hosts):
+                writes = [write for host in left_out for write in give_up(host)]
+            etcd.txn([Exists(LEFT_OUT + host) for host in left_out], writes)

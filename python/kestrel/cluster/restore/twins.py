@@ -1,0 +1,93 @@
+"""Orphans that are second copies of a live batch, their *twin*, and what the drop of the twin means for them.
+
+Whoever drops a batch wants its points out of later jobs, so a second copy must neither stop those jobs nor come
+back with `adopt --all`. But a twin may also be dropped for the orphan's sake: because it is damaged, or because it
+was dropped once before the orphan was ingested, and a restore has revived it. So a twin stands for an orphan only if
+it is the later ingest, or `adopt` has read it through, and it has not lost a file since. Nothing here deletes a file.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import Batch, DurableFile, Manifest, is_shard
+from kestrel.cluster.etcd import Etcd, Get, Modified, Put
+from kestrel.cluster.etcd.fence import RESTORED
+from kestrel.cluster.restore.labels import batch_in
+from kestrel.errors import NotFoundError
+
+
+def is_copy(etcd: Etcd, live: Batch, batch: Batch, manifest: Manifest) -> bool:
+    """Whether `live` was stored with the same name and contents.
+
+    One of another name may be about to be dropped again. The digest leaves out kept values, so their files are compared.
+    """
+
+    def contents(batch: Batch, files: list[DurableFile]) -> tuple:
+        kept = sorted(file.checksum for file in files if not is_shard(file))
+        return batch.name, batch.digest, batch.dim, batch.metric, batch.id_type, kept
+
+    return (live.digest == batch.digest and live.folder != batch.folder) and (
+        contents(live, catalog.locate(etcd, live.folder)) == contents(batch, manifest.files)
+    )
+
+
+def note_whole(etcd: Etcd, folder: str, twin: Batch) -> None:
+    """Lets a twin that has just been read through stand for the orphan `folder`."""
+    etcd.put(keys.twin(folder), twin.folder)
+
+
+def note_unfit(etcd: Etcd, dataset: str, batches: list[Batch]) -> None:
+    """Lets none of these stand for an orphan: they may be dropped to make room for one."""
+    for orphan, _ in _second_copies(etcd, dataset, batches):
+        etcd.put(keys.twin(orphan), "")
+
+
+def note_drop(etcd: Etcd, dataset: str, batches: list[Batch]) -> None:
+    """Settles which orphans these batches stand for. Call it before they are dropped."""
+    for orphan, twin in _second_copies(etcd, dataset, batches):
+        key = keys.twin(orphan)
+        if _has_lost_a_file(etcd, twin):
+            etcd.put(key, "")
+            continue
+        # A note that is older than the batch is about another. A newer one is what `adopt` found of this one.
+        noted_at = note.modified if (note := etcd.get(key)) else 0
+        if noted_at < twin.added and _is_later_ingest(etcd, twin, orphan):
+            etcd.txn([Modified(key, noted_at)], [Put(key, twin.folder)], idempotent=True)
+
+
+def _has_lost_a_file(etcd: Etcd, batch: Batch) -> bool:
+    with contextlib.suppress(NotFoundError):  # Someone else has just dropped it.
+        return not all(file.nodes for file in catalog.locate(etcd, batch.folder))
+    return False
+
+
+def _is_later_ingest(etcd: Etcd, twin: Batch, orphan: str) -> bool:
+    """Whether `twin` was ingested, not adopted, after the last restore or after the orphan was first reported.
+
+    Revisions tell that. The times in the records do not, since they come from the clients' clocks.
+    """
+    gets = [Get(keys.stray(twin.folder)), Get(RESTORED, prefix=True), Get(keys.label(orphan), keys_only=True)]
+    was_adopted, restored, reported = catalog.read(etcd, gets).reads
+    return not was_adopted and any(entry.created < twin.added for entry in restored + reported)
+
+
+def was_dropped(etcd: Etcd, dataset: str, folder: str) -> bool:
+    """Whether the catalog shows the drop of the batch that stood for the orphan `folder`."""
+    if not (twin := etcd.get(keys.twin(folder))) or not twin.value:
+        return False
+    gets = [Get(keys.dropped(dataset, twin.value)), Get(keys.discarded(twin.value))]
+    return any(catalog.read(etcd, gets).reads)
+
+
+def _second_copies(etcd: Etcd, dataset: str, batches: list[Batch]) -> Iterator[tuple[str, Batch]]:
+    """The folder of each orphan that is a copy of one of `batches`, and that one."""
+    for label in etcd.list(keys.label(catalog.batch_purpose(dataset) + "-")):
+        if catalog.dataset_of(label.key.removeprefix(keys.LABELS)) != dataset:
+            continue
+        orphan, manifest = batch_in(label.value)[1], Manifest.decode(label.value["manifest"])
+        for batch in batches:
+            # Without its manifest it is known to be a copy of nothing.
+            with contextlib.suppress(NotFoundError):
+                if is_copy(etcd, batch, orphan, manifest):
+                    yield orphan.folder, batch

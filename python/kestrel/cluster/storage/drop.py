@@ -1,0 +1,41 @@
+"""A user's drop of batches, which also settles what becomes of the orphans that are copies of them."""
+
+from collections.abc import Iterable
+
+from kestrel.cluster.catalog import catalog, datasets, keys
+from kestrel.cluster.catalog.manifest import Batch
+from kestrel.cluster.etcd import Entry, Etcd, Get
+from kestrel.cluster.restore import twins
+from kestrel.errors import NotFoundError, UnavailableError
+
+
+def drop(etcd: Etcd, dataset: str, names: Iterable[str]) -> list[Batch]:
+    """Takes batches out of all later jobs. Their files stay for as long as an earlier job pins them.
+
+    The dataset goes with its last batch. Nothing is dropped if a name is unknown.
+    """
+    live = {batch.name: batch for batch in datasets.recorded_batches(etcd, dataset)}
+    names = list(dict.fromkeys(names))
+    if unknown := [name for name in names if name not in live]:
+        raise NotFoundError(f"dataset {dataset} has no batch {unknown[0]}; see `kestrel batches {dataset}`")
+    chosen = [live[name] for name in names]
+    for batch in chosen:
+        _check_folder(etcd, dataset, batch)
+    twins.note_drop(etcd, dataset, chosen)
+    datasets.drop_exactly(etcd, dataset, chosen)
+    _confirm_dropped(etcd, dataset, {batch.folder for batch in chosen})
+    return chosen
+
+
+def _confirm_dropped(etcd: Etcd, dataset: str, folders: set[str]) -> None:
+    def is_done(live: list[Entry]) -> bool:
+        return folders.isdisjoint(entry.value.get("folder") for entry in live)
+
+    catalog.confirm(etcd, f"dataset {dataset}", [Get(keys.batch(dataset), prefix=True)], is_done)
+
+
+def _check_folder(etcd: Etcd, dataset: str, batch: Batch) -> None:
+    """A drop copies the folder's name to every member, and a record that an earlier release wrote has no checksum."""
+    traces = (keys.known, keys.manifest, keys.sealed)
+    if not any(catalog.read(etcd, [Get(key(batch.folder), keys_only=True) for key in traces]).reads):
+        raise UnavailableError(catalog.explain_damage(keys.batch(dataset, batch.name)))

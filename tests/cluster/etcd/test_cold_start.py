@@ -1,0 +1,71 @@
+"""Who may start etcd on their own disk when there is no quorum."""
+
+import itertools
+
+from kestrel.cluster.etcd import cold_start
+from kestrel.cluster.etcd.cold_start import Report
+
+EMPTY = Report()
+
+
+def disk(index, members="abc", **fields):
+    return Report(1, list(members), True, (2, index))._replace(**fields)
+
+
+def starters(**reports):
+    return "".join(sorted(cold_start.starters(reports, list(reports))[0]))
+
+
+def test_empty_disks_never_start_and_one_disk_starts_alone_where_it_has_no_majority():
+    assert not starters(a=EMPTY, b=EMPTY, c=EMPTY, d=EMPTY, e=EMPTY)
+    assert starters(a=disk(5), b=EMPTY, c=EMPTY) == "a"
+    assert not starters(a=disk(5, "ab"))
+
+
+def test_any_majority_that_can_form_includes_the_newest_disk():
+    for indexes in itertools.product([1, 2, 3], repeat=3):
+        for running in ["", *"abc"]:
+            reports = {h: disk(i, is_running=h == running) for h, i in zip("abc", indexes, strict=True)}
+            voting = set(starters(**reports) + running)
+            assert len(voting) >= 2
+            for pair in itertools.combinations(voting, 2):
+                assert max(reports[host].position[1] for host in pair) == max(indexes), (reports, pair)
+
+
+def test_two_go_on_without_the_third_only_if_neither_disk_can_be_old():
+    assert not starters(a=disk(5), b=disk(5))
+    # One that never stopped may have been cut off while the other two went on.
+    assert not starters(a=disk(5, is_running=True, is_trusted=True), b=disk(5))
+    assert starters(a=disk(5, is_trusted=True), b=disk(4, is_trusted=True)) == "ab"
+
+
+def test_two_wait_for_a_disk_that_will_not_start_unless_one_has_the_same_log():
+    def beside_a_broken_disk_that_ends_at(position, **fields):
+        broken = disk(0, position=position, is_failing=True)
+        return starters(a=disk(20, **fields), b=disk(12, **fields), c=broken)
+
+    assert beside_a_broken_disk_that_ends_at((2, 20)) == "ab"
+    # Further on, or cut short by the damage.
+    for position in [(2, 21), (3, 20), (2, 19), (2, 12), (0, 0)]:
+        assert not beside_a_broken_disk_that_ends_at(position)
+        assert beside_a_broken_disk_that_ends_at(position, is_trusted=True) == "ab"
+
+
+def test_replaced_members_do_not_count_and_lead_to_their_successors():
+    a, b, now = disk(5), disk(7, "bcd"), disk(9, "cde")
+    assert not starters(a=a, b=b, c=EMPTY)
+    assert not starters(a=a, b=b, c=EMPTY, d=now)
+    assert starters(a=a, b=b, c=EMPTY, d=now, e=now) == "de"
+
+
+def test_a_learner_does_not_take_the_place_of_a_voter():
+    assert starters(a=disk(9), b=disk(8), c=disk(9, is_voter=False)) == "ab"
+
+
+def test_members_from_before_a_restore_never_start():
+    assert starters(a=disk(3, generation=2), b=disk(900), c=disk(900)) == "a"
+
+
+def test_the_last_member_that_answers_names_the_way_out():
+    allowed, reason = cold_start.starters({"a": disk(5), "d": EMPTY}, "abcd")
+    assert not allowed and "waits for b, c" in reason and "`kestrel restore` on a" in reason

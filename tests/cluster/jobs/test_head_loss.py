@@ -1,0 +1,81 @@
+"""A new head of Ray ends every worker, on every host. That must cost no more bytes than the loss of one host."""
+
+import json
+import signal
+
+import kestrel
+import numpy as np
+import pytest
+from kestrel.cluster import etcd
+from kestrel.cluster.catalog import records
+from kestrel.cluster.processes import ProcessRegistry
+from kestrel.core.system import Process
+
+HOSTS = 6
+
+
+def cloud(rows: int) -> np.ndarray:
+    """Connected data, as an encoder makes it: there is a region for each node, and all are searched at once."""
+    random = np.random.default_rng(0)
+    first, second = random.standard_normal((14, 64)) / 14**0.5, random.standard_normal((64, 24)) / 8
+    features = random.standard_normal((rows, 14)) * 0.96 ** np.arange(14)
+    return (np.tanh(features @ first) @ second).astype(np.float32)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(start_module_cluster, module_failpoints, tmp_path_factory):
+    cluster = start_module_cluster(HOSTS, env=module_failpoints.env)
+    np.save(path := tmp_path_factory.mktemp("cloud") / "cloud.npy", cloud(300_000))
+    cluster.kestrel("ingest", "cloud", path)
+    return cluster
+
+
+@pytest.fixture(scope="module")
+def calm(shared_cluster) -> dict:
+    """The report of a job that nothing disturbed."""
+    return kestrel.connect(shared_cluster.file).run("cloud", job="calm").report
+
+
+def lose_host(cluster, host: str) -> None:
+    processes = [process for _, process in ProcessRegistry(cluster.config, host).running()]
+    for process in processes:
+        process.signal(signal.SIGSTOP)
+    for process in processes:
+        process.kill()
+
+
+WRITTEN_TWICE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="every shard is being routed, and is routed again"
+)
+
+
+@pytest.mark.parametrize("stage", ["home", "index", pytest.param("route", marks=WRITTEN_TWICE)])
+def test_losing_the_host_of_the_head_leaves_a_job_under_its_limit(shared_cluster, calm, failpoints, stage):
+    cluster, options = shared_cluster, ["--parts=4"] if stage == "index" else []
+    cluster.up()
+    plan = json.loads(cluster.kestrel("plan", "cloud", "--json", *options).stdout)
+    output, tasks = ("points", plan["shards"]) if stage == "route" else ("index", plan["chosen"]["regions"])
+    failpoints.arm(f"task.{stage}.end", "always hold")
+    run = "run", "cloud", f"--job={stage}", *options
+    cluster.kestrel(*run, "--detach")
+    folder = records.find(etcd.connect(cluster.config), stage).folder
+
+    def every_task_is_about_to_end(status: dict) -> dict | None:
+        nodes = cluster.config.nodes.values()
+        names = {file.name for node in nodes for file in node.dir.glob(f"files/{folder}/{output}-*")}
+        return status if len(names) >= tasks else None
+
+    status = cluster.wait_for(every_task_is_about_to_end)
+    workers = [Process.of(node["worker_pid"]) for node in status["nodes"]]
+    lose_host(cluster, status["ray"]["head"])
+    cluster.wait_for(lambda _: not any(worker.alive for worker in workers))
+    failpoints.release()
+    cluster.kestrel(*run)
+    report = kestrel.connect(cluster.file).result(stage).report
+    assert report["digest"] == calm["digest"]
+    # What was kept still counts. Another plan may pack the points a little better.
+    assert report["kinds"]["points"]["read_bytes"] > 0.95 * calm["kinds"]["points"]["read_bytes"]
+    # So does what the lost attempts had written.
+    assert report["kinds"][output]["written_bytes"] > 1.5 * calm["kinds"][output]["written_bytes"]
+    if report["replication"] > 2:
+        pytest.fail(f"replication ended at {report['replication']:.2f}")

@@ -1,0 +1,121 @@
+"""A copy is recorded only while the node that confirmed it has neither left nor restarted."""
+
+import contextlib
+import os
+from types import SimpleNamespace
+
+import pytest
+from kestrel import _native
+from kestrel.cluster import membership
+from kestrel.cluster.catalog import catalog, keys
+from kestrel.cluster.catalog.manifest import Manifest
+from kestrel.cluster.etcd import Session
+from kestrel.cluster.storage import ingest
+from kestrel.core.system import allow_many_connections
+from kestrel.io.sharding import SHARD_ROWS_MIN
+
+
+def pid_of(held) -> int:
+    return int(held.suffix[1:])
+
+
+def replace_disk(rig, node: str, *, restart: bool = True) -> None:
+    rig.kill(node)
+    rig.cluster.wipe(node)
+    if restart:
+        rig.cluster.up(node)
+
+
+@pytest.mark.parametrize(("disks", "restart"), [(1, True), (2, True), (1, False)])
+def test_a_job_commits_with_two_copies_though_disks_were_replaced_just_before(start_rig, disks, restart):
+    rig = start_rig(3)
+    rig.kestrel("ingest", "cards", rig.parquet(9000))
+    rig.arm("commit.before")
+    with rig.cluster.popen("run", "cards", "--job=job", "--regions=12") as client:
+        held = rig.caught("commit.before")
+        others = [m.name for m in membership.members(rig.etcd).values() if m.worker_pid != pid_of(held)]
+        for node in others[:disks]:
+            replace_disk(rig, node, restart=restart)
+            rig.cluster.wait_for(lambda status: not status["short_of_copies"])
+        rig.arm("repair.before_copy", "always hold")  # Or repair would cover for the commit.
+        held.unlink()
+        assert client.wait() == 0, client.stderr.read()
+    folder = catalog.committed(rig.etcd, "job")[0].folder
+    for name, nodes in rig.listed(folder).items():
+        assert sum(rig.path(node, name).exists() for node in nodes) >= 2, name
+    assert len(rig.client.result("job").to_arrow()) == 9000
+
+
+def test_repair_does_not_list_a_copy_whose_disk_was_replaced_meanwhile(start_rig):
+    # Time to replace the disk before its node lists the copy itself.
+    rig = start_rig(2, maintenance_seconds=2)
+    rig.client.ingest("cards", rig.points(10))
+    (name,) = rig.listed()
+    rig.arm("repair.after_copy")
+    replace_disk(rig, "node1")
+    held = rig.caught("repair.after_copy")
+    replace_disk(rig, "node1")
+    before = rig.etcd.get(keys.COPIES + name)
+    rig.arm("repair.before_copy")
+    held.unlink()
+    rig.caught("repair.before_copy")
+    assert rig.etcd.get(keys.COPIES + name) == before
+
+
+@contextlib.contextmanager
+def more_stores(rig, count: int):
+    """Yields a function that has one of `count` real stores, in this process, join the members anew."""
+    allow_many_connections()
+    secrets, servers = rig.config.secrets, {}
+    certificate, key = secrets.identity()
+    with Session(rig.etcd, 600) as session, contextlib.ExitStack() as running:
+
+        def join(name: str) -> None:
+            place = {"host": name, "endpoint": f"127.0.0.1:{servers[name].port}", "dir": "", "config": ""}
+            rig.etcd.delete(membership.NODES + name)
+            rig.etcd.put(
+                membership.NODES + name, place | {"pid": os.getpid(), "cores": 1, "memory": 1}, session.id
+            )
+
+        for name in (f"store{number}" for number in range(count)):
+            (rig.folder / name).mkdir()
+            servers[name] = _native.StoreServer(
+                str(rig.folder / name),
+                listen="127.0.0.1:0",
+                node=name,
+                cluster=rig.config.settings.id,
+                write_token=secrets.token,
+                read_token=secrets.read_token,
+                ca_pem=secrets.authority,
+                cert_pem=certificate,
+                key_pem=key,
+                threads=1,
+            )
+            running.callback(servers[name].stop)
+            servers[name].set_serving(True)
+            join(name)
+        yield join
+
+
+def test_an_ingest_onto_a_thousand_nodes_notices_that_the_last_one_lost_its_disk(start_rig, monkeypatch):
+    rig, victims = start_rig(2, maintenance_seconds=1000), []
+    with more_stores(rig, 1000) as join:
+
+        def replace_a_disk(failpoint: str) -> None:
+            if failpoint == "ingest.before_record" and not victims:
+                files = rig.folder.glob("store*/files/*/*")
+                first_stored = {}
+                for path in sorted(files, key=lambda path: path.stat().st_mtime_ns):
+                    first_stored.setdefault(path.parents[2].name, []).append(path)
+                assert len(first_stored) == 1000
+                victim, paths = first_stored.popitem()
+                for path in paths:
+                    path.unlink()
+                join(victim)
+                victims.append(victim)
+
+        monkeypatch.setattr(ingest, "_native", SimpleNamespace(failpoint=replace_a_disk))
+        batch = rig.client.ingest("cards", rig.points(1002 * SHARD_ROWS_MIN, dim=1))
+    files = Manifest.decode(rig.etcd.get(keys.manifest(batch.folder)).value).files
+    theirs = [file.path(batch.folder) for file in files if victims[0] in file.nodes]
+    assert theirs and all((rig.folder / victims[0] / "files" / name).exists() for name in theirs)
