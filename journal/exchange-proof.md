@@ -12,7 +12,8 @@ A change to this code once lost a neighbour ([bug-lost-neighbour](bug-lost-neigh
 `d(a, b)` is the true distance, and `δ(a, b)` the square root of the contract's sum. They differ by a factor of at most `1 ± ε`, where `ε = 2⁻⁴⁰`; differences of float32 values neither overflow nor underflow when squared in float64.
 `U` is `ROUND_UP`, `1 + 10⁻⁹`, which is about `1 + 1,100 ε`. Equal vectors share a segment and count as one point, their first copy, so `d > 0` across a border.
 
-A point `x` of region A *needs* a point `y` of region B if `d(x, y) ≤ r(x)`, its radius after the home search. The exchange is exact if every need is met, and met once: a need that is met twice
+A point `x` of region A *needs* a point `y` of region B if `d(x, y) ≤ r(x)`, its radius after the home search. A point whose radius is `FINAL` needs none.
+The exchange is exact if every need that the shrunken radius still has is met, and none is met twice: a need that is met twice
 would enter a list twice, and would shrink a radius by counting one point as two. A need can be met in two places.
 
 - **Forward,** at B: `x` was sent, and `rank(x) ≤ rank(y)`.
@@ -59,8 +60,9 @@ is searched for again, in the whole index and by rank, which gives the same pair
 | S1 | The two regions of a border see opposite sides, in every attempt of every task that reads a rank: `match`, `measure`, `answer` and `join`. | Two thin sides lose every shallow pair in silence. Two full sides list each twice. |
 | S2 | Sketches of rank zero search the whole index, on both sides. | Nobody finds them in reverse, so they would lose their sent neighbours. |
 | S3 | The thinned index lacks all the copies of a sent vector, and keeps all those of the others. Its matches are told as positions in the whole index. | A second copy would stand in for a first that was sent, and the pair would be found twice. |
-| S4 | The thinned index belongs to one segment and one border. | A point that went only to a third region would be missed. |
+| S4 | The thinned index belongs to one segment and one border. Its positions are merged with the whole index's in the order of the block, and the tally of crowds is sized by the whole index. | A point that went only to a third region would be missed. Another order or size would give other shortlists. |
 | S5 | Whether a sketch is searched for in the thinned index or in the whole one follows from the task's inputs as they were sent. | The cap on candidates is counted before the ranks are, so the two can give different bytes. A redone `match` has only the survivors in hand, and a choice by their number would differ from the first attempt's. |
+| S6 | Only the join may be thinned. A point that overflows takes its k nearest, and so its horizon, from the whole index, and the ranks are applied afterwards, as now. | Nothing is lost, but `Finding::has_nearest` is proved only for that order. |
 
 S5 costs no neighbour, but fails the job when a redone task writes other bytes.
 
@@ -126,9 +128,11 @@ The check that a redone task writes the same bytes then guards the helpers too. 
 | L1 | Entries whose centres are equal stay apart, each with its own radius, rank and position, and each counts towards the cap. | An `Index` takes equal vectors for copies, and matches only the first, by the first one's radius. |
 | L2 | `E` covers the centres as the helper decodes them, after any rotation or rounding to float32. | The triangle inequality is about the vectors that are compared. |
 | L3 | The cap is counted before the ranks are applied. | The helper could keep a list where `match` overflows. That is exact, but other bytes. |
-| L4 | A mark is not an empty list, and a hand-back says how many sketches it covers. The owner sifts only once it has all of a block. | A missing hand-back would read as "no candidates". This is the one mistake here that loses a neighbour. |
-| L5 | The copy names the index and the radii that it was made from, by their checksums. | Positions mean nothing in another index. A rebuilt index has the same bytes, so the copy outlives its owner. |
-| L6 | A region of several segments has a copy for each, and a sketch is dropped only if it is dropped in all. | |
+| L4 | A mark is not an empty list, and a hand-back says how many sketches it covers. The owner sifts only once it has all of a block. | A missing hand-back would read as "no candidates". That loses a neighbour, and nothing would show it. |
+| L5 | The copy names the index and the radii that it was made from, by their checksums. A helper takes the rules and the ranks from the owner's own files. | Positions mean nothing in another index. A rebuilt index has the same bytes, so the copy outlives its owner. With other ranks, a helper would drop pairs that nobody else finds. |
+| L6 | A region of several segments has a copy for each, and a sketch is dropped only if it is dropped in all. A mark is for one segment. | A sketch would lose its neighbours in the other segments. |
+| L7 | The helper fits each patch's frame to the centres. It may keep the owner's order and axes, but not its radii or extents. | The search's margins hold only for vectors inside their frame, and a centre may lie `E` outside it. The join then loses matches in silence. |
+| L8 | Sifting tests the ranks itself, and takes positions that ascend, without repeats, and are first copies. | `Receiver::filter` takes *stored* candidates as already ranked, and in the order given. Through that path a pair that the helper did not drop would be listed twice, and the helper's order would give other bytes. |
 
 ### The other design
 
@@ -141,13 +145,44 @@ one exact distance for each position handed back, and one more step before the s
 A lost region needs its radii again before it can `match`, so its home search must be divided too. For an entry `x`, let `D` be the k-th least `δ(c(x), c(y))` over the other entries, or infinity if there are fewer.
 The helper hands back every other entry with `δ(c(x), c(y)) ≤ (D + 4E) · U`, or a mark if they are too many.
 
-**Theorem 3.** Those entries and `x`'s own copies hold the whole list of every copy of `x`, ties included.
+**Theorem 3.** The copies of those entries and of `x` itself hold the whole list of every copy of `x`, ties included.
 
 *Proof.* There are k other points whose centres lie within `D` of `c(x)`, and so which lie within `D + 2E` of `x`, but for rounding. Repeats only add to them. So no listed point is farther than that, and its centre is within `D + 4E` of `c(x)`.
 Four distances are rounded on the way, and `U` covers them. ∎
 
 The owner ranks them by the contract, and so writes the lists of `search`. With an error for each entry the bound is tighter: let `T` be the k-th least `δ(c(x), c(y)) + e(y)`, and keep `y` if `δ(c(x), c(y)) ≤ (T + 2 e(x) + e(y)) · U`.
 The proof is the same. Near-duplicates overflow, since they lie well within `E` of each other, and so stay with the owner.
+
+## What the second reading found
+
+Someone who had not written this entry read it against the code, with repeats, segments, hubs, overflow, `Extent::Nearest`, `FINAL` and infinite radii, the direct exchange and redone tasks.
+**The theorems stand. The conditions were incomplete,** and S6, L7 and L8 are new, as are parts of S4, L5 and L6.
+
+- **L7 was missing, and loses neighbours.** The cheapest way to index a copy is `Index::restore` with the owner's skeleton, and nothing here forbade it.
+- **L8 was missing.** "Gives the positions to `Receiver::filter`" reads as the path for stored candidates, which tests no rank.
+- **L4 was called the one mistake that loses a neighbour.** Breaking L1, L2, L5, L6 or L7 does too.
+- **Not every need is met.** The later passes drop those beyond a shrunken radius, so the terms now say which must be.
+- **Part 1 needs less than it says.** A sketch of rank zero looks at no rank, and all of one sender's other sketches have the same rank. So a receiver needs just one set for each border: the points that outrank those.
+- **A cliff hides in the corollary.** A sketch beside a dense group that was sent overflows today, and is soon abandoned. If sent points were only filtered out after their distances were taken, and did not count towards the cap, it would measure the whole group.
+
+[A property test](exchange-proof.patch) ran Lemma 2 and Theorem 3 on the real `Index::join` and `Grid`, in 1 to 40 dimensions and at scales from 10⁻³⁰ to 10²⁰. Half of its points lie in corners of cells,
+and each sketch is in line with an entry and its centre, with that entry on the very edge of its ball. In half of the cases `E` is the true error, since the grid's units leave slack that would hide a missing margin.
+
+| Variant | Cases that fail, of 3,000 |
+|---|---|
+| **Lemma 2 as proved,** with `E` or with each entry's error | **0** |
+| 0.99 `E` | 1,290 |
+| `R` not widened; entries' radii not widened; `g` not widened | 306; 320; 2,678 |
+| `e + E` without `U` | 153 |
+| Equal centres in one `Index` (L1) | 1,202 |
+| The owner's frames (L7) | 227 |
+| **Theorem 3 as proved,** in either form | **0** |
+| `3E`; `2E` | 5; 31 |
+| 1.9 `e(x)` in the tighter form | 2 |
+| Without `U` | 0 |
+
+So the test does not reach the last margin, which rests on the proof alone. At first it did not catch `e + E` without `U` either: that takes an error which is far longer than both the radius and `E`.
+Theorem 2 has no code yet, and was only read.
 
 ## What is not proved
 
