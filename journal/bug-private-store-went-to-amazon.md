@@ -32,7 +32,8 @@ Some releases of deltalake copy options that are named like variables into the p
 |---|---|---|
 | A host with an underscore, as Docker Compose names a service | Refused, though files and Delta had been read at `08b52fe`. | Used. |
 | `AWS_IGNORE_CONFIGURED_ENDPOINT_URLS` beside a variable | obstore used the variable, but Amazon was asked for the region. | The variable counts. |
-| An empty variable | A panic in obstore. | Refused, since a script that lost its value did not mean Amazon. |
+| An empty `AWS_PROFILE` | Refused as a missing profile, though it had worked before boto3 was asked. | Unset. boto3 is told to read only the variables that hold a name. |
+| An empty variable for the endpoint | A panic in obstore. | Refused, since a script that lost its value did not mean Amazon. |
 | An empty `AWS_CA_BUNDLE` or `REQUESTS_CA_BUNDLE` | Refused, for a client that sends nothing. | Ignored. |
 | `endpoint_url` under the profile's `s3` entry, for the AWS CLI's endpoint plugin | Signed requests went to Amazon, as boto3's own do. | Used, after the standard settings. |
 

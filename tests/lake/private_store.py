@@ -35,6 +35,10 @@ SETTINGS = {
         f"[default]\nregion = {REGION}\nendpoint_url = {NOWHERE}",
     ),
     "profile": ({"AWS_PROFILE": "bank"}, f"[profile bank]\n{PROFILE}endpoint_url = {{}}"),
+    "an empty AWS_PROFILE": (
+        {"AWS_PROFILE": "", "AWS_DEFAULT_PROFILE": ""},
+        f"[default]\n{PROFILE}endpoint_url = {{}}",
+    ),
     "services": (
         {"AWS_ENDPOINT_URL_STS": NOWHERE},
         f"[default]\n{PROFILE}endpoint_url = {NOWHERE}\nservices = own\n[services own]\ns3 =\n  endpoint_url = {{}}",

@@ -67,10 +67,14 @@ def _session() -> Iterator[boto3.Session]:
     """A session over the present settings. If they are faulty the block is refused, as they may name a server."""
     import boto3
     from botocore.exceptions import BotoCoreError
+    from botocore.session import Session
 
+    # boto3 would take an empty variable for a profile's name.
+    named = [name for name in ("AWS_DEFAULT_PROFILE", "AWS_PROFILE") if os.environ.get(name)]
     try:
+        settings = Session(session_vars={"profile": (None, named, None, None)})
         # Every other client of AWS reads this variable, but boto3 reads only AWS_DEFAULT_REGION.
-        yield boto3.Session(region_name=os.environ.get("AWS_REGION") or None)
+        yield boto3.Session(botocore_session=settings, region_name=os.environ.get("AWS_REGION") or None)
     except (BotoCoreError, ValueError) as error:
         raise InputError(f"cannot use the AWS settings: {' '.join(str(error).split())}") from None
 
