@@ -82,6 +82,11 @@ A batch is known by a digest of its rows as they are read, and this change reads
 For the same reason, a job on Ray whose ids were found under another spelling has another key than it had.
 All three were run against a cluster that 08b52fe had stored.
 
+## Lists of rows
+
+A list of pandas series or of namedtuples went to `np.asarray`, which drops the names, so such queries were still matched by position. A list of dicts was refused for its shape.
+All three now become an Arrow table first, and their rows are lined up by the function that lines up queries. `Table.from_pylist` was not used, since it takes the first row's keys and passes over any others.
+
 ## The order of files
 
 | Option | Outcome |

@@ -73,6 +73,26 @@ took 1.0, 7.4 and 64 s. Bounding the ties by the k lowest ids first made that 0.
   where float32 took 2.5, 3.8 and 4.5 s. The peaks beside input and result were 513, 151 and 114 MiB. The time grows with the count of blocks. Blocks cut in space would mend that in few dimensions.
 - **Queries that lie a billion times the points' spread away from them all** tie under any rounding, and end in the tree. This was not timed.
 
+## Scores beyond float32's range
+
+Scores are computed from the stored float32 distances. At a scale of 1e-50 those are all zero, and at 1e45 all infinite, so the top outlier was whichever had the lowest id.
+
+| Option | Outcome |
+|---|---|
+| Refuse all such points | Simple, but the default score is well defined there. |
+| Store scaled distances, and scale them back | The digest is made from the stored rows, and the scale is not known until the search has ended. |
+| **Search again on points scaled by a power of two, and take only the scores** | Chosen. The default score is made of ratios and of ranks by leading bits, so it is the same to the bit. Ordinary data pays one pass over its k-distances. |
+
+A stored zero may be true, so such a row is compared with its last neighbour. If the second search gives other lists, float64 itself lost the squares, and the job is refused.
+So is `k-distance`, which is a float32 distance, and `lof` at the large end, since its guard of 1e-10 does not scale. At the small end that guard makes every factor 1, as in scikit-learn.
+Values that float32 holds keep the scores that a file or a cluster gives them.
+
+## Verifying it
+
+`kestrel verify` rounded every file, and so called a right result wrong. The report now says when the values were not rounded, and earlier reports rightly lack that.
+Accepting either reading for every result was the other option, but it would pass a search that had rounded by mistake. Only a result without a report gets both.
+Three parts of the brute force had assumed float32: its filter by matrix product overflowed, as did its norms for cosine, and it took a distance of zero for a tie that ids decide.
+
 ## How we know
 
 `tests/local/test_float64.py` compares every row with brute force over eleven shapes. With a tenth of the margin planted, four of them fail at the default twenty examples each.

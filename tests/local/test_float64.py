@@ -247,7 +247,7 @@ def test_a_shift_that_keeps_every_distance_keeps_the_whole_result(scores, option
     options = options | {"scores": scores, "ids": random.permutation(3000), "keep": {"row": np.arange(3000)}}
     found, expected = (kestrel.knn(points, **options) for points in (narrow + np.float64(2**40), narrow))
     assert found.to_arrow() == expected.to_arrow()
-    assert found.report.keys() == expected.report.keys()
+    assert found.report.keys() == expected.report.keys() | {"precision"}
     for key in "digest", "points", "k", "duplicate_groups":
         assert found.report.get(key) == expected.report.get(key)
     assert not scores or found.outliers(50) == expected.outliers(50)

@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from kestrel.api.rescoring import rescored
 from kestrel.core import units
 from kestrel.core.options import JobOptions, whole_number
 from kestrel.errors import InputError
@@ -44,8 +45,9 @@ def knn(
     ----------
     points : array of shape (n, dim), Arrow table, path, or list of paths
         Of 1 to 4,096 dimensions, in any type of float or integer. A table is anything that offers an Arrow
-        stream, such as a pandas or Polars frame. It has a column of lists, or else a column for each feature,
-        and may have a column of ids. Paths name Parquet, .npy, .fvecs or .fbin files, or folders of them.
+        stream, such as a pandas or Polars frame, or a list of dicts, namedtuples or pandas series.
+        It has a column of lists, or else a column for each feature, and may have a column of ids.
+        Paths name Parquet, .npy, .fvecs or .fbin files, or folders of them.
     k : int
         From 1 to 1,000.
     queries : as `points`, optional
@@ -108,22 +110,26 @@ def knn(
             inputs.opened(*given, metric=metric, **reading, **more)
         )
         if queries is None:
-            source, kept, *_ = opened(points, ids, keep=keep)
+            base = opened(points, ids, keep=keep)
+            kept = base.kept
         else:
             asked = opened(queries, query_ids, keep=keep)
             # A column that the queries keep is none of their features, and so none of the points' either.
             base = opened(points, ids, leave_out=keep if asked.features else ())
-            source = base.points
             queries, kept, *_ = asked.matched_to(base.features, "`points`", "`queries`")
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
+        source = base.points
         if options.scores:
-            # Scores are computed from the stored rows.
-            report = local.run_job(source, folder, options, queries=queries, **resources)
-            found = gather(_batches(folder), _typed(_ids(source), source.id_type), report)
+            found = _search_and_score(source, queries, options, resources)
+            if metric == "euclidean" and found.report.get("precision") == "float64":
+                search = lambda scaled: _search_and_score(
+                    inputs.from_memory(scaled, found.ids), None, options, resources
+                )
+                found = rescored(found, base.matrix, search)
             if include_self:
                 room = lambda matrix: np.pad(matrix, [(0, 0), (1, 0)])
                 found = replace(found, neighbors=room(found.neighbors), distances=room(found.distances))
         else:
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="kestrel-")))
             found = _search_into_arrays(source, queries, folder, options, int(bool(include_self)), resources)
         if kept:
             columns = pa.concat_tables(map(joinable, kept.pieces())).drop_columns("id")
@@ -139,6 +145,13 @@ def knn(
     )
     unlisted = (found.neighbors[:, 1:], found.distances[:, 1:]) if k == 1 and options.scores else None
     return replace(found, neighbors=neighbors, distances=distances, includes_self=True, _unlisted=unlisted)
+
+
+def _search_and_score(points, queries, options: JobOptions, resources: dict) -> Neighbors:
+    """Scores are computed from the stored rows."""
+    with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
+        report = local.run_job(points, Path(folder), options, queries=queries, **resources)
+        return gather(_batches(Path(folder)), _typed(_ids(points), points.id_type), report)
 
 
 def _search_into_arrays(

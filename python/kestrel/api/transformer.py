@@ -16,7 +16,7 @@ except ModuleNotFoundError as error:
 from kestrel import _native
 from kestrel.core.options import METRICS
 from kestrel.errors import InputError
-from kestrel.io import columns, inputs
+from kestrel.io import columns, inputs, named_rows
 
 Mode = Literal["distance", "connectivity"]
 
@@ -87,6 +87,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         _check_count(self.n_neighbors)
         if self.metric not in METRICS:
             raise InputError(f"metric is {self.metric!r}: choose {' or '.join(METRICS)}")
+        X = named_rows.as_table(X)
         _refuse_ids(X)
         self._fit_X = self._validated(X, copy=True)
         self.effective_metric_ = self.metric
@@ -107,7 +108,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         check_is_fitted(self)
         k = _check_count(self.n_neighbors if n_neighbors is None else n_neighbors)
         is_own = X is None
-        queries = self._fit_X if is_own else self._validated(X, reset=False)
+        queries = self._fit_X if is_own else self._validated(named_rows.as_table(X), reset=False)
         if k + is_own > self.n_samples_fit_:
             raise InputError(
                 f"{k + is_own} neighbours are needed, counting each point itself, but n_samples = "
@@ -136,7 +137,7 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         """`X` as a matrix of its own type, so that an integer which float64 would change is seen, and refused."""
         matrix = validate_data(self, X, dtype="numeric", **options)
         # A frame of mixed types has become float64 by now, so its columns of integers are checked by themselves.
-        for name, dtype in zip(getattr(X, "columns", ()), getattr(X, "dtypes", ()), strict=False):
+        for name, dtype in _typed_columns(X):
             if "int64" in str(dtype).lower():
                 inputs.to_arrays(np.asarray(X[name]).reshape(len(matrix), -1), may_round=self.round_float64)
         return matrix
@@ -169,9 +170,16 @@ class KNeighborsTransformer(ClassNamePrefixFeaturesOutMixin, TransformerMixin, B
         return tags
 
 
+def _typed_columns(X) -> list[tuple]:
+    """The name and the type of each column of a frame or an Arrow table."""
+    if hasattr(X, "column_names"):
+        return [(field.name, field.type) for field in X.schema]
+    return list(zip(getattr(X, "columns", ()), getattr(X, "dtypes", ()), strict=False))
+
+
 def _refuse_ids(X) -> None:
     """Floats under a name such as `card_id` pass, since an encoder earlier in a pipeline leaves its columns' names."""
-    typed = list(zip(map(str, getattr(X, "columns", ())), getattr(X, "dtypes", ()), strict=False))
+    typed = [(str(name), dtype) for name, dtype in _typed_columns(X)]
     floats = {name for name, dtype in typed if "int" not in str(dtype).lower()}
     names = [
         name

@@ -137,6 +137,8 @@ def _print_verdict(verdict, quick: bool) -> None:
         f"not checked, with --quick: that {links}" if quick else links,
         f"{verdict.rows_compared:,} rows equal brute force{top}",
     ]
+    if verdict.is_rounded:
+        lines.append("the lists are those of the input rounded to float32, and not of its own values")
     if verdict.kept:
         lines.append(f"every row has the input's {', '.join(verdict.kept)}")
     if verdict.kept_unchecked:

@@ -8,7 +8,7 @@ import numpy as np
 
 from kestrel._native import Input
 from kestrel.errors import InputError
-from kestrel.io import columns
+from kestrel.io import columns, named_rows
 from kestrel.io.lake import copies
 from kestrel.io.source import Reading, Source, keeps_any, open_files
 
@@ -28,7 +28,7 @@ def opened(
     keep=(),
     leave_out=(),
 ) -> Iterator[Source]:
-    """`points` is a path, URL or glob, a list of them, a matrix, or a table that speaks Arrow.
+    """`points` is a path, URL or glob, a list of them, a matrix, a table that speaks Arrow, or a list of rows with names.
 
     `keep` names columns of files or of a table. Beside a matrix, it is a table or a mapping of the columns themselves.
     `leave_out` names further columns that are no features, if a table has them.
@@ -57,10 +57,15 @@ def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
     id_column, vector_column = options["id_column"], options["vector_column"]
     if isinstance(points, np.ndarray) and points.dtype.names and points.ndim == 1:
         points = _table_of_fields(points)
+    points = named_rows.as_table(points)
+
+    def matrix() -> np.ndarray:
+        return to_arrays(points, ids, id_column, vector_column, options["round_float64"])[0]
+
     if not _is_arrow(points) and isinstance(keep, list | tuple):
         if keep:
             raise InputError("a matrix has no columns to name; give `keep` as a table, or a dict of arrays")
-        return Source(from_memory(points, ids, **options))
+        return Source(from_memory(points, ids, **options), matrix=matrix)
     import pyarrow as pa
 
     from kestrel.io.kept import KeptColumns, is_key
@@ -86,11 +91,11 @@ def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
     else:
         table = _with_indexes(pa.table(keep)) if hasattr(keep, "iloc") else pa.table(keep)
         keep, own_id = table.column_names, id_column
-    points = from_memory(points, ids, **options)
+    source = from_memory(points, ids, **options)
     if not has_own_ids and id_column == "id" and "id" in keep and own_id in table.column_names:
-        _refuse_other_ids(points, table[own_id])
+        _refuse_other_ids(source, table[own_id])
     kept = (
-        KeptColumns.of_table(points, table, id_column, keep, has_key)
+        KeptColumns.of_table(source, table, id_column, keep, has_key)
         if has_key or keeps_any(keep, id_column)
         else None
     )
@@ -99,7 +104,7 @@ def _in_memory(points, ids, keep, options: dict, leave_out=()) -> Source:
     def with_features(names: tuple[str, ...]) -> Source:
         return _in_memory(table, given_ids, keep, options | {"vector_column": names})
 
-    return Source(points, kept, is_numbered, lambda: was_numbered, features, with_features)
+    return Source(source, kept, is_numbered, lambda: was_numbered, features, with_features, matrix=matrix)
 
 
 def _holds_vectors(field) -> bool:

@@ -11,6 +11,8 @@ from kestrel.io.lake import listing, store
 from kestrel.io.lake.contents import Contents
 
 if TYPE_CHECKING:
+    import numpy as np
+
     from kestrel.io.kept import KeptColumns
 
 
@@ -40,6 +42,8 @@ class Source(NamedTuple):
     with_features: "Callable[[tuple[str, ...]], Source] | None" = None
     #: The number from which its rows are numbered, if they are.
     first_id: int = 0
+    #: Gives its vectors, if they are in memory.
+    matrix: "Callable[[], np.ndarray] | None" = None
 
     def matched_to(self, features: Sequence[str], knower: str, owner: str) -> "Source":
         """The same input, with its features in the order that `knower` has. See `columns.in_order_of`."""

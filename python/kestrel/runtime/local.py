@@ -42,6 +42,7 @@ def run_job(
     `observe` is given `{"planned": plan}` once, and `{"progress": {round, stage, done, tasks}}` often.
     In between, `{"searched": {task, percent}}` says how far a long task of that stage has got.
     A float64 matrix in memory is searched with its own values, unless it was opened for rounding.
+    If float32 would have changed any, the report's `precision` says "float64".
     Raises `InputError` if an input's files have changed since it was opened.
     """
     threads = _native.usable_cores() if threads is None else whole_number("threads", threads)
@@ -53,6 +54,7 @@ def run_job(
         raise InputError(
             f"memory is {units.format_bytes(memory)}: allow {units.format_bytes(MEMORY_MIN)} or more"
         )
+    given = points, queries
     points, queries = points.unrounded(), queries and queries.unrounded()
     id_type = points.id_type if queries is None else joint_id_type(points, queries, options)
     settings = dataclasses.asdict(options) | {
@@ -65,6 +67,8 @@ def run_job(
     tell = lambda event: observe(json.loads(event))
     report = _native.run_local(points, json.dumps(settings), folder, tell, queries, arrays)
     report = json.loads(report) | {"id_type": id_type}
+    if (points, queries) != given:
+        report["precision"] = "float64"
     if arrays is None and id_type != ENGINE_ID_TYPE:
         files = list(folder.glob("*.parquet"))
         list(in_parallel(lambda file: _native.cast_ids_in_place(file, id_type), files, threads))

@@ -36,4 +36,6 @@ def neighbors(
 def unit_vectors(vectors: np.ndarray) -> np.ndarray:
     """Each row divided by its norm in float64, and rounded to float32. The squares are summed in index order."""
     wide = vectors.astype(np.float64)
+    # A power of two changes no direction, and keeps the squares of any float64 within its range.
+    wide = np.ldexp(wide, -np.frexp(np.abs(wide).max(axis=1, keepdims=True))[1])
     return (wide / np.sqrt(np.cumsum(wide**2, axis=1)[:, -1:])).astype(np.float32)

@@ -53,6 +53,8 @@ class Verdict:
     kept: Sequence[str] = ()
     #: The same, if there were no input files to compare them with.
     kept_unchecked: Sequence[str] = ()
+    #: Whether the lists are right only for the input rounded to float32, where no report says that it was.
+    is_rounded: bool = False
 
     @property
     def share_missed(self) -> float:

@@ -134,6 +134,8 @@ class _Prepared:
 
     piece: _RowGroups | _MatrixRows
     metric: str
+    #: Whether the search took its values as float32.
+    is_rounded: bool
 
     @property
     def rows(self) -> int:
@@ -141,18 +143,35 @@ class _Prepared:
 
     def batches(self) -> Iterator[pa.RecordBatch]:
         for batch in self.piece.batches():
-            if batch.num_columns > 2:
-                features = [
-                    column.to_numpy(zero_copy_only=False).astype(np.float32) for column in batch.columns[1:]
-                ]
-                batch = _batch(batch.column(0), np.column_stack(features))
-            if self.metric == "cosine":
-                batch = _batch(batch.column(0), unit_vectors(vectors_of(batch)))
-            yield batch
+            parts = _values(batch)
+            kind = np.float32 if self.is_rounded else np.result_type(np.float32, *parts)
+            matrix = np.hstack(parts, dtype=kind, casting="unsafe")
+            yield _batch(batch.column(0), unit_vectors(matrix) if self.metric == "cosine" else matrix)
+
+
+def _values(batch: pa.RecordBatch) -> list[np.ndarray]:
+    """The vectors as one matrix, or as one for each feature's column, in the types that the file has."""
+    if batch.num_columns == 2:
+        return [vectors_of(batch)]
+    return [column.to_numpy(zero_copy_only=False)[:, None] for column in batch.columns[1:]]
+
+
+def _can_be_rounded(pieces: list[Piece]) -> bool:
+    """Whether rounding to float32 would change some value, and leave all of them finite."""
+    is_changed = False
+    for part in (
+        part for piece in pieces if piece.rows for batch in piece.batches() for part in _values(batch)
+    ):
+        with np.errstate(over="ignore"):
+            rounded = part.astype(np.float32)
+        if not np.isfinite(rounded).all():
+            return False
+        is_changed |= not np.array_equal(rounded, part)
+    return is_changed
 
 
 def _batch(ids, matrix: np.ndarray) -> pa.RecordBatch:
-    values = np.ascontiguousarray(matrix, np.float32).reshape(-1)
+    values = np.ascontiguousarray(matrix, matrix.dtype.newbyteorder("=")).reshape(-1)
     return pa.record_batch({"id": ids, "vector": pa.FixedSizeListArray.from_arrays(values, matrix.shape[1])})
 
 
@@ -168,7 +187,7 @@ def check_folder(
     """Without `k`, the lists' own length is taken for it, unless `out` has a report.
 
     Only a report says what the digest is and how scores were computed, so without one neither is checked,
-    and distances are taken to be Euclidean.
+    and distances are taken to be Euclidean. The lists may then be those of the input's own values, or of rounded ones.
     """
     files = local_files(inputs), local_files(queries)
     report = _report(out)
@@ -203,8 +222,23 @@ def check_folder(
     for pieces in (points, asked):
         _refuse_repeated_keys(pieces)
     rows = asked or points
-    points, asked = ([_Prepared(piece, claims.metric) for piece in pieces] for pieces in (points, asked))
-    verdict = check(points, results, claims, effort, spread_on_threads, asked)
+
+    def check_lists(is_rounded: bool) -> Verdict:
+        searched, asking = (
+            [_Prepared(piece, claims.metric, is_rounded) for piece in pieces] for pieces in (points, asked)
+        )
+        return check(searched, results, claims, effort, spread_on_threads, asking)
+
+    try:
+        verdict = check_lists(bool(report) and report.get("precision") != "float64")
+    except WrongResultError as fault:
+        if report or not _can_be_rounded(points + asked):
+            raise
+        try:
+            verdict = dataclasses.replace(check_lists(True), is_rounded=True)
+        except WrongResultError as other:
+            also = f"; if the input was rounded to float32, {other}" * (str(other) != str(fault))
+            raise WrongResultError(f"{fault}{also}") from None
     if names := _kept_sources(rows, columns[0], _other_columns(out), report):
         sides = (rows, list(names.values())), (results, list(names))
         check_kept(*([_KeptValues(piece, own) for piece in pieces] for pieces, own in sides), list(names))

@@ -9,6 +9,8 @@ import numpy as np
 _TILE_PAIRS = 1 << 19
 # Bounds the coordinates that are gathered for exact distances.
 _VALUES_AT_ONCE = 1 << 21
+# Squares of coordinates up to this add up without overflow, in any dimension.
+_COORDINATE_MAX = 1e150
 
 
 class Queries(NamedTuple):
@@ -34,8 +36,9 @@ class Pairs(NamedTuple):
 def squared_distances(a: np.ndarray, b: np.ndarray) -> np.ndarray:
     """Row by row, in float64 and in index order. NumPy fuses nothing across operations."""
     total = np.zeros(len(a))
-    for column in ((a.astype(np.float64) - b.astype(np.float64)) ** 2).T:
-        total += column
+    with np.errstate(over="ignore"):
+        for column in ((a.astype(np.float64) - b.astype(np.float64)) ** 2).T:
+            total += column
     return total
 
 
@@ -63,7 +66,9 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
     """
     # In a group of equal points every distance ties at zero, and only ids decide. A cosine distance also rounds to
     # zero between unit vectors within 2⁻⁷⁴ of each other, and among those a higher id that was left out goes unseen.
-    id_limit = np.where(queries.last_distance == 0, queries.highest_neighbor, np.iinfo(np.uint64).max)
+    # Between float64 points, a distance of zero may stand for any that is too small for float32.
+    is_tied = (queries.last_distance == 0) & (np.result_type(queries.vectors, vectors) != np.float64)
+    id_limit = np.where(is_tied, queries.highest_neighbor, np.iinfo(np.uint64).max)
     best = nearest([], k)
     for query, point in _within_claims(queries, vectors):
         wanted = ids[point] <= id_limit[query]
@@ -78,11 +83,14 @@ def scan(queries: Queries, ids: np.ndarray, vectors: np.ndarray, k: int) -> Pair
 def _within_claims(queries: Queries, vectors: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
     """Every pair of a query and a point within its claimed distance, and a few more, some at a time."""
     # |q|² - 2 q·x + |x|² is within (dim + 3) · 2⁻⁵² · (|q|² + |x|²) of the true squared distance, and
-    # the defined one is as near again. No float32 overflows or underflows when squared in float64.
+    # the defined one is as near again. What underflows is far less than the square of the least radius.
+    # Clipping averts overflow, and moves no points apart.
     shrink = 1 - (vectors.shape[1] + 8) * 2.0**-49
     with np.errstate(over="ignore"):
         radius = np.nextafter(queries.last_distance, np.float32(np.inf)).astype(np.float64)
-    q, x = queries.vectors.astype(np.float64), vectors.astype(np.float64)
+    q, x = (
+        each.astype(np.float64).clip(-_COORDINATE_MAX, _COORDINATE_MAX) for each in (queries.vectors, vectors)
+    )
     limit = (2 * radius if queries.metric == "cosine" else radius**2) - shrink * (q**2).sum(axis=1)
     columns = np.column_stack([-2 * q, np.ones(len(q))]).T.copy()
     rows = np.column_stack([x, shrink * (x**2).sum(axis=1)])

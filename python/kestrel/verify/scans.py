@@ -70,6 +70,8 @@ class Claims:
         scoring = report.get("scores")
         # Earlier versions had scorings of other names, and no groups. Their scores are not checked.
         is_checked = scoring in SCORINGS or "duplicate_groups" in report
+        # Nor are those of distances that were too large or too small for the lists to hold.
+        is_checked &= "scores_scaled_by_power_of_two" not in report
         return Claims(
             report["k"],
             report.get("digest"),
@@ -312,8 +314,8 @@ def _points(piece: Piece) -> Iterator[tuple[np.ndarray, np.ndarray]]:
 
 
 def vectors_of(batch: pa.RecordBatch) -> np.ndarray:
-    """The float32 matrix of a batch of the input."""
-    return _matrix(batch, 1, len(batch.column(1)[0])).astype(np.float32, copy=False)
+    """The matrix of a batch of the input, in the type that it has there."""
+    return _matrix(batch, 1, len(batch.column(1)[0]))
 
 
 def _ids(batch: pa.RecordBatch) -> np.ndarray:
