@@ -23,6 +23,10 @@ That ingest still exits with 7. The member is then replaced, the ingest is repea
 The other tests of that file need the damage to last, so they hold the comparison at the failpoint `etcd.before_compare`.
 
 `test_no_job_begins_on_a_member_that_has_missed_a_batch` failed once on a busy machine, and the new report was the first suspect. It failed alike before this change, given a pause of 4 s:
-a node that asked the damaged member reported the batch as an orphan, and `run` rightly refused before the vote that the test is about. Its nodes now do no maintenance.
+a node that asked the damaged member reported the batch as an orphan, and `run` refused before the vote that the test is about. Its nodes now do no maintenance.
+
+That refusal was first taken for right, and was a bug of its own. It exited with 4, which no script retries, and advised adopting or discarding an acknowledged batch.
+`orphans discard --last-copy` then wrote the tombstone on the damaged member, and a node deletes a folder on the word of the member that it asks.
+Both now have a second member confirm that the folder has no manifest, and otherwise exit with 7 (`completeness.confirm_orphan`, and `test_false_orphans.py`).
 
 **What stays.** Until it is replaced, the member can fail a command or hold up a job. Nothing is acknowledged or committed on its word alone. The user's own etcd is not compared or mended by Kestrel.

@@ -233,8 +233,10 @@ def _write_off(config, etcd, hosts: list[str]) -> None:
 
 def _discard(config, etcd, chosen: list, even_last: bool) -> None:
     """Discards all of them, or none."""
-    from kestrel.cluster.restore import orphans
+    from kestrel.cluster.restore import completeness, orphans
 
+    for orphan in chosen:
+        completeness.confirm_orphan(etcd, orphan.folder)
     losses = {orphan.folder: orphans.loss(config, etcd, orphan) for orphan in chosen}
     last = [f"{folder} is the last copy of {loss}" for folder, loss in losses.items() if loss]
     if last and not even_last:

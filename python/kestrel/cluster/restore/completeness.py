@@ -6,6 +6,7 @@ orphans. A job that ran before then could leave out a batch, or give an id other
 
 from kestrel.cluster.catalog import catalog, keys
 from kestrel.cluster.context import Context
+from kestrel.cluster.errors import Inconsistent
 from kestrel.cluster.etcd import Etcd, Get
 from kestrel.cluster.restore import orphans, twins, witness
 from kestrel.errors import ConflictError, DataLostError, NotFoundError, UnavailableError
@@ -15,6 +16,18 @@ class _Unheard(UnavailableError):
     """A silent host may hide an orphan."""
 
 
+def confirm_orphan(etcd: Etcd, folder: str) -> None:
+    """Raises `Inconsistent` if the other members of etcd account for the folder, and the one that answers has missed it.
+
+    Comes before the folder is discarded, or anyone is told to do that.
+    """
+    try:
+        catalog.confirm(etcd, folder, [Get(keys.manifest(folder), keys_only=True)], lambda found: not found)
+    except Inconsistent:
+        if not etcd.get(keys.manifest(folder)):  # Otherwise it has just been adopted.
+            raise
+
+
 def check_job_id(etcd: Etcd, job: str) -> None:
     """Raises if the id belongs to a committed result that the catalog has forgotten, or if that cannot be known."""
     gets = [Get(keys.UNHEARD, True), Get(keys.label("job-"), True), Get(keys.ORPHANS + "job-", True)]
@@ -22,6 +35,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
     labelled = {label.key.removeprefix(keys.LABELS): label.value for label in labels}
     for folder, label in labelled.items():
         if keys.result(job) in label["records"]:
+            confirm_orphan(etcd, folder)
             raise ConflictError(
                 f"job {job} committed before the catalog was restored, and might now have other rows: "
                 f"`kestrel orphans adopt {folder}`, or discard that, or choose another id"
@@ -32,6 +46,7 @@ def check_job_id(etcd: Etcd, job: str) -> None:
             "newer batches or results: start them, or if they are gone for good, `kestrel orphans write-off HOST...`"
         )
     if nameless := sorted(orphans.once_sealed(shares) - labelled.keys()):
+        confirm_orphan(etcd, nameless[0])
         raise ConflictError(
             f"the orphan {nameless[0]} has lost its label, and may be a result of job {job}: "
             "start every host, or `kestrel orphans discard` it"
@@ -51,6 +66,7 @@ def check_dataset(etcd: Etcd, dataset: str) -> None:
         and not twins.was_dropped(etcd, dataset, folder)
     ]
     if left_out:
+        confirm_orphan(etcd, left_out[0])
         raise ConflictError(
             f"a job would leave out the orphans of dataset {dataset} ({_few(left_out)}): "
             "`kestrel orphans adopt --all`, or discard them"
