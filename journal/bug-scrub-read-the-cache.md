@@ -35,6 +35,8 @@ So a file is read directly where `statx` promises that this works, as Linux 6.1 
 A copy that is bad on the disk and good in the cache is replaced from the other host, and not from the cache. That would help only if both copies decayed within one round.
 
 **Cost.** The scrub now really reads `scrub_mib_per_second` from each node's disk, and a sixteenth of that while a job or an ingest writes there. Nodes that share a disk add up.
+At first a small store was read whole in every pass: an idle node with 8.2 MB read 141 MB in 30 s. A round now lasts at least eight passes, and that node reads 17 MB.
+A store of 128 MiB or more is still read at the full rate. A file also costs at least 128 KiB of the budget, or a pass could make several direct reads of each of thousands of tiny files.
 
 ## Getting round
 

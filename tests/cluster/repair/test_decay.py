@@ -4,6 +4,7 @@ import mmap
 import os
 import time
 from pathlib import Path
+from string import ascii_lowercase
 
 import pytest
 from kestrel.cluster.catalog import keys
@@ -99,14 +100,24 @@ def test_the_scrub_gets_round_a_node_that_restarts_after_each_file(start_rig):
     rig.until(lambda: list(folder.glob("quarantine/*")))
 
 
-def one_pass(scrub: Scrub, paths: str) -> str:
-    """Each letter is a file, which takes the whole budget."""
-    return "".join(scrub.due(lambda: {path: (10, path) for path in paths}, 10))
+def one_pass(scrub: Scrub, paths: str, size: int = 1 << 20) -> str:
+    """Each letter is a file, which by default takes the whole budget."""
+    return "".join(scrub.due(lambda: {path: (size, path) for path in paths}, 1 << 20))
 
 
 def test_new_files_do_not_keep_a_round_from_ending(tmp_path):
     scrub = Scrub(tmp_path, lambda: 0.0)
-    assert [one_pass(scrub, paths) for paths in ("ab", "abc", "abcd", "abcde")] == ["a", "b", "a", "b"]
+    read = "".join(one_pass(scrub, ascii_lowercase[:count]) for count in range(2, 20))
+    assert read.startswith("abab")
+
+
+def test_a_small_store_is_not_read_again_in_every_pass(tmp_path):
+    scrub = Scrub(tmp_path, lambda: 0.0)
+    assert [one_pass(scrub, "ab", size=100) for _ in range(9)] == ["ab", *[""] * 7, "ab"]
+
+
+def test_a_pass_reads_only_a_few_files_however_small_they_are(tmp_path):
+    assert one_pass(Scrub(tmp_path, lambda: 0.0), ascii_lowercase, size=100) == "abcdefgh"
 
 
 def test_the_age_counts_from_the_oldest_file_and_then_from_the_start_of_the_last_whole_round(tmp_path):

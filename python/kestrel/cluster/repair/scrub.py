@@ -15,6 +15,10 @@ log = logging.getLogger(__name__)
 _BOOKMARK_FILE = "scrub"
 #: The bookmark is rewritten in place at this length, which needs no room on a full disk.
 _BOOKMARK_BYTES = 4096
+#: A round lasts at least so many passes, or a small store would be read from its disk in every one.
+_ROUND_PASSES_MIN = 8
+#: What the smallest file costs of the budget, since it too takes several reads of the disk.
+_FILE_COST_BYTES_MIN = 128 << 10
 
 _Item = TypeVar("_Item")
 
@@ -60,6 +64,7 @@ class Scrub(Generic[_Item]):
         #: The path, size and item of each file that this round has yet to read, the next one last.
         self._unread: list[tuple[str, int, _Item]] = []
         self._credit_bytes = 0.0
+        self._passes_to_next_round = 0
 
     def due(
         self, files: Callable[[], Mapping[str, tuple[int, _Item]]], budget_bytes: float
@@ -71,8 +76,10 @@ class Scrub(Generic[_Item]):
         """
         now = time.time()
         bookmark = self._bookmark or Bookmark(now - self._oldest_file_age(), now)
-        if budget_bytes:
+        self._passes_to_next_round -= 1
+        if budget_bytes and (self._unread or self._passes_to_next_round <= 0):
             if not self._unread:
+                self._passes_to_next_round = _ROUND_PASSES_MIN
                 bookmark = bookmark if bookmark.last_path else bookmark._replace(round_began=now)
                 ahead = ((path, *file) for path, file in files().items() if path > bookmark.last_path)
                 self._unread = sorted(ahead, key=lambda file: file[0], reverse=True)
@@ -82,7 +89,7 @@ class Scrub(Generic[_Item]):
                 path, size, item = self._unread[-1]
                 yield item
                 self._unread.pop()
-                self._credit_bytes -= size
+                self._credit_bytes -= max(size, _FILE_COST_BYTES_MIN)
                 bookmark = bookmark._replace(last_path=path)
             if not self._unread:
                 bookmark = Bookmark(covered_since=bookmark.round_began, round_began=bookmark.round_began)
