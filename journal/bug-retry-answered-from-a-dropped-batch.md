@@ -21,7 +21,11 @@ The transaction that queues the job requires that no such record was written sin
 **The nightly script** deletes the day's job before `run` if it has failed or was cancelled. To delete it on exit 4 would be shorter, but 4 also means a committed job with other options, or an orphan.
 A fresh start also takes in a feed that came late, which a retry would leave out.
 
-**Test.** `tests/cluster/jobs/test_retry.py`, and the last test of `test_nightly.py`. The promise check drops batches all the time, and holds each retry to the job's first batches,
+That alone was too little. With the job queued, running or committed, the same drop and the same repeat still wrote the wrong feed's report, with exit 0, and a feed is most often found wrong after its night.
+So the script keeps the listing of the batches beside the report, and deletes the job in any state if the listing has changed. It names the folders, which are never used twice.
+To delete the job at every run would be shorter, but a repeat for a failed backup would then compute it all again. The listing says nothing of a job that someone submits by hand under the day's id.
+
+**Test.** `tests/cluster/jobs/test_retry.py`, and the last two tests of `test_nightly.py`. The promise check drops batches all the time, and holds each retry to the job's first batches,
 so its client now always passes `--same-batches`. Its seeds draw what they drew.
 
 **What stays.** A job that is queued, running or committed is not retried, so the same command follows it or returns it, whatever has been dropped since. To leave the batch out, delete the job.

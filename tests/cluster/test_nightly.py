@@ -5,9 +5,11 @@ import re
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date, timedelta
 from pathlib import Path
 
+import pytest
 from kestrel.errors import ConflictError
 
 OPERATIONS = Path(__file__).parents[2] / "docs/operations.md"
@@ -46,11 +48,13 @@ def test_a_night_catches_up_on_what_failed_nights_left(rig):
         (feed := rig.folder / "feeds" / days_ago(age)).mkdir()
         rig.parquet(50, first_id).rename(feed / "part.parquet")
 
-    kept += [days_ago(2), days_ago(0)]
+    kept, submitted = [*kept, days_ago(2), days_ago(0)], set()
     for _ in range(2):  # It is safe to repeat.
         assert night(rig) == 0
         assert [batch.name for batch in rig.client.batches("cards")] == kept
         assert [job["id"] for job in rig.client.jobs()] == [days_ago(6), "1-trial", days_ago(0)]
+        submitted.add(rig.client.jobs()[-1]["submitted"])
+    assert len(submitted) == 1, "the repeat should have kept the day's job"
     assert rig.client.result(days_ago(0)).report["batches"] == kept
 
 
@@ -71,23 +75,54 @@ def test_a_feed_that_grew_after_its_ingest_fails_the_night_until_its_batch_is_dr
     assert night(rig) == ConflictError.exit_code
     assert (rig.folder / f"reports/{days_ago(0)}.csv").exists()
     rig.client.drop("cards", days_ago(3))
-    rig.client.delete(days_ago(0))
     assert night(rig) == 0
     assert rig.client.result(days_ago(0)).neighbors(60_000)
 
 
-def test_a_night_that_was_cancelled_for_a_wrong_feed_starts_afresh_on_the_mended_one(start_rig):
+@pytest.mark.parametrize("state", ["queued", "running", "cancelled", "committed"])
+def test_a_night_whose_wrong_feed_was_dropped_starts_afresh_on_the_mended_one(start_rig, state):
     rig, day = start_rig(2), days_ago(0)
     for folder in ("reports", "backups", f"feeds/{day}"):
         (rig.folder / folder).mkdir(parents=True)
-    rig.client.ingest("cards", rig.points(50), batch=day)
+    rig.parquet(50).rename(feed := rig.folder / f"feeds/{day}/part.parquet")
+    assert night(rig) == 0
+    held = rig.folder / "nothing"
+    if state != "committed":
+        rig.client.delete(day)
+        rig.arm("commit.before")
+        for job in ("ahead", day) if state == "queued" else (day,):
+            rig.kestrel("run", "cards", "--job", job, "--scores", "--detach")
+        held = rig.caught("commit.before")
+    if state == "cancelled":
+        rig.client.cancel(day)
+    assert rig.client.jobs()[-1]["state"] == state
+    rig.client.drop("cards", day)
+    rig.parquet(70).rename(feed)
+
+    wrong = rig.client.jobs()[-1]["submitted"]
+    with ThreadPoolExecutor() as pool:
+        repeat = pool.submit(night, rig)
+        try:
+            rig.until(lambda: repeat.done() or wrong not in [job["submitted"] for job in rig.client.jobs()])
+        finally:
+            held.unlink(missing_ok=True)
+    assert repeat.result() == 0 and len(rig.client.result(day)) == 70
+    assert len((rig.folder / f"reports/{day}.csv").read_text().splitlines()) == 1 + 70
+
+
+def test_a_night_whose_job_was_cancelled_starts_afresh_though_the_batches_are_the_same(start_rig):
+    """That job was given a batch which came and went between two runs of the script."""
+    rig, day = start_rig(2), days_ago(0)
+    for folder in ("reports", "backups", f"feeds/{day}"):
+        (rig.folder / folder).mkdir(parents=True)
+    rig.parquet(50).rename(rig.folder / f"feeds/{day}/part.parquet")
+    assert night(rig) == 0
+    rig.client.delete(day)
+    rig.client.ingest("cards", rig.points(20, 100), batch="wrong")
     rig.arm("commit.before")
     rig.kestrel("run", "cards", "--job", day, "--scores", "--detach")
     held = rig.caught("commit.before")
     rig.client.cancel(day)
     held.unlink()
-    rig.client.drop("cards", day)
-    rig.parquet(70).rename(rig.folder / f"feeds/{day}/part.parquet")
-
-    assert night(rig) == 0
-    assert len(rig.client.result(day)) == 70
+    rig.client.drop("cards", "wrong")
+    assert night(rig) == 0 and len(rig.client.result(day)) == 50
