@@ -9,17 +9,23 @@ workers = $(shell echo $$(( ($$(nproc) + $(1) - 1) / $(1) )))
 LOCAL_WORKERS ?= $(call workers,4)
 CLUSTER_WORKERS ?= $(call workers,2)
 SEED_WORKERS ?= $(call workers,8)
+OTHER_WORKERS ?= $(call workers,8)
 PYTEST := pytest --quiet --dist worksteal --durations 10 -p no:cacheprovider
-LOCAL_TESTS := tests/local $(wildcard tests/test_*.py)
+LOCAL_TESTS := tests/local tests/test_verify.py
 SEED_TESTS := tests/faults/test_seeds.py
+UPGRADE_TESTS := tests/cluster/etcd/test_etcd_versions.py
+# Runs pytest with its folders in memory, if 32 GiB are free there, and keeps them only if a test fails.
+# On a disk that other tests are filling, one fsync of etcd's can outlast a lease.
+MEMORY = $(shell test "$$(df --output=avail -BG /dev/shm | tr -dc 0-9)" -ge 32 && echo --tmpdir=/dev/shm)
+pytest_in_memory = folder=$$(mktemp -d $(MEMORY)) && PYTEST_DEBUG_TEMPROOT=$$folder $(PYTEST) $(1) && rm -rf $$folder
 # With `--jobs`, work that only computes takes the time that the clusters leave, and so never delays their leases.
 SPARE_TIME := chrt --idle 0
 # Every source file is type-checked, but for those that are older than the check.
 TYPED = $(filter-out $(file < scripts/untyped-files),$(shell find python bench -name '*.py' -o -name '*.pyi'))
-# The versions that tests/cluster/etcd/test_etcd_versions.py names.
+# The versions of etcd that the tests of upgrades name.
 ETCDS := $(addprefix $(BIN)/etcd-,3.5.16 3.5.37 3.6.18 3.7.5)
 
-.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-seeds faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
+.PHONY: build demo demo-cluster demo-ray test test-rust test-local test-clusters test-upgrades test-seeds test-others faults ray-faults planted-bugs recipes peers docs lint format wheel lock build-tools cluster-tools test-tools
 
 build: build-tools cluster-tools .venv/installed  ## Release build; leaves .venv/bin/kestrel
 	VIRTUAL_ENV=$(CURDIR)/.venv maturin develop --release --locked
@@ -34,7 +40,7 @@ demo-cluster: build  ## The same on four nodes: start them, ingest, run, kill on
 demo-ray: build test-tools $(BIN)/versitygw  ## S3 to S3 on a Ray that Kestrel did not start, with a worker killed
 	python -m tests.lake.demo
 
-test: test-rust test-local test-clusters test-seeds recipes docs  ## Every test. `make --jobs test` runs these side by side
+test: test-rust test-local test-clusters test-upgrades test-seeds test-others recipes docs  ## Every test. `make --jobs test` runs these side by side
 
 test-rust: build
 	$(SPARE_TIME) cargo test --quiet --release --locked --workspace --exclude kestrel-python
@@ -43,11 +49,17 @@ test-local: build test-tools $(BIN)/versitygw
 	PYTHONPATH=python lint-imports --no-cache --no-logo
 	$(SPARE_TIME) $(PYTEST) --numprocesses $(LOCAL_WORKERS) $(LOCAL_TESTS)
 
-test-clusters: build test-tools $(BIN)/versitygw $(ETCDS)
-	$(PYTEST) --numprocesses $(CLUSTER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) $(SEED_TESTS))
+test-clusters: build test-tools $(BIN)/versitygw
+	$(call pytest_in_memory,--numprocesses $(CLUSTER_WORKERS) tests/cluster --ignore=$(UPGRADE_TESTS))
+
+test-upgrades: build $(ETCDS)
+	$(call pytest_in_memory,$(UPGRADE_TESTS))
 
 test-seeds: build test-tools
 	$(PYTEST) --numprocesses $(SEED_WORKERS) $(SEED_TESTS)
+
+test-others: build test-tools $(BIN)/versitygw
+	$(PYTEST) --numprocesses $(OTHER_WORKERS) $(addprefix --ignore=,$(LOCAL_TESTS) tests/cluster $(SEED_TESTS))
 
 faults: build test-tools  ## The promise check, as root: MINUTES=60 of fresh seeds, or SEEDS=1-200
 	python -m tests.faults campaign $(if $(MINUTES),--minutes $(MINUTES)) $(if $(SEEDS),--seeds $(SEEDS))
@@ -110,7 +122,7 @@ $(BIN)/versitygw: | .venv/installed
 $(BIN)/etcd-%: | .venv/installed
 	@scripts/require go:golang-go
 	cd $$(mktemp -d) && trap 'rm -r "$$PWD"' EXIT && go mod init etcd && go get go.etcd.io/etcd/server/v3@v$* \
-		&& go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
+		&& $(SPARE_TIME) go build -o $(CURDIR)/$@ go.etcd.io/etcd/server/v3
 
 build-tools:
 	@scripts/require cc:build-essential protoc:protobuf-compiler $(PYTHON):python3
